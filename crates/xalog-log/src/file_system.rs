@@ -1,0 +1,149 @@
+//! The only path to the disk, so that a simulated disk can replace it.
+
+use std::{
+    any::Any,
+    fs::{self, OpenOptions},
+    io::{self, IoSliceMut},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
+
+use rustix::{
+    fs::{Advice, FallocateFlags},
+    io::{Errno, ReadWriteFlags},
+};
+
+/// Whether a read may wait for the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadMode {
+    Blocking,
+    /// Fails with [`io::ErrorKind::WouldBlock`] unless the data is in memory.
+    CachedOnly,
+}
+
+/// An open file. Writes and length changes are volatile until [`File::sync`] returns.
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// `fdatasync`. After a failure, cached pages may differ from the device.
+    fn sync(&self) -> io::Result<()>;
+    /// Extends the file to at least `length` bytes and reserves their space.
+    fn allocate(&self, length: u64) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    /// Evicts the file's clean pages, so that later reads come from the device.
+    fn drop_cache(&self) -> io::Result<()>;
+}
+
+/// Creations, renames and removals are volatile until their directory is synced.
+pub trait FileSystem: Send + Sync {
+    /// Creates an empty file for reading and writing, truncating any existing one.
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Opens a file for reads at random offsets, without read-ahead.
+    fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Atomically replaces `destination`, which is in the same directory as `source`.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Durably creates the directory and its missing ancestors. It may already exist.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names of the entries, in any order.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Locks the directory until the guard is dropped, or fails with [`io::ErrorKind::WouldBlock`].
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+    /// Returns the free bytes of the volume that holds `path`.
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+}
+
+/// The operating system's file system.
+pub struct OsFileSystem;
+
+impl File for fs::File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
+        if mode == ReadMode::Blocking {
+            return self.read_exact_at(buffer, offset);
+        }
+        let length = buffer.len();
+        match rustix::io::preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(read_count) if read_count == length => Ok(()),
+            Ok(_) | Err(Errno::AGAIN | Errno::OPNOTSUPP | Errno::INTR) => {
+                Err(io::ErrorKind::WouldBlock.into())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length)?)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
+    }
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+    }
+
+    fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let file = fs::File::open(path)?;
+        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        Ok(Arc::new(file))
+    }
+
+    fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(path)?))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        // The parent is synced even if `path` exists: its creator may have crashed before the sync.
+        path.ancestors().skip(1).take(missing_count.max(1)).try_for_each(|parent| self.sync_directory(parent))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let directory = fs::File::open(path)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}

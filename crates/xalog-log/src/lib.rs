@@ -1,0 +1,4 @@
+//! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes.
+
+pub mod file_system;
+pub mod scheduler;

@@ -1,0 +1,86 @@
+//! Threads, wall-clock time and randomness, behind a trait so that a simulation can control them.
+//!
+//! Timers use `tokio::time`, which a simulation pauses. Every `select!` is `biased`, so that a
+//! single-threaded runtime is deterministic.
+
+use std::{
+    sync::Arc,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use futures::future::BoxFuture;
+use tokio::{runtime::Handle, sync::oneshot};
+
+use crate::file_system::{FileSystem, OsFileSystem};
+
+pub trait Scheduler: Send + Sync {
+    /// Runs a long-lived task that may block on I/O.
+    fn spawn_worker(&self, name: &'static str, task: BoxFuture<'static, ()>);
+    /// Runs a short job that may block on I/O.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
+    /// Marks a point at which a real thread could be preempted. A test returns a future to delay
+    /// the caller there.
+    fn get_delay(&self, point: &'static str) -> Option<BoxFuture<'static, ()>>;
+    fn get_unix_time_ms(&self) -> i64;
+    fn generate_random(&self) -> u64;
+}
+
+/// Operating-system threads on the current Tokio runtime.
+pub struct OsScheduler(Handle);
+
+impl Scheduler for OsScheduler {
+    fn spawn_worker(&self, name: &'static str, task: BoxFuture<'static, ()>) {
+        let runtime = self.0.clone();
+        std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || runtime.block_on(task))
+            .unwrap_or_else(|error| panic!("cannot start thread {name}: {error}"));
+    }
+
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_blocking(job);
+    }
+
+    fn get_delay(&self, _point: &'static str) -> Option<BoxFuture<'static, ()>> {
+        None
+    }
+
+    fn get_unix_time_ms(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as i64)
+    }
+
+    fn generate_random(&self) -> u64 {
+        rand::random()
+    }
+}
+
+/// Everything outside the process that the log and the engine depend on.
+#[derive(Clone)]
+pub struct Environment {
+    pub file_system: Arc<dyn FileSystem>,
+    pub scheduler: Arc<dyn Scheduler>,
+}
+
+impl Environment {
+    /// The real disk and threads. Must be called inside a Tokio runtime.
+    pub fn from_os() -> Self {
+        Self { file_system: Arc::new(OsFileSystem), scheduler: Arc::new(OsScheduler(Handle::current())) }
+    }
+
+    /// See [`Scheduler::get_delay`].
+    pub async fn yield_at(&self, point: &'static str) {
+        if let Some(delay) = self.scheduler.get_delay(point) {
+            delay.await;
+        }
+    }
+
+    /// Runs `job` off the calling thread. Returns `None` if the runtime shuts down first.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.scheduler.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        receiver.await.ok()
+    }
+}

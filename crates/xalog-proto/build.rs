@@ -1,0 +1,13 @@
+use std::{env, error::Error, fs, path::PathBuf};
+
+use prost::Message;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo:rerun-if-changed=../../proto");
+    let descriptors = protox::compile(["xalog/v1/xalog.proto"], ["../../proto"])?;
+    let output_directory = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
+    let has_grpc = env::var_os("CARGO_FEATURE_GRPC").is_some();
+    tonic_prost_build::configure().build_client(has_grpc).build_server(has_grpc).compile_fds(descriptors)?;
+    Ok(())
+}

@@ -1,0 +1,6 @@
+//! Local clusters, workloads, benchmarks and fault injection for xalog.
+
+pub mod cluster;
+pub mod memory_limit;
+pub mod power_loss;
+pub mod process;

@@ -2,3 +2,7 @@
 
 pub mod file_system;
 pub mod scheduler;
+#[cfg(feature = "simulation")]
+pub mod simulated_disk;
+#[cfg(feature = "simulation")]
+pub mod simulated_scheduler;

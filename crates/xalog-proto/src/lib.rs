@@ -10,3 +10,6 @@ pub use xid::ParseXidError;
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
+pub const MAX_REQUEST_SIZE: usize = 72 << 20;

@@ -1,0 +1,120 @@
+use std::time::Duration;
+
+use xalog_proto::*;
+
+use crate::{Client, ClientError};
+
+/// One XA branch on one node. Carries the branch token from each request to the next.
+///
+/// After a failed, unanswered or cancelled `execute` the branch is rollback-only. Dropping a
+/// `Branch` sends nothing: an active branch stays until its timeout, a prepared one until decided.
+pub struct Branch {
+    client: Client,
+    xid: Xid,
+    branch_token: Vec<u8>,
+    is_rollback_only: bool,
+    lock_timeout_ms: Option<u32>,
+    branch_timeout_ms: Option<u32>,
+}
+
+fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
+    Some(duration.as_millis().try_into().unwrap_or(u32::MAX))
+}
+
+impl Branch {
+    /// Sends nothing: the first `execute` starts the branch on the node.
+    pub fn new(client: &Client, xid: Xid) -> Self {
+        Self {
+            client: client.clone(),
+            xid,
+            branch_token: Vec::new(),
+            is_rollback_only: false,
+            lock_timeout_ms: None,
+            branch_timeout_ms: None,
+        }
+    }
+
+    pub fn with_lock_timeout(self, timeout: Duration) -> Self {
+        Self { lock_timeout_ms: convert_to_milliseconds(timeout), ..self }
+    }
+
+    pub fn with_branch_timeout(self, timeout: Duration) -> Self {
+        Self { branch_timeout_ms: convert_to_milliseconds(timeout), ..self }
+    }
+
+    pub fn get_xid(&self) -> &Xid {
+        &self.xid
+    }
+
+    /// Runs `operations` and leaves the branch active.
+    pub async fn execute(&mut self, operations: Vec<Operation>) -> Result<Vec<OperationResult>, ClientError> {
+        self.send_execute(operations, Completion::Unspecified, Vec::new()).await
+    }
+
+    /// Runs `operations` and prepares the branch in one round trip.
+    pub async fn execute_and_prepare(
+        &mut self,
+        operations: Vec<Operation>,
+        coordinator_context: Vec<u8>,
+    ) -> Result<Vec<OperationResult>, ClientError> {
+        self.send_execute(operations, Completion::Prepare, coordinator_context).await
+    }
+
+    /// Runs `operations` and commits in one phase. If the outcome is unknown, `rollback` settles it:
+    /// `ALREADY_DECIDED` with the state `COMMITTED` means that the commit took effect.
+    pub async fn execute_and_commit(
+        &mut self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<OperationResult>, ClientError> {
+        self.send_execute(operations, Completion::Commit, Vec::new()).await
+    }
+
+    /// Returns the vote: `Prepared` or `ReadOnly`.
+    pub async fn prepare(&self, coordinator_context: Vec<u8>) -> Result<BranchState, ClientError> {
+        self.check_not_rollback_only()?;
+        let (xid, branch_token) = (Some(self.xid.clone()), self.branch_token.clone());
+        Ok(self.client.prepare(PrepareRequest { xid, branch_token, coordinator_context }).await?.state())
+    }
+
+    /// Commits the prepared branch.
+    pub async fn commit(&self) -> Result<CommitResponse, ClientError> {
+        self.check_not_rollback_only()?;
+        self.client.commit(CommitRequest { xid: Some(self.xid.clone()), heuristic_reason: None }).await
+    }
+
+    pub async fn rollback(&self) -> Result<RollbackResponse, ClientError> {
+        self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), heuristic_reason: None }).await
+    }
+
+    fn check_not_rollback_only(&self) -> Result<(), ClientError> {
+        if self.is_rollback_only {
+            let message = format!("branch {} is rollback-only: an earlier Execute did not succeed", self.xid);
+            return Err(ClientError::InvalidArgument(message));
+        }
+        Ok(())
+    }
+
+    async fn send_execute(
+        &mut self,
+        operations: Vec<Operation>,
+        completion: Completion,
+        coordinator_context: Vec<u8>,
+    ) -> Result<Vec<OperationResult>, ClientError> {
+        self.check_not_rollback_only()?;
+        // Set before the await, so that it also holds when the caller drops this future.
+        self.is_rollback_only = true;
+        let request = ExecuteRequest {
+            xid: Some(self.xid.clone()),
+            branch_token: self.branch_token.clone(),
+            operations,
+            completion: completion.into(),
+            lock_timeout_ms: self.lock_timeout_ms,
+            branch_timeout_ms: self.branch_timeout_ms,
+            coordinator_context,
+        };
+        let response = self.client.execute(request).await?;
+        self.is_rollback_only = false;
+        self.branch_token = response.branch_token;
+        Ok(response.results)
+    }
+}

@@ -1,0 +1,296 @@
+//! The background task of a client: connects, reads responses, reconnects and enforces deadlines.
+
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use futures::{Stream, StreamExt, future, stream};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tonic::{Status, Streaming, transport::Endpoint};
+use xalog_proto::{
+    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexRequest, MultiplexResponse,
+    Request, Response, resource_manager_client::ResourceManagerClient,
+};
+
+use crate::{
+    ClientError, ClientOptions,
+    error::describe_status,
+    request_table::{HANDSHAKE_REQUEST_ID, RequestTable, ResponseSender},
+};
+
+const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(5);
+/// Shortest time between two scans for expired requests.
+const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
+/// Requests that the stream takes for each acquisition of the mutex.
+const SEND_BATCH_SIZE: usize = 64;
+/// Longer than the time for which a recovering node holds a request.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) enum Phase {
+    /// No background task runs.
+    Idle,
+    /// The first attempt is in progress. Requests wait for its result.
+    Connecting,
+    Connected,
+    /// The latest attempt failed with this error. Attempts continue in the background.
+    Down(ClientError),
+}
+
+pub(crate) struct State {
+    pub phase: Phase,
+    pub history_point: Option<HistoryPoint>,
+    /// Every `Client` handle has been dropped.
+    pub is_closed: bool,
+    /// Incremented when a stream is abandoned, which ends its `RequestStream`.
+    stream_number: u64,
+    requests: RequestTable,
+}
+
+impl State {
+    fn abandon_stream(&mut self, reason: &str) {
+        self.stream_number += 1;
+        self.requests.fail_sent(reason);
+        self.wake_stream();
+    }
+
+    fn wake_stream(&mut self) {
+        if let Some(waker) = self.requests.stream_waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+pub(crate) struct Connection {
+    pub endpoint: Arc<str>,
+    pub state: Mutex<State>,
+    /// Signals an earlier deadline, or `is_closed`.
+    pub timer_signal: Notify,
+    transport: Endpoint,
+    options: ClientOptions,
+}
+
+impl Connection {
+    pub fn new(endpoint: &str, options: ClientOptions) -> Result<Self, ClientError> {
+        let endpoint: Arc<str> = endpoint.trim().into();
+        let state = State {
+            phase: Phase::Idle,
+            history_point: options.known_point.clone(),
+            is_closed: false,
+            stream_number: 0,
+            requests: RequestTable::new(endpoint.clone()),
+        };
+        let transport = options.build_transport(&endpoint)?;
+        Ok(Self { endpoint, state: Mutex::new(state), timer_signal: Notify::new(), transport, options })
+    }
+
+    pub fn enqueue_request(
+        self: &Arc<Self>,
+        request: Request,
+        deadline: Instant,
+        wait_for_ready: bool,
+        sender: ResponseSender,
+    ) {
+        let mut state = self.state.lock();
+        let is_idle = matches!(state.phase, Phase::Idle);
+        match &state.phase {
+            Phase::Down(error) if !wait_for_ready => return drop(sender.send(Err(error.clone()))),
+            Phase::Idle => state.phase = Phase::Connecting,
+            _ => {}
+        }
+        let is_earliest = state.requests.insert_request(request, deadline, sender);
+        let waker = state.requests.stream_waker.take();
+        drop(state);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+        if is_earliest {
+            self.timer_signal.notify_one();
+        }
+        if is_idle {
+            tokio::spawn(BackgroundTask(self.clone()).run());
+        }
+    }
+
+    fn create_not_sent_error(&self, reason: &str) -> ClientError {
+        ClientError::NotSent { endpoint: self.endpoint.clone(), reason: reason.into() }
+    }
+
+    async fn maintain_stream(self: &Arc<Self>) -> Infallible {
+        let mut backoff = MIN_RECONNECT_BACKOFF;
+        loop {
+            let result = timeout(HANDSHAKE_TIMEOUT, self.open_stream())
+                .await
+                .unwrap_or_else(|_| Err(self.create_not_sent_error("the handshake timed out")));
+            match result {
+                Ok(responses) => {
+                    let reason = self.read_responses(responses).await;
+                    self.mark_down(self.create_not_sent_error(&reason), &reason);
+                    backoff = MIN_RECONNECT_BACKOFF;
+                }
+                Err(error) => self.mark_down(error, "the handshake failed"),
+            }
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = (backoff * 2).min(self.options.max_reconnect_backoff);
+        }
+    }
+
+    fn mark_down(&self, error: ClientError, reason: &str) {
+        let mut state = self.state.lock();
+        state.abandon_stream(reason);
+        if !self.options.wait_for_ready || !error.is_retryable() {
+            state.requests.fail_unsent(&error);
+        }
+        state.phase = Phase::Down(error);
+    }
+
+    /// No request follows the handshake until the node has accepted the store ID and history point.
+    async fn open_stream(self: &Arc<Self>) -> Result<Streaming<MultiplexResponse>, ClientError> {
+        let convert_status = |status: Status| self.create_not_sent_error(&describe_status(&status));
+        let channel = self
+            .transport
+            .connect()
+            .await
+            .map_err(|error| convert_status(Status::from_error(error.into())))?;
+        let (known_point, stream_number) = {
+            let state = self.state.lock();
+            (state.history_point.clone(), state.stream_number)
+        };
+        let expected_store_id = self.options.expected_store_id.clone().unwrap_or_default();
+        let handshake = MultiplexRequest {
+            request_id: HANDSHAKE_REQUEST_ID,
+            request: Some(Request::GetStoreInfo(GetStoreInfoRequest { expected_store_id, known_point })),
+        };
+        let requests = RequestStream { connection: self.clone(), stream_number, batch: VecDeque::new() };
+        let mut responses = ResourceManagerClient::new(channel)
+            .max_decoding_message_size(usize::MAX)
+            .multiplex(stream::once(future::ready(handshake)).chain(requests))
+            .await
+            .map_err(convert_status)?
+            .into_inner();
+        match responses.message().await.map_err(convert_status)?.and_then(|message| message.response) {
+            Some(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) })) => {
+                let mut state = self.state.lock();
+                state.history_point = Some(point);
+                state.phase = Phase::Connected;
+                state.wake_stream();
+                Ok(responses)
+            }
+            Some(Response::Error(error)) if error.code() == ErrorCode::Unavailable => {
+                Err(self.create_not_sent_error(&error.message))
+            }
+            Some(Response::Error(error)) => Err(ClientError::Node(error.into())),
+            _ => Err(self.create_not_sent_error("the handshake got no GetStoreInfo response")),
+        }
+    }
+
+    /// Returns the reason why the stream ended.
+    async fn read_responses(&self, mut responses: Streaming<MultiplexResponse>) -> String {
+        loop {
+            let message = match responses.message().await {
+                Ok(Some(message)) => message,
+                Ok(None) => return "the node closed the stream".into(),
+                Err(status) => return describe_status(&status),
+            };
+            let result = match message.response {
+                Some(Response::Error(error)) => Err(ClientError::Node(error.into())),
+                Some(response) => Ok(response),
+                None => return format!("the response to request_id {} is empty", message.request_id),
+            };
+            let mut state = self.state.lock();
+            // The point advances before the caller sees the response that it covers.
+            if let Some(point) = &mut state.history_point {
+                point.synced_position = point.synced_position.max(message.synced_position);
+            }
+            let sender = state.requests.remove_request(message.request_id);
+            drop(state);
+            if let Some(sender) = sender {
+                let _ = sender.send(result);
+            }
+        }
+    }
+
+    /// Returns once the client is closed and its last request has finished.
+    async fn enforce_deadlines(&self) {
+        loop {
+            let (next_deadline, is_closed) = {
+                let state = &mut *self.state.lock();
+                let now = Instant::now();
+                if state.requests.next_deadline.is_some_and(|deadline| deadline <= now) {
+                    let error = if let Phase::Down(error) = &state.phase { Some(error) } else { None };
+                    state.requests.fail_expired(now, error);
+                }
+                if state.is_closed && state.requests.is_empty() {
+                    return;
+                }
+                (state.requests.next_deadline, state.is_closed)
+            };
+            sleep(DEADLINE_RESOLUTION).await;
+            match next_deadline {
+                _ if is_closed => {}
+                Some(deadline) => drop(timeout_at(deadline, self.timer_signal.notified()).await),
+                None => self.timer_signal.notified().await,
+            }
+        }
+    }
+}
+
+/// Fails the remaining requests when dropped, so none waits for a runtime that has shut down.
+struct BackgroundTask(Arc<Connection>);
+
+impl BackgroundTask {
+    async fn run(self) {
+        tokio::select! {
+            biased;
+            () = self.0.enforce_deadlines() => {}
+            _ = self.0.maintain_stream() => {}
+        }
+    }
+}
+
+impl Drop for BackgroundTask {
+    fn drop(&mut self) {
+        let reason = "the client's task was stopped";
+        let mut state = self.0.state.lock();
+        state.abandon_stream(reason);
+        state.requests.fail_unsent(&self.0.create_not_sent_error(reason));
+        state.phase = Phase::Idle;
+    }
+}
+
+/// The requests of one stream, after its handshake.
+struct RequestStream {
+    connection: Arc<Connection>,
+    stream_number: u64,
+    batch: VecDeque<MultiplexRequest>,
+}
+
+impl Stream for RequestStream {
+    type Item = MultiplexRequest;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<MultiplexRequest>> {
+        let this = self.get_mut();
+        if this.batch.is_empty() {
+            let mut state = this.connection.state.lock();
+            if state.stream_number != this.stream_number {
+                return Poll::Ready(None);
+            }
+            if matches!(state.phase, Phase::Connected) {
+                state.requests.take_unsent(SEND_BATCH_SIZE, &mut this.batch);
+            }
+            if this.batch.is_empty() {
+                state.requests.stream_waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(this.batch.pop_front())
+    }
+}

@@ -1,0 +1,54 @@
+use std::{error::Error as _, sync::Arc};
+
+use xalog_proto::ErrorCode;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The client refused the options or the request. Nothing was sent.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The node refused the request, or refused this client's store ID or history point.
+    #[error("{}: {}", .0.code().as_str_name().trim_start_matches("ERROR_CODE_"), .0.message)]
+    Node(Box<xalog_proto::Error>),
+    /// The request was not sent and never will be.
+    #[error("node {endpoint} is unreachable: {reason}")]
+    NotSent { endpoint: Arc<str>, reason: Arc<str> },
+    /// The request may have been sent, and may still take effect.
+    #[error("node {endpoint} did not answer, so the outcome is unknown: {reason}")]
+    Unanswered { endpoint: Arc<str>, reason: Arc<str> },
+}
+
+impl ClientError {
+    /// Whether the same work may succeed later. An `Execute` is retried only under a new XID, after
+    /// `Rollback` has settled the old one; every other request is idempotent and can be resent.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::InvalidArgument(_) => false,
+            Self::Node(error) => error.retryable,
+            Self::NotSent { .. } | Self::Unanswered { .. } => true,
+        }
+    }
+
+    /// Whether the request may have taken effect although it failed.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Unanswered { .. }) || self.get_code() == Some(ErrorCode::Unavailable)
+    }
+
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        self.get_node_error().map(xalog_proto::Error::code)
+    }
+
+    pub fn get_node_error(&self) -> Option<&xalog_proto::Error> {
+        match self {
+            Self::Node(error) => Some(error),
+            _ => None,
+        }
+    }
+}
+
+/// The innermost cause, because the outer layers of a transport error say only "transport error".
+pub(crate) fn describe_status(status: &tonic::Status) -> String {
+    std::iter::successors(status.source(), |&error| error.source())
+        .last()
+        .map_or_else(|| format!("{:?}: {}", status.code(), status.message()), ToString::to_string)
+}

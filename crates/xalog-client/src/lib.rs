@@ -1,0 +1,27 @@
+//! An asynchronous client for one xalog node, over one `Multiplex` stream.
+//!
+//! ```no_run
+//! use xalog_client::{Branch, Client, ClientOptions, operation};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new("127.0.0.1:7420", ClientOptions::default())?;
+//! let mut branch = Branch::new(&client, "1:booking-7:inventory".parse()?);
+//! branch.execute_and_prepare(vec![operation::put("slot/12", "booked")], Vec::new()).await?;
+//! branch.commit().await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod branch;
+mod client;
+mod connection;
+mod error;
+pub mod operation;
+mod options;
+mod request_table;
+
+pub use branch::Branch;
+pub use client::{Client, ResponseFuture};
+pub use error::ClientError;
+pub use options::{ClientOptions, TlsOptions};
+pub use xalog_proto as proto;

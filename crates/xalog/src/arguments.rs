@@ -1,0 +1,92 @@
+//! Flags and value parsers that several subcommands share.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use clap::Args;
+use xalog_client::{Client, ClientOptions, TlsOptions};
+
+pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
+
+/// Parses a size such as `4MiB`, `1.5 GB` or `4096` into bytes.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    text.trim().parse::<ByteSize>().map(|size| size.as_u64())
+}
+
+/// Parses a duration such as `30s`, `250ms` or `1h 30m`.
+pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
+    humantime::parse_duration(text)
+}
+
+fn parse_store_id(text: &str) -> Result<[u8; 16], String> {
+    hex::FromHex::from_hex(text.trim()).map_err(|error| format!("expected 32 hexadecimal digits: {error}"))
+}
+
+#[derive(Args, Clone)]
+#[command(next_help_heading = "Mutual TLS")]
+pub struct TlsArguments {
+    /// PEM file with this side's certificate chain
+    #[arg(long, env = "XALOG_TLS_CERTIFICATE", value_name = "FILE", requires_all = ["tls_key", "tls_ca"])]
+    pub tls_certificate: Option<PathBuf>,
+    /// PEM file with this side's private key
+    #[arg(long, env = "XALOG_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// PEM file with the authorities that may sign the other side's certificate
+    #[arg(long, env = "XALOG_TLS_CA", value_name = "FILE", requires = "tls_certificate")]
+    pub tls_ca: Option<PathBuf>,
+}
+
+impl TlsArguments {
+    pub fn read_files(&self) -> anyhow::Result<Option<TlsOptions>> {
+        let (Some(certificate), Some(key), Some(ca)) = (&self.tls_certificate, &self.tls_key, &self.tls_ca)
+        else {
+            return Ok(None);
+        };
+        let read_file = |flag: &str, path: &PathBuf| {
+            fs::read(path).with_context(|| format!("cannot read {flag} {path:?}"))
+        };
+        Ok(Some(TlsOptions {
+            certificate_pem: read_file("--tls-certificate", certificate)?,
+            key_pem: read_file("--tls-key", key)?,
+            ca_pem: read_file("--tls-ca", ca)?,
+        }))
+    }
+
+    /// The default client options, with these TLS files.
+    pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
+        Ok(ClientOptions { tls: self.read_files()?, ..ClientOptions::default() })
+    }
+}
+
+/// How a subcommand reaches one node. Flatten it last, since it sets the help heading.
+#[derive(Args, Clone)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// The node's address
+    #[arg(long, env = "XALOG_ENDPOINT", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
+    pub endpoint: String,
+    /// Refuse any store but this one
+    #[arg(long, env = "XALOG_STORE_ID", value_name = "HEX", value_parser = parse_store_id)]
+    pub store_id: Option<[u8; 16]>,
+    /// Longest wait for each response
+    #[arg(long, env = "XALOG_TIMEOUT", value_name = "DURATION", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    pub timeout: Duration,
+    #[command(flatten)]
+    pub tls: TlsArguments,
+}
+
+impl ConnectionArguments {
+    pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
+        Ok(ClientOptions {
+            expected_store_id: self.store_id.map(Vec::from),
+            request_timeout: self.timeout,
+            ..self.tls.build_client_options()?
+        })
+    }
+
+    pub fn create_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(&self.endpoint, self.build_client_options()?)?)
+    }
+}

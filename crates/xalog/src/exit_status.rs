@@ -1,0 +1,69 @@
+//! The exit statuses listed in docs/command-line.md.
+
+use std::{fmt, io, process::ExitCode};
+
+use xalog_client::ClientError;
+use xalog_proto::ErrorCode;
+
+#[derive(Clone, Copy, Debug)]
+pub enum ExitStatus {
+    Failure = 1,
+    InvalidArgument = 2,
+    NotFound = 3,
+    Refused = 4,
+    Retryable = 5,
+    Unreachable = 6,
+    OutcomeUnknown = 7,
+    DamagedStore = 8,
+}
+
+impl ExitStatus {
+    /// An error that ends the process with this status.
+    pub fn with_message(self, message: impl fmt::Display) -> anyhow::Error {
+        StatusError { status: self, message: message.to_string() }.into()
+    }
+}
+
+#[derive(Debug)]
+struct StatusError {
+    status: ExitStatus,
+    message: String,
+}
+
+impl fmt::Display for StatusError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for StatusError {}
+
+impl From<&ClientError> for ExitStatus {
+    fn from(error: &ClientError) -> Self {
+        match error {
+            _ if error.is_outcome_unknown() => Self::OutcomeUnknown,
+            ClientError::NotSent { .. } => Self::Unreachable,
+            _ if error.is_retryable() => Self::Retryable,
+            _ => match error.get_code() {
+                None | Some(ErrorCode::InvalidArgument) => Self::InvalidArgument,
+                Some(ErrorCode::UnknownXid) => Self::NotFound,
+                Some(ErrorCode::StaleStore | ErrorCode::DataCorrupted) => Self::DamagedStore,
+                Some(_) => Self::Refused,
+            },
+        }
+    }
+}
+
+/// Prints `error` with its causes and returns the exit code for it.
+pub fn report_error(error: &anyhow::Error) -> ExitCode {
+    // The reader of standard output has what it needs, as in `xalog scan | head`.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::from(128 + 13);
+    }
+    eprintln!("error: {error:#}");
+    let status = error.chain().find_map(|cause| {
+        let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
+        status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
+    });
+    ExitCode::from(status.unwrap_or(ExitStatus::Failure) as u8)
+}

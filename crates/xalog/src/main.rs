@@ -1,0 +1,30 @@
+//! The `xalog` command line.
+
+// The shared argument types land before the subcommands that use them.
+#[allow(dead_code)]
+mod arguments;
+mod commands;
+#[allow(dead_code)]
+mod exit_status;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A storage node whose database is an append-only log and which is an XA participant.
+#[derive(Parser)]
+#[command(name = "xalog", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match CommandLine::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit_status::report_error(&error),
+    }
+}

@@ -1,8 +1,36 @@
 //! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes.
 
+pub mod batch;
+mod directory;
+mod error;
 pub mod file_system;
+mod log;
+mod manifest;
+pub mod metadata_file;
+mod queue;
+mod reader;
+mod record;
+mod recovery;
 pub mod scheduler;
+mod sealed_writer;
+mod segment;
 #[cfg(feature = "simulation")]
 pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
+mod statistics;
+mod watermark;
+mod writer;
+
+pub use directory::{LogDirectory, ReadError, create_log};
+pub use error::{IoContext, LogError};
+pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
+pub use manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId};
+pub use queue::Appended;
+pub use reader::{Batch, SegmentReader};
+pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
+pub use recovery::{LogEnd, RecoveringLog, TornTail};
+pub use scheduler::Environment;
+pub use sealed_writer::SealedWriter;
+pub use segment::{Location, LogPosition, SegmentId};
+pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};

@@ -1,0 +1,123 @@
+//! Batch framing. A batch is the unit of writing and syncing.
+//!
+//! It fills whole blocks, so a torn write cannot damage an earlier batch. It is written only after
+//! every earlier batch is synced, so a valid header proves that everything before it was durable.
+
+use crate::{
+    record::{RecordBuffer, read_u32, read_u64},
+    segment::{Location, SegmentId},
+};
+
+pub const BLOCK_SIZE: usize = 4096;
+/// Tag (8), header checksum (4), body checksum (4), body length (4), flags (4), first sequence
+/// number (8), incarnation (8).
+pub const BATCH_HEADER_SIZE: usize = 40;
+const TAG_SIZE: usize = 8;
+const FLAG_ENDS_SEGMENT: u32 = 1;
+
+/// Starts and ends every batch of one segment. The bytes that a recycled file still holds have
+/// another segment's tag, so they never parse.
+#[derive(Clone, Copy)]
+pub struct SegmentTag(u64);
+
+impl SegmentTag {
+    pub fn new(salt: u64, segment: SegmentId) -> Self {
+        // An odd multiplier is a bijection, so no two segments of a store share a tag. The top bit
+        // keeps a tag distinct from zero-filled space.
+        Self(salt ^ segment.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1 << 63)
+    }
+
+    /// Whether `block` is the first or the last block of a batch of this segment.
+    pub fn is_in_block(self, block: &[u8]) -> bool {
+        read_u64(block, 0) == self.0 || read_u64(block, BLOCK_SIZE - TAG_SIZE) == self.0
+    }
+
+    fn compute_header_checksum(self, header: &[u8], offset: u32) -> u32 {
+        let seed = crc32c::crc32c_append(offset, &self.0.to_le_bytes());
+        crc32c::crc32c_append(seed, &header[12..BATCH_HEADER_SIZE])
+    }
+}
+
+fn get_padded_length(body_length: usize) -> usize {
+    (BATCH_HEADER_SIZE + body_length + TAG_SIZE).next_multiple_of(BLOCK_SIZE)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct BatchHeader {
+    /// In a head segment: the sequence number after the last one that was synced before this batch.
+    pub first_sequence: u64,
+    pub incarnation: u64,
+    pub ends_segment: bool,
+    pub body_length: u32,
+    pub body_checksum: u32,
+}
+
+impl BatchHeader {
+    /// `block` is the block at `offset` of the segment.
+    pub fn parse(block: &[u8], tag: SegmentTag, offset: u32) -> Option<Self> {
+        let is_valid =
+            read_u64(block, 0) == tag.0 && read_u32(block, 8) == tag.compute_header_checksum(block, offset);
+        is_valid.then(|| Self {
+            body_checksum: read_u32(block, 12),
+            body_length: read_u32(block, 16),
+            ends_segment: read_u32(block, 20) & FLAG_ENDS_SEGMENT != 0,
+            first_sequence: read_u64(block, 24),
+            incarnation: read_u64(block, 32),
+        })
+    }
+
+    pub fn get_batch_length(&self) -> usize {
+        get_padded_length(self.body_length as usize)
+    }
+}
+
+/// A batch under construction, whose location is already fixed.
+pub(crate) struct BatchBuilder {
+    pub start: Location,
+    pub first_sequence: u64,
+    pub ends_segment: bool,
+    bytes: Vec<u8>,
+}
+
+impl BatchBuilder {
+    /// `buffer` only lends its capacity.
+    pub fn new(start: Location, first_sequence: u64, mut buffer: Vec<u8>) -> Self {
+        buffer.clear();
+        buffer.resize(BATCH_HEADER_SIZE, 0);
+        Self { start, first_sequence, ends_segment: false, bytes: buffer }
+    }
+
+    pub fn get_body_length(&self) -> usize {
+        self.bytes.len() - BATCH_HEADER_SIZE
+    }
+
+    /// The offset at which the batch would end with `extra_length` more bytes of records.
+    pub fn get_end_offset(&self, extra_length: usize) -> usize {
+        self.start.offset as usize + get_padded_length(self.get_body_length() + extra_length)
+    }
+
+    pub fn push_record(&mut self, record: &RecordBuffer, sequence: u64) -> Location {
+        let location = self.start.advance_by(self.bytes.len() as u32);
+        record.write_to(&mut self.bytes, sequence);
+        location
+    }
+
+    pub fn finish(self, salt: u64, incarnation: u64) -> Vec<u8> {
+        let tag = SegmentTag::new(salt, self.start.segment);
+        let body_length = self.get_body_length();
+        let mut bytes = self.bytes;
+        let body_checksum = crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..]);
+        let flags = if self.ends_segment { FLAG_ENDS_SEGMENT } else { 0 };
+        bytes[..8].copy_from_slice(&tag.0.to_le_bytes());
+        bytes[12..16].copy_from_slice(&body_checksum.to_le_bytes());
+        bytes[16..20].copy_from_slice(&(body_length as u32).to_le_bytes());
+        bytes[20..24].copy_from_slice(&flags.to_le_bytes());
+        bytes[24..32].copy_from_slice(&self.first_sequence.to_le_bytes());
+        bytes[32..40].copy_from_slice(&incarnation.to_le_bytes());
+        let header_checksum = tag.compute_header_checksum(&bytes, self.start.offset);
+        bytes[8..12].copy_from_slice(&header_checksum.to_le_bytes());
+        bytes.resize(get_padded_length(body_length) - TAG_SIZE, 0);
+        bytes.extend_from_slice(&tag.0.to_le_bytes());
+        bytes
+    }
+}

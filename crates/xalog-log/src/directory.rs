@@ -1,0 +1,371 @@
+//! The log's directory: its manifest, the life cycle of segment files, and random reads.
+//!
+//! A file is complete, synced and durably named before the manifest lists it, and is deleted or
+//! recycled only after a durable manifest omits it.
+
+use std::{
+    any::Any,
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+
+use crate::{
+    error::{IoContext, LogError},
+    file_system::{File, FileSystem, ReadMode},
+    manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
+    metadata_file,
+    reader::SegmentReader,
+    scheduler::Environment,
+    segment::{Location, SegmentId},
+};
+
+const MAX_OPEN_FILE_COUNT: usize = 8192;
+const MAX_RECYCLABLE_FILE_COUNT: usize = 3;
+/// Background writes are synced in pieces of this size, so that a log sync never queues behind more.
+pub(crate) const BACKGROUND_WRITE_SIZE: usize = 1 << 20;
+
+#[derive(Debug)]
+pub enum ReadError {
+    /// Only with [`ReadMode::CachedOnly`].
+    WouldBlock,
+    /// The manifest no longer lists the segment.
+    SegmentRemoved,
+    Failed(LogError),
+}
+
+/// Creates an empty log in `directory`, which must be missing or empty.
+pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId, LogError> {
+    let file_system = &*environment.file_system;
+    file_system.create_directory(directory).with_path("create", directory)?;
+    let _lock = lock_directory(file_system, directory)?;
+    // An interrupted creation leaves a manifest at most, because the identity is written last.
+    let names = file_system.list_directory(directory).with_path("list", directory)?;
+    if names.iter().any(|name| name != MANIFEST_FILE_NAME && !name.ends_with(".tmp")) {
+        return Err(LogError::NotEmpty(directory.into()));
+    }
+    let generate_random = || environment.scheduler.generate_random();
+    let store_id =
+        StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
+    let manifest = Manifest {
+        store_id,
+        segments: Default::default(),
+        next_head_number: 0,
+        next_sealed_number: 0,
+        synced_sequence: 0,
+        incarnations: Vec::new(),
+        properties: Default::default(),
+    };
+    metadata_file::replace(
+        file_system,
+        &directory.join(MANIFEST_FILE_NAME),
+        &metadata_file::encode(&manifest),
+    )?;
+    let identity = Identity { store_id, salt: generate_random() };
+    metadata_file::replace(
+        file_system,
+        &directory.join(IDENTITY_FILE_NAME),
+        &metadata_file::encode(&identity),
+    )?;
+    Ok(store_id)
+}
+
+fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<Box<dyn Any + Send + Sync>, LogError> {
+    match file_system.lock_directory(path) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(LogError::InUse(path.into())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(LogError::NoStore(path.into())),
+        result => result.with_path("lock", path),
+    }
+}
+
+pub struct LogDirectory {
+    pub(crate) environment: Environment,
+    pub(crate) identity: Identity,
+    /// The highest sequence number that is synced in this directory.
+    pub(crate) synced_sequence: AtomicU64,
+    path: PathBuf,
+    lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
+    manifest: RwLock<Arc<Manifest>>,
+    /// Serializes manifest writes. True while `manifest` has incarnations that the file lacks.
+    is_manifest_dirty: Mutex<bool>,
+    next_sealed_number: AtomicU64,
+    open_segments: Cache<SegmentId, Arc<dyn File>>,
+    /// Files of removed segments, with their lengths. Their blocks are already written, so reusing
+    /// one saves the zero fill.
+    recyclable_files: Mutex<Vec<(SegmentId, u32)>>,
+    /// Segment files that the manifest did not list at startup.
+    unlisted_files: Mutex<Vec<SegmentId>>,
+}
+
+impl LogDirectory {
+    /// Locks the directory and accounts for every listed segment. Changes nothing.
+    pub(crate) fn open(environment: &Environment, path: &Path) -> Result<Self, LogError> {
+        let file_system = &*environment.file_system;
+        let lock = lock_directory(file_system, path)?;
+        // After a process crash, the newest manifest may be named only in the page cache.
+        file_system.sync_directory(path).with_path("sync", path)?;
+        let names = file_system.list_directory(path).with_path("list", path)?;
+        let files: BTreeSet<SegmentId> =
+            names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+        let missing = |name: &str| LogError::from_corruption(&path.join(name), 0u64, "file is missing");
+        let identity: Identity = match metadata_file::read(file_system, &path.join(IDENTITY_FILE_NAME))? {
+            Some(identity) => identity,
+            None if files.is_empty() => return Err(LogError::NoStore(path.into())),
+            None => return Err(missing(IDENTITY_FILE_NAME)),
+        };
+        let manifest_path = path.join(MANIFEST_FILE_NAME);
+        let manifest: Manifest =
+            metadata_file::read(file_system, &manifest_path)?.ok_or_else(|| missing(MANIFEST_FILE_NAME))?;
+        if manifest.store_id != identity.store_id {
+            let reason = format!("manifest of store {} in store {}", manifest.store_id, identity.store_id);
+            return Err(LogError::from_corruption(&manifest_path, 0u64, reason));
+        }
+        if let Some(segment) = manifest.segments.keys().find(|segment| !files.contains(segment)) {
+            return Err(missing(&segment.to_string()));
+        }
+        let unlisted_files =
+            files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
+        Ok(Self {
+            environment: environment.clone(),
+            identity,
+            synced_sequence: AtomicU64::new(manifest.synced_sequence),
+            path: path.into(),
+            lock: Mutex::new(Some(lock)),
+            next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
+            manifest: RwLock::new(Arc::new(manifest)),
+            is_manifest_dirty: Mutex::new(false),
+            open_segments: Cache::new(MAX_OPEN_FILE_COUNT),
+            recyclable_files: Mutex::default(),
+            unlisted_files: Mutex::new(unlisted_files),
+        })
+    }
+
+    pub(crate) fn unlock(&self) {
+        self.lock.lock().take();
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn get_segment_path(&self, segment: SegmentId) -> PathBuf {
+        self.path.join(segment.to_string())
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifest.read().clone()
+    }
+
+    /// Readers see the change only once it is durable.
+    fn update_manifest(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), LogError> {
+        let mut is_dirty = self.is_manifest_dirty.lock();
+        let mut manifest = Manifest::clone(&self.get_manifest());
+        manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
+        change(&mut manifest);
+        let path = self.path.join(MANIFEST_FILE_NAME);
+        metadata_file::replace(&*self.environment.file_system, &path, &metadata_file::encode(&manifest))?;
+        *self.manifest.write() = Arc::new(manifest);
+        *is_dirty = false;
+        Ok(())
+    }
+
+    /// Records, in memory, an incarnation that a batch header names. Starting therefore needs no
+    /// free space.
+    pub(crate) fn add_incarnation(&self, incarnation: Incarnation) {
+        let mut is_dirty = self.is_manifest_dirty.lock();
+        Arc::make_mut(&mut self.manifest.write()).incarnations.push(incarnation);
+        *is_dirty = true;
+    }
+
+    /// Must precede the publication of a position from which a replay will skip earlier batches.
+    pub fn persist_incarnations(&self) -> Result<(), LogError> {
+        let is_dirty = *self.is_manifest_dirty.lock();
+        if is_dirty { self.update_manifest(|_| ()) } else { Ok(()) }
+    }
+
+    /// Durably sets a property, or removes it if `value` is `None`.
+    pub fn set_property(&self, name: &str, value: Option<&str>) -> Result<(), LogError> {
+        self.update_manifest(|manifest| {
+            match value {
+                Some(value) => manifest.properties.insert(name.into(), value.into()),
+                None => manifest.properties.remove(name),
+            };
+        })
+    }
+
+    /// Lists the next head segment, of about `length` bytes. Only one thread may call this.
+    pub(crate) fn add_head_segment(&self, length: u32, is_cancelled: &AtomicBool) -> Result<(), LogError> {
+        let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
+        let result = self.create_head_file(segment, length, is_cancelled).and_then(|length| {
+            self.update_manifest(|manifest| {
+                manifest.segments.insert(segment, length);
+                manifest.next_head_number += 1;
+            })
+        });
+        if result.as_ref().is_err_and(LogError::is_storage_full) {
+            self.discard_file(segment);
+        }
+        result
+    }
+
+    /// Returns the length of the file.
+    fn create_head_file(
+        &self,
+        segment: SegmentId,
+        mut length: u32,
+        is_cancelled: &AtomicBool,
+    ) -> Result<u32, LogError> {
+        let file_system = &*self.environment.file_system;
+        let path = self.get_segment_path(segment);
+        match self.take_recyclable_file(length)? {
+            Some((old_segment, old_length)) => {
+                let old_path = self.get_segment_path(old_segment);
+                file_system.rename_file(&old_path, &path).with_path("rename", &old_path)?;
+                length = old_length;
+            }
+            None => self.create_zero_filled_file(&path, length, is_cancelled)?,
+        }
+        file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
+        Ok(length)
+    }
+
+    fn take_recyclable_file(&self, length: u32) -> Result<Option<(SegmentId, u32)>, LogError> {
+        loop {
+            let Some((segment, file_length)) = self.recyclable_files.lock().pop() else { return Ok(None) };
+            if (length / 2..=length.saturating_mul(2)).contains(&file_length) {
+                return Ok(Some((segment, file_length)));
+            }
+            self.delete_file(segment)?;
+        }
+    }
+
+    /// Overwriting written blocks needs no metadata update, which halves the time of a sync.
+    fn create_zero_filled_file(
+        &self,
+        path: &Path,
+        length: u32,
+        is_cancelled: &AtomicBool,
+    ) -> Result<(), LogError> {
+        let file = self.environment.file_system.create_file(path).with_path("create", path)?;
+        file.allocate(length.into()).with_path("allocate", path)?;
+        let zeros = vec![0; BACKGROUND_WRITE_SIZE.min(length as usize)];
+        for offset in (0..length as usize).step_by(zeros.len()) {
+            if is_cancelled.load(Ordering::Acquire) {
+                return Err(LogError::Closed);
+            }
+            file.write_at(&zeros[..zeros.len().min(length as usize - offset)], offset as u64)
+                .with_path("write", path)?;
+            file.sync().with_path("sync", path)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn allocate_sealed_id(&self) -> SegmentId {
+        SegmentId::from_sealed_number(self.next_sealed_number.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Lists a sealed segment whose file is complete and synced.
+    pub(crate) fn add_sealed_segment(&self, segment: SegmentId, length: u32) -> Result<(), LogError> {
+        self.environment.file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
+        self.update_manifest(|manifest| {
+            manifest.segments.insert(segment, length);
+            manifest.next_sealed_number = manifest.next_sealed_number.max(segment.get_number() + 1);
+        })
+    }
+
+    /// Atomically removes segments from the log. A head segment must be older than the segment of
+    /// some durable record.
+    pub fn remove_segments(&self, segments: &[SegmentId]) -> Result<(), LogError> {
+        if segments.is_empty() {
+            return Ok(());
+        }
+        let mut removed_files = Vec::new();
+        self.update_manifest(|manifest| {
+            removed_files
+                .extend(segments.iter().filter_map(|segment| manifest.segments.remove_entry(segment)));
+        })?;
+        for (segment, length) in removed_files {
+            self.open_segments.remove(&segment);
+            let mut recyclable_files = self.recyclable_files.lock();
+            if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
+                recyclable_files.push((segment, length));
+            } else {
+                drop(recyclable_files);
+                self.delete_file(segment)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the files that wait to be recycled, and those that a crash left unlisted.
+    pub fn delete_unused_files(&self) -> Result<(), LogError> {
+        let mut segments = std::mem::take(&mut *self.unlisted_files.lock());
+        segments.extend(self.recyclable_files.lock().drain(..).map(|(segment, _)| segment));
+        segments.into_iter().try_for_each(|segment| self.delete_file(segment))
+    }
+
+    pub fn get_recyclable_bytes(&self) -> u64 {
+        self.recyclable_files.lock().iter().map(|(_, length)| u64::from(*length)).sum()
+    }
+
+    fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {
+        let path = self.get_segment_path(segment);
+        self.environment.file_system.remove_file(&path).with_path("delete", &path)
+    }
+
+    /// Deletes a file that was never listed. If that fails, the next startup deletes it.
+    pub(crate) fn discard_file(&self, segment: SegmentId) {
+        if let Err(error) = self.delete_file(segment) {
+            tracing::debug!(%error, "unlisted segment file remains");
+        }
+    }
+
+    pub fn open_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+        let path = self.get_segment_path(segment);
+        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        SegmentReader::new(file, path, segment, self.identity.salt)
+    }
+
+    fn is_listed(&self, segment: SegmentId) -> bool {
+        self.manifest.read().segments.contains_key(&segment)
+    }
+
+    /// Reads synced bytes. Success proves that the segment was still listed after the read, so a
+    /// reader needs no pin: it never sees the new content of a recycled file.
+    pub fn read_at(&self, location: Location, buffer: &mut [u8], mode: ReadMode) -> Result<(), ReadError> {
+        let segment = location.segment;
+        let result = match self.open_segments.get(&segment) {
+            Some(file) => file.read_at(buffer, location.offset.into(), mode),
+            None if mode == ReadMode::CachedOnly => return Err(ReadError::WouldBlock),
+            None => self.environment.file_system.open_for_reading(&self.get_segment_path(segment)).and_then(
+                |file| {
+                    self.open_segments.insert(segment, file.clone());
+                    file.read_at(buffer, location.offset.into(), mode)
+                },
+            ),
+        };
+        if !self.is_listed(segment) {
+            self.open_segments.remove(&segment);
+            return Err(ReadError::SegmentRemoved);
+        }
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(ReadError::WouldBlock),
+            Err(error) => {
+                let path = self.get_segment_path(segment);
+                Err(ReadError::Failed(LogError::from_corruption(&path, location.offset, error)))
+            }
+            Ok(()) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum LogError {
+    #[error("{} holds no store; `xalog init` creates one", .0.display())]
+    NoStore(PathBuf),
+    #[error("{} already holds a store or other files", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("{} is in use by another process", .0.display())]
+    InUse(PathBuf),
+    #[error("{} has format version {found}, which is newer than the supported version {supported}", .path.display())]
+    NewerFormat { path: PathBuf, found: u32, supported: u32 },
+    #[error("corruption in {} at offset {offset}: {reason}", .path.display())]
+    Corrupted { path: PathBuf, offset: u64, reason: String },
+    #[error("cannot {action} {}: {cause}", .path.display())]
+    Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    #[error("the log is closed")]
+    Closed,
+}
+
+impl LogError {
+    pub fn from_corruption(path: &Path, offset: impl Into<u64>, reason: impl ToString) -> Self {
+        Self::Corrupted { path: path.into(), offset: offset.into(), reason: reason.to_string() }
+    }
+
+    pub fn get_io_kind(&self) -> Option<io::ErrorKind> {
+        match self {
+            Self::Io { cause, .. } => Some(cause.kind()),
+            _ => None,
+        }
+    }
+
+    /// The operation had no effect, and may be repeated once the volume has free space.
+    pub fn is_storage_full(&self) -> bool {
+        matches!(self.get_io_kind(), Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    }
+}
+
+/// Adds the action and the path to an I/O error.
+pub trait IoContext<T> {
+    fn with_path(self, action: &'static str, path: &Path) -> Result<T, LogError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, action: &'static str, path: &Path) -> Result<T, LogError> {
+        self.map_err(|cause| LogError::Io { action, path: path.into(), cause: Arc::new(cause) })
+    }
+}

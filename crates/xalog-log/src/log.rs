@@ -1,0 +1,246 @@
+//! The writable log: the interface of appenders. `writer` holds the threads behind it.
+
+use std::{
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    batch::BLOCK_SIZE,
+    directory::LogDirectory,
+    error::LogError,
+    manifest::{Incarnation, StoreId},
+    queue::{Appended, BatchQueue},
+    record::RecordBuffer,
+    recovery::LogEnd,
+    segment::{Location, LogPosition, SegmentId},
+    statistics::LogStatistics,
+    watermark::Watermark,
+    writer,
+};
+
+pub const MIN_SEGMENT_SIZE: u64 = 4 * BLOCK_SIZE as u64;
+/// Leaves room in 32-bit offsets for a record that extends its segment.
+pub const MAX_SEGMENT_SIZE: u64 = 1 << 30;
+const INITIAL_SEGMENT_SIZE: u64 = 4 << 20;
+
+#[derive(Clone, Debug)]
+pub struct LogOptions {
+    /// The size that segments grow to, from [`MIN_SEGMENT_SIZE`] to [`MAX_SEGMENT_SIZE`]. A small,
+    /// quiet log uses smaller ones.
+    pub segment_size: u64,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { segment_size: 64 << 20 }
+    }
+}
+
+pub(crate) struct WriterState {
+    pub queue: BatchQueue,
+    pub is_writer_idle: bool,
+    /// The last batch has records, so no later header records its sync yet.
+    pub needs_marker: bool,
+    /// The end of the last synced batch.
+    pub synced_end: Location,
+    pub statistics: LogStatistics,
+}
+
+pub(crate) struct Shared {
+    pub directory: Arc<LogDirectory>,
+    pub incarnation: u64,
+    pub state: Mutex<WriterState>,
+    pub durable: Watermark,
+    pub pending_bytes: AtomicU64,
+    /// Set by [`Log::limit_segment_size`].
+    pub segment_size_limit: AtomicU64,
+    /// The size for new segments.
+    pub target_segment_size: AtomicU64,
+    pub min_segment_size: u64,
+    pub max_segment_size: u64,
+    /// The writer or the segment allocator is waiting for free space.
+    pub is_out_of_space: AtomicBool,
+    pub is_closing: AtomicBool,
+    pub writer_signal: Notify,
+    pub allocator_signal: Notify,
+    /// Each background task holds a receiver, so `closed` reports that all have ended.
+    pub running_tasks: watch::Sender<()>,
+}
+
+impl Shared {
+    /// A segment that is not listed yet will have at least the minimum size or be extended to it.
+    pub fn get_segment_length(&self, segment: SegmentId) -> usize {
+        get_segment_length(&self.directory, segment, self.min_segment_size)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.is_closing.load(Ordering::Acquire)
+    }
+
+    pub fn begin_closing(&self) {
+        self.is_closing.store(true, Ordering::Release);
+        self.writer_signal.notify_one();
+        self.allocator_signal.notify_one();
+    }
+}
+
+fn get_segment_length(directory: &LogDirectory, segment: SegmentId, default_length: u64) -> usize {
+    directory.get_manifest().segments.get(&segment).map_or(default_length as usize, |length| *length as usize)
+}
+
+/// Dropping the log stops its threads; [`Log::close`] also waits for them.
+pub struct Log(Arc<Shared>);
+
+impl Log {
+    pub(crate) fn start(
+        directory: Arc<LogDirectory>,
+        options: LogOptions,
+        end: LogEnd,
+    ) -> Result<Self, LogError> {
+        let max_segment_size = options.segment_size.clamp(MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE);
+        let min_segment_size =
+            max_segment_size.min(INITIAL_SEGMENT_SIZE) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
+        if !directory.get_manifest().segments.contains_key(&end.next_batch.segment) {
+            directory.add_head_segment(min_segment_size as u32, &AtomicBool::new(false))?;
+        }
+        let previous_incarnation =
+            directory.get_manifest().incarnations.last().map_or(0, |incarnation| incarnation.id);
+        let incarnation = ((previous_incarnation >> 32) + 1) << 32
+            | directory.environment.scheduler.generate_random() >> 32;
+        let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
+        let shared = Arc::new(Shared {
+            directory,
+            incarnation,
+            state: Mutex::new(WriterState {
+                queue: BatchQueue::new(end.position, end.next_batch, segment_length),
+                is_writer_idle: false,
+                needs_marker: false,
+                synced_end: end.next_batch,
+                statistics: LogStatistics::default(),
+            }),
+            durable: Watermark::new(end.position.sequence),
+            pending_bytes: AtomicU64::new(0),
+            segment_size_limit: AtomicU64::new(u64::MAX),
+            target_segment_size: AtomicU64::new(min_segment_size),
+            min_segment_size,
+            max_segment_size,
+            is_out_of_space: AtomicBool::new(false),
+            is_closing: AtomicBool::new(false),
+            writer_signal: Notify::new(),
+            allocator_signal: Notify::new(),
+            running_tasks: watch::Sender::new(()),
+        });
+        writer::write_first_marker(&shared)?;
+        shared
+            .directory
+            .add_incarnation(Incarnation { id: incarnation, first_sequence: end.position.sequence + 1 });
+        writer::spawn_tasks(&shared);
+        Ok(Self(shared))
+    }
+
+    /// Orders the record in the log. Never waits for I/O.
+    pub fn append(&self, record: &RecordBuffer) -> Appended {
+        let shared = &*self.0;
+        let mut state = shared.state.lock();
+        let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
+        shared.pending_bytes.fetch_add(record.get_length() as u64, Ordering::Relaxed);
+        let was_writer_idle = std::mem::take(&mut state.is_writer_idle);
+        drop(state);
+        if was_writer_idle {
+            shared.writer_signal.notify_one();
+        }
+        appended
+    }
+
+    /// The position after the last record appended, which may not be durable yet.
+    pub fn get_end_position(&self) -> LogPosition {
+        self.0.state.lock().queue.position
+    }
+
+    pub fn get_durable_sequence(&self) -> u64 {
+        self.0.durable.get_sequence()
+    }
+
+    /// Fails if the log closes or a write or sync fails first. A failure is final.
+    pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
+        self.0.durable.wait_for(sequence).await
+    }
+
+    /// Returns [`LogError::Closed`] after an orderly close.
+    pub async fn wait_for_failure(&self) -> LogError {
+        self.0.durable.wait_for(u64::MAX).await.expect_err("no record has the highest sequence number")
+    }
+
+    pub fn get_directory(&self) -> &Arc<LogDirectory> {
+        &self.0.directory
+    }
+
+    pub fn get_store_id(&self) -> StoreId {
+        self.0.directory.identity.store_id
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.0.incarnation
+    }
+
+    /// Includes the empty head segments that are allocated ahead of the writer.
+    pub fn list_segments(&self) -> Vec<SegmentId> {
+        self.get_manifest().segments.keys().copied().collect()
+    }
+
+    /// Bytes of records that are appended but not synced. The caller bounds them.
+    pub fn get_pending_bytes(&self) -> u64 {
+        self.0.pending_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_target_segment_size(&self) -> u64 {
+        self.0.target_segment_size.load(Ordering::Relaxed)
+    }
+
+    /// Makes new segments smaller than their usual size, as the volume fills up.
+    pub fn limit_segment_size(&self, size: u64) {
+        self.0.segment_size_limit.store(size, Ordering::Relaxed);
+    }
+
+    /// The end of the last synced batch. Bytes of head segments from here on cannot be read yet.
+    pub fn get_synced_end(&self) -> Location {
+        self.0.state.lock().synced_end
+    }
+
+    /// Whether the next head segment cannot be allocated because the volume is full.
+    pub fn is_out_of_space(&self) -> bool {
+        self.0.is_out_of_space.load(Ordering::Relaxed)
+    }
+
+    pub fn get_statistics(&self) -> LogStatistics {
+        self.0.state.lock().statistics.clone()
+    }
+
+    /// Syncs what is appended, stops the threads and unlocks the directory.
+    pub async fn close(&self) {
+        self.0.begin_closing();
+        self.0.running_tasks.closed().await;
+        self.0.directory.unlock();
+    }
+}
+
+impl Deref for Log {
+    type Target = LogDirectory;
+
+    fn deref(&self) -> &LogDirectory {
+        &self.0.directory
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.0.begin_closing();
+    }
+}

@@ -1,0 +1,72 @@
+//! The store's identity, and the manifest that lists its segments.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::segment::SegmentId;
+
+pub const IDENTITY_FILE_NAME: &str = "identity";
+pub const MANIFEST_FILE_NAME: &str = "manifest";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StoreId(pub [u8; 16]);
+
+impl fmt::Display for StoreId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for StoreId {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+/// Written once, when the log is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub store_id: StoreId,
+    /// Never sent to clients, so that no stored value can imitate a batch header.
+    pub salt: u64,
+}
+
+/// One start of the process. It wrote the records from `first_sequence` up to the next incarnation's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// A counter in the high 32 bits. The low 32 bits are random, so that a restored copy of the
+    /// log does not repeat an ID that the original used.
+    pub id: u64,
+    pub first_sequence: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub store_id: StoreId,
+    /// Every segment, with the length that its file had when it was listed.
+    pub segments: BTreeMap<SegmentId, u32>,
+    pub next_head_number: u64,
+    pub next_sealed_number: u64,
+    /// Every record up to this one was synced before this manifest was written.
+    pub synced_sequence: u64,
+    /// Oldest first. Batch headers name any incarnations that started after the last manifest write.
+    pub incarnations: Vec<Incarnation>,
+    /// Durable settings of the log's user.
+    pub properties: BTreeMap<String, String>,
+}
+
+impl Manifest {
+    /// Whether the log contains the history that `incarnation_id` had written up to `sequence`.
+    pub fn contains_point(&self, incarnation_id: u64, sequence: u64, last_sequence: u64) -> bool {
+        self.incarnations.iter().position(|incarnation| incarnation.id == incarnation_id).is_some_and(
+            |index| {
+                self.incarnations
+                    .get(index + 1)
+                    .map_or(sequence <= last_sequence, |next| sequence < next.first_sequence)
+            },
+        )
+    }
+}

@@ -1,0 +1,65 @@
+//! Small checksummed files that are replaced atomically: the identity, the manifest and checkpoints.
+//!
+//! Layout: magic (8 bytes), format version (4), a postcard value, CRC-32C of all before it (4).
+
+use std::{io, path::Path};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    error::{IoContext, LogError},
+    file_system::{FileSystem, ReadMode},
+};
+
+/// The version of everything in a data directory.
+pub const FORMAT_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"xalog\0\r\n";
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+    let mut bytes = postcard::to_extend(value, header).expect("encoding into memory cannot fail");
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    bytes
+}
+
+/// `path` only labels errors.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, LogError> {
+    let corrupted = |reason: &str| LogError::from_corruption(path, 0u64, reason);
+    let (content, checksum) = bytes.split_last_chunk::<4>().ok_or_else(|| corrupted("file is truncated"))?;
+    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
+        return Err(corrupted("file checksum mismatch"));
+    }
+    let (version, body) = content
+        .strip_prefix(MAGIC)
+        .and_then(<[u8]>::split_first_chunk::<4>)
+        .ok_or_else(|| corrupted("not a xalog file"))?;
+    let found = u32::from_le_bytes(*version);
+    if found > FORMAT_VERSION {
+        return Err(LogError::NewerFormat { path: path.into(), found, supported: FORMAT_VERSION });
+    }
+    postcard::from_bytes(body).map_err(|error| corrupted(&format!("undecodable content: {error}")))
+}
+
+/// Returns `None` if the file does not exist.
+pub fn read<T: DeserializeOwned>(file_system: &dyn FileSystem, path: &Path) -> Result<Option<T>, LogError> {
+    let file = match file_system.open_for_reading(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.with_path("open", path)?,
+    };
+    let mut bytes = vec![0; file.get_length().with_path("read", path)? as usize];
+    file.read_at(&mut bytes, 0, ReadMode::Blocking).with_path("read", path)?;
+    decode(&bytes, path).map(Some)
+}
+
+/// Durably replaces the file at `path`. An error for which [`LogError::is_storage_full`] holds
+/// leaves the old content; after any other, a crash may leave either.
+pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
+    let temporary_path = path.with_extension("tmp");
+    let file = file_system.create_file(&temporary_path).with_path("create", &temporary_path)?;
+    file.write_at(bytes, 0).with_path("write", &temporary_path)?;
+    file.sync().with_path("sync", &temporary_path)?;
+    file_system.rename_file(&temporary_path, path).with_path("rename", &temporary_path)?;
+    let directory = path.parent().expect("a file path has a parent");
+    // The rename has happened, so even ENOSPC must not read as "no effect".
+    file_system.sync_directory(directory).map_err(io::Error::other).with_path("sync", directory)
+}

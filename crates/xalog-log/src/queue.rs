@@ -1,0 +1,94 @@
+//! The batches that are not written yet. Appending fixes a record's sequence number and location.
+
+use std::{collections::VecDeque, mem};
+
+use crate::{
+    batch::{BLOCK_SIZE, BatchBuilder},
+    record::RecordBuffer,
+    segment::{Location, LogPosition, SegmentId},
+};
+
+/// Bounds the latency of one sync and the size of a torn tail. A larger record is a batch by itself.
+const MAX_BATCH_BODY_LENGTH: usize = 4 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Appended {
+    pub sequence: u64,
+    pub location: Location,
+}
+
+pub(crate) struct BatchQueue {
+    closed_batches: VecDeque<BatchBuilder>,
+    open_batch: BatchBuilder,
+    /// The length of the open batch's segment.
+    segment_length: usize,
+    /// The last record appended.
+    pub position: LogPosition,
+    /// The buffer of the last batch written.
+    pub spare_buffer: Vec<u8>,
+}
+
+impl BatchQueue {
+    pub fn new(position: LogPosition, next_batch: Location, segment_length: usize) -> Self {
+        Self {
+            closed_batches: VecDeque::new(),
+            open_batch: BatchBuilder::new(next_batch, position.sequence + 1, Vec::new()),
+            segment_length,
+            position,
+            spare_buffer: Vec::new(),
+        }
+    }
+
+    pub fn get_open_segment(&self) -> SegmentId {
+        self.open_batch.start.segment
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.closed_batches.is_empty() && self.open_batch.get_body_length() == 0
+    }
+
+    pub fn push_record(
+        &mut self,
+        record: &RecordBuffer,
+        get_segment_length: impl Fn(SegmentId) -> usize,
+    ) -> Appended {
+        let body_length = self.open_batch.get_body_length();
+        if body_length > 0 && body_length + record.get_length() > MAX_BATCH_BODY_LENGTH {
+            self.close_batch(false, &get_segment_length);
+        }
+        // A record never spans segments. One that is larger than a segment extends an empty one.
+        let is_segment_empty = self.open_batch.start.offset == 0 && self.open_batch.get_body_length() == 0;
+        if !is_segment_empty && self.open_batch.get_end_offset(record.get_length()) > self.segment_length {
+            self.close_batch(true, &get_segment_length);
+        }
+        let sequence = self.position.sequence + 1;
+        self.position = LogPosition { sequence, batch: self.open_batch.start };
+        Appended { sequence, location: self.open_batch.push_record(record, sequence) }
+    }
+
+    /// Queues the open batch, even if it is empty.
+    pub fn close_batch(&mut self, ends_segment: bool, get_segment_length: impl Fn(SegmentId) -> usize) {
+        let end_offset = self.open_batch.get_end_offset(0);
+        let mut next_start = Location { segment: self.get_open_segment(), offset: end_offset as u32 };
+        if ends_segment || end_offset + BLOCK_SIZE > self.segment_length {
+            self.open_batch.ends_segment = true;
+            next_start = Location { segment: next_start.segment.get_successor(), offset: 0 };
+            self.segment_length = get_segment_length(next_start.segment);
+        }
+        let next_batch =
+            BatchBuilder::new(next_start, self.position.sequence + 1, mem::take(&mut self.spare_buffer));
+        self.closed_batches.push_back(mem::replace(&mut self.open_batch, next_batch));
+    }
+
+    /// Returns the oldest batch and the last sequence number that its sync makes durable.
+    pub fn pop_batch(
+        &mut self,
+        get_segment_length: impl Fn(SegmentId) -> usize,
+    ) -> Option<(BatchBuilder, u64)> {
+        if self.closed_batches.is_empty() && self.open_batch.get_body_length() > 0 {
+            self.close_batch(false, get_segment_length);
+        }
+        let batch = self.closed_batches.pop_front()?;
+        Some((batch, self.closed_batches.front().unwrap_or(&self.open_batch).first_sequence - 1))
+    }
+}

@@ -1,0 +1,184 @@
+//! Sequential reading of one segment.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crate::{
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
+    error::{IoContext, LogError},
+    file_system::{File, ReadMode},
+    record::Record,
+    segment::{Location, SegmentId},
+};
+
+const READ_SIZE: usize = 1 << 20;
+
+pub struct Batch<'a> {
+    pub header: BatchHeader,
+    pub location: Location,
+    /// The whole batch, with its header and padding.
+    pub bytes: &'a [u8],
+    path: &'a Path,
+}
+
+impl<'a> Batch<'a> {
+    fn get_body(&self) -> &'a [u8] {
+        &self.bytes[BATCH_HEADER_SIZE..][..self.header.body_length as usize]
+    }
+
+    /// Whether every byte of every record, payloads included, is as it was written.
+    pub fn is_intact(&self) -> bool {
+        crc32c::crc32c(self.get_body()) == self.header.body_checksum
+    }
+
+    /// Ends after the first error.
+    pub fn parse_records(&self) -> impl Iterator<Item = Result<Record<'a>, LogError>> + use<'a> {
+        let (mut rest, path) = (self.get_body(), self.path);
+        let mut location = self.location.advance_by(BATCH_HEADER_SIZE as u32);
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                return None;
+            }
+            let result = Record::parse(rest, location, path);
+            let length = result.as_ref().map_or(rest.len() as u32, Record::get_length);
+            rest = &rest[length as usize..];
+            location = location.advance_by(length);
+            Some(result)
+        })
+    }
+}
+
+/// What follows an offset at which no complete batch starts.
+pub(crate) struct Remainder {
+    /// A batch starts later in the segment, so the one at the offset had been synced.
+    pub has_later_batch: bool,
+    /// The end of the last block that belongs to a batch of this segment.
+    pub written_end: u32,
+}
+
+pub struct SegmentReader {
+    file: Arc<dyn File>,
+    path: PathBuf,
+    segment: SegmentId,
+    tag: SegmentTag,
+    /// Rounded down to whole blocks.
+    file_length: usize,
+    /// Holds `buffered_length` bytes of the file from `buffer_offset`.
+    buffer: Vec<u8>,
+    buffer_offset: usize,
+    buffered_length: usize,
+    /// For [`Self::read_next_batch`]; `None` after the last batch.
+    next_offset: Option<u32>,
+}
+
+impl SegmentReader {
+    pub(crate) fn new(
+        file: Arc<dyn File>,
+        path: PathBuf,
+        segment: SegmentId,
+        salt: u64,
+    ) -> Result<Self, LogError> {
+        let file_length = file.get_length().with_path("read", &path)?.min(u32::MAX.into()) as usize;
+        Ok(Self {
+            file,
+            path,
+            segment,
+            tag: SegmentTag::new(salt, segment),
+            file_length: file_length - file_length % BLOCK_SIZE,
+            buffer: Vec::new(),
+            buffer_offset: 0,
+            buffered_length: 0,
+            next_offset: Some(0),
+        })
+    }
+
+    pub fn get_file_length(&self) -> usize {
+        self.file_length
+    }
+
+    /// Buffers `length` bytes at `offset` and up to `read_size` in all. Returns their index in the
+    /// buffer, or `None` if the file ends first.
+    fn load_range(
+        &mut self,
+        offset: usize,
+        length: usize,
+        read_size: usize,
+    ) -> Result<Option<usize>, LogError> {
+        if offset + length > self.file_length {
+            return Ok(None);
+        }
+        let buffered_end = self.buffer_offset + self.buffered_length;
+        if offset < self.buffer_offset || offset + length > buffered_end {
+            let mut kept_length = 0;
+            if (self.buffer_offset..buffered_end).contains(&offset) {
+                kept_length = buffered_end - offset;
+                self.buffer.copy_within(offset - self.buffer_offset..self.buffered_length, 0);
+            }
+            let new_length = length.max(kept_length + read_size).min(self.file_length - offset);
+            self.buffer.resize(new_length.max(self.buffer.len()), 0);
+            (self.buffer_offset, self.buffered_length) = (offset, 0);
+            self.file
+                .read_at(
+                    &mut self.buffer[kept_length..new_length],
+                    (offset + kept_length) as u64,
+                    ReadMode::Blocking,
+                )
+                .with_path("read", &self.path)?;
+            self.buffered_length = new_length;
+        }
+        Ok(Some(offset - self.buffer_offset))
+    }
+
+    fn load_header(&mut self, offset: u32, read_size: usize) -> Result<Option<BatchHeader>, LogError> {
+        let index = self.load_range(offset as usize, BLOCK_SIZE, read_size)?;
+        Ok(index.and_then(|index| BatchHeader::parse(&self.buffer[index..], self.tag, offset)))
+    }
+
+    /// Reads one block only. Returns `None` unless a valid header is at `offset`.
+    pub fn read_header(&mut self, offset: u32) -> Result<Option<BatchHeader>, LogError> {
+        self.load_header(offset, BLOCK_SIZE)
+    }
+
+    /// Returns `None` unless a valid header is at `offset` and the file holds its whole batch.
+    pub fn read_batch(&mut self, offset: u32) -> Result<Option<Batch<'_>>, LogError> {
+        let Some(header) = self.load_header(offset, READ_SIZE)? else { return Ok(None) };
+        let length = header.get_batch_length();
+        Ok(self.load_range(offset as usize, length, READ_SIZE)?.map(|index| Batch {
+            header,
+            location: Location { segment: self.segment, offset },
+            bytes: &self.buffer[index..index + length],
+            path: &self.path,
+        }))
+    }
+
+    /// Iterates over a segment that is known to be complete, so that a missing batch is corruption.
+    pub fn read_next_batch(&mut self) -> Result<Option<Batch<'_>>, LogError> {
+        let Some(offset) = self.next_offset else { return Ok(None) };
+        let Some(header) = self.read_batch(offset)?.map(|batch| batch.header) else {
+            return Err(LogError::from_corruption(&self.path, offset, "batch header is damaged or missing"));
+        };
+        self.next_offset = (!header.ends_segment).then(|| offset + header.get_batch_length() as u32);
+        self.read_batch(offset)
+    }
+
+    pub(crate) fn scan_remainder(&mut self, start_offset: u32) -> Result<Remainder, LogError> {
+        let mut remainder = Remainder { has_later_batch: false, written_end: start_offset };
+        let mut offset = start_offset;
+        while let Some(index) = self.load_range(offset as usize, BLOCK_SIZE, READ_SIZE)? {
+            let block = &self.buffer[index..index + BLOCK_SIZE];
+            if self.tag.is_in_block(block) {
+                let header = BatchHeader::parse(block, self.tag, offset);
+                if offset > start_offset && header.is_some() {
+                    remainder.has_later_batch = true;
+                    break;
+                }
+                let end = offset as usize + header.map_or(BLOCK_SIZE, |header| header.get_batch_length());
+                remainder.written_end = remainder.written_end.max(end.min(self.file_length) as u32);
+            }
+            offset += BLOCK_SIZE as u32;
+        }
+        Ok(remainder)
+    }
+}

@@ -1,0 +1,116 @@
+//! Record framing.
+//!
+//! A record's checksum covers its frame and metadata but not its payload. The payload holds values
+//! that carry their own checksums, so that a damaged value does not make its neighbours unreadable.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{error::LogError, segment::Location};
+
+/// Checksum (4), metadata length (4), payload length (4), sequence number (8).
+pub const RECORD_HEADER_SIZE: usize = 20;
+
+pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
+    u32::from_le_bytes(bytes[offset..offset + 4].try_into().expect("the slice has 4 bytes"))
+}
+
+pub(crate) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
+    u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
+}
+
+/// A record that is encoded before the log's mutex is taken. It lacks only its sequence number.
+pub struct RecordBuffer {
+    /// Metadata, then payload.
+    bytes: Vec<u8>,
+    metadata_length: usize,
+    metadata_checksum: u32,
+}
+
+impl RecordBuffer {
+    /// Encodes `metadata` with postcard. `capacity` is a hint for the size of the whole record.
+    pub fn encode(metadata: &impl Serialize, capacity: usize) -> Self {
+        let bytes = Vec::with_capacity(capacity);
+        Self::from_metadata(postcard::to_extend(metadata, bytes).expect("encoding into memory cannot fail"))
+    }
+
+    pub fn from_metadata(bytes: Vec<u8>) -> Self {
+        Self { metadata_length: bytes.len(), metadata_checksum: crc32c::crc32c(&bytes), bytes }
+    }
+
+    pub fn extend_payload(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// The distance from the start of the record to its payload.
+    pub fn get_payload_offset(&self) -> u32 {
+        (RECORD_HEADER_SIZE + self.metadata_length) as u32
+    }
+
+    pub fn get_length(&self) -> usize {
+        RECORD_HEADER_SIZE + self.bytes.len()
+    }
+
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>, sequence: u64) {
+        let mut header = [0; RECORD_HEADER_SIZE];
+        header[4..8].copy_from_slice(&(self.metadata_length as u32).to_le_bytes());
+        header[8..12].copy_from_slice(&((self.bytes.len() - self.metadata_length) as u32).to_le_bytes());
+        header[12..].copy_from_slice(&sequence.to_le_bytes());
+        let checksum = crc32c::crc32c_append(self.metadata_checksum, &header[4..]);
+        header[..4].copy_from_slice(&checksum.to_le_bytes());
+        output.extend_from_slice(&header);
+        output.extend_from_slice(&self.bytes);
+    }
+}
+
+/// A record read from a segment. Its metadata is verified; its payload is not.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    pub sequence: u64,
+    pub location: Location,
+    pub metadata: &'a [u8],
+    pub payload: &'a [u8],
+    /// The segment file, for error messages.
+    pub path: &'a Path,
+}
+
+impl<'a> Record<'a> {
+    /// Parses the record at the start of `bytes`, which were read from `location`.
+    pub fn parse(bytes: &'a [u8], location: Location, path: &'a Path) -> Result<Self, LogError> {
+        let corrupted = |reason| LogError::from_corruption(path, location.offset, reason);
+        let truncated = || corrupted("record extends past the end of its batch");
+        let (header, rest) = bytes.split_at_checked(RECORD_HEADER_SIZE).ok_or_else(truncated)?;
+        let (metadata, rest) = rest.split_at_checked(read_u32(header, 4) as usize).ok_or_else(truncated)?;
+        let payload = rest.get(..read_u32(header, 8) as usize).ok_or_else(truncated)?;
+        if crc32c::crc32c_append(crc32c::crc32c(metadata), &header[4..]) != read_u32(header, 0) {
+            return Err(corrupted("record checksum mismatch"));
+        }
+        Ok(Self { sequence: read_u64(header, 12), location, metadata, payload, path })
+    }
+
+    /// The inverse of [`RecordBuffer::encode`].
+    pub fn decode<T: Deserialize<'a>>(&self) -> Result<T, LogError> {
+        postcard::from_bytes(self.metadata)
+            .map_err(|error| self.to_error(format!("undecodable record: {error}")))
+    }
+
+    pub fn to_error(&self, reason: impl ToString) -> LogError {
+        LogError::from_corruption(self.path, self.location.offset, reason)
+    }
+
+    pub fn to_buffer(&self) -> RecordBuffer {
+        let mut buffer = RecordBuffer::from_metadata(self.metadata.to_vec());
+        buffer.extend_payload(self.payload);
+        buffer
+    }
+
+    /// The distance from the start of the record to its payload.
+    pub fn get_payload_offset(&self) -> u32 {
+        (RECORD_HEADER_SIZE + self.metadata.len()) as u32
+    }
+
+    pub fn get_length(&self) -> u32 {
+        self.get_payload_offset() + self.payload.len() as u32
+    }
+}

@@ -1,0 +1,263 @@
+//! Opening a log: replaying its head segments, and telling a torn tail from corruption.
+
+use std::{
+    ops::Bound,
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+};
+
+use crate::{
+    directory::LogDirectory,
+    error::{IoContext, LogError},
+    file_system::ReadMode,
+    log::{Log, LogOptions},
+    manifest::{Incarnation, Manifest},
+    metadata_file,
+    reader::{Batch, SegmentReader},
+    record::Record,
+    scheduler::Environment,
+    segment::{Location, LogPosition, SegmentId},
+};
+
+/// Bytes after the last complete batch that belong to a batch whose sync is not on record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TornTail {
+    pub location: Location,
+    pub length: u32,
+}
+
+/// Where a replay ended.
+#[derive(Clone, Copy, Debug)]
+pub struct LogEnd {
+    /// The last record.
+    pub position: LogPosition,
+    /// Where the next batch goes.
+    pub next_batch: Location,
+    pub torn_tail: Option<TornTail>,
+    pub replayed_bytes: u64,
+}
+
+/// A locked log that is not yet writable. Nothing changes on disk before [`Self::start`].
+pub struct RecoveringLog {
+    directory: Arc<LogDirectory>,
+    options: LogOptions,
+    end: Option<LogEnd>,
+}
+
+impl RecoveringLog {
+    pub fn open(environment: &Environment, directory: &Path, options: LogOptions) -> Result<Self, LogError> {
+        Ok(Self { directory: Arc::new(LogDirectory::open(environment, directory)?), options, end: None })
+    }
+
+    pub fn get_directory(&self) -> &Arc<LogDirectory> {
+        &self.directory
+    }
+
+    /// Calls `visitor` on every durable record after `from`, in order. `None` replays every head
+    /// segment that is still listed.
+    pub fn replay<E: From<LogError>>(
+        &mut self,
+        from: Option<LogPosition>,
+        mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<LogEnd, E> {
+        let manifest = self.directory.get_manifest();
+        let mut replay = Replay {
+            directory: &self.directory,
+            manifest: &manifest,
+            skipped_sequence: from.map_or(0, |position| position.sequence),
+            next_sequence: from.is_none_or(|position| position == LogPosition::START).then_some(1),
+            last_incarnation: manifest.incarnations.last().map_or(0, |incarnation| incarnation.id),
+            end: LogEnd {
+                position: from.unwrap_or(LogPosition::START),
+                next_batch: from.unwrap_or(LogPosition::START).batch,
+                torn_tail: None,
+                replayed_bytes: 0,
+            },
+        };
+        loop {
+            let segment = replay.end.next_batch.segment;
+            if manifest.segments.contains_key(&segment) {
+                if !replay.replay_segment(&mut visitor)? {
+                    break;
+                }
+            } else if segment.get_number() >= manifest.next_head_number {
+                // The crash came before this segment was listed, so nothing was written to it.
+                break;
+            } else if let (None, Some(next_segment)) = (from, list_later_heads(&manifest, segment).next()) {
+                // The cleaner removed the segments in between.
+                replay.end.next_batch = Location { segment: next_segment, offset: 0 };
+                replay.next_sequence = None;
+            } else {
+                return Err(replay
+                    .to_error("the replay needs this segment, but the manifest does not list it")
+                    .into());
+            }
+        }
+        let required_sequence = manifest.synced_sequence.max(replay.skipped_sequence);
+        if replay.next_sequence.is_none_or(|next_sequence| next_sequence <= required_sequence) {
+            return Err(replay
+                .to_error(format!("the log ends before synced record {required_sequence}"))
+                .into());
+        }
+        Ok(*self.end.insert(replay.end))
+    }
+
+    /// Cuts off a torn tail, and starts a new incarnation after the last [`Self::replay`]. The
+    /// incarnation is durable when this returns.
+    pub fn start(self) -> Result<Log, LogError> {
+        let end = self.end.expect("replay precedes start");
+        self.directory.synced_sequence.store(end.position.sequence, Ordering::Release);
+        self.directory.delete_unused_files()?;
+        if let Some(torn_tail) = end.torn_tail {
+            self.cut_torn_tail(torn_tail)?;
+        }
+        Log::start(self.directory, self.options, end)
+    }
+
+    /// The bytes are saved because media damage to the very last batch looks the same.
+    fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
+        let file_system = &*self.directory.environment.file_system;
+        let path = self.directory.get_segment_path(location.segment);
+        let file = file_system.open_for_writing(&path).with_path("open", &path)?;
+        let mut bytes = vec![0; length as usize];
+        file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking).with_path("read", &path)?;
+        let copy_path =
+            path.with_extension(format!("{}-{:08x}.torn", location.offset, crc32c::crc32c(&bytes)));
+        let saved_to = match metadata_file::replace(file_system, &copy_path, &bytes) {
+            Ok(()) => copy_path.display().to_string(),
+            Err(error) if error.is_storage_full() => "nowhere, because the volume is full".into(),
+            Err(error) => return Err(error),
+        };
+        tracing::warn!(path = %path.display(), offset = location.offset, length, saved_to, "cut off an incomplete batch at the end of the log");
+        bytes.fill(0);
+        file.write_at(&bytes, location.offset.into()).with_path("write", &path)?;
+        file.sync().with_path("sync", &path)
+    }
+}
+
+fn list_later_heads(manifest: &Manifest, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
+    let later_segments = manifest.segments.range((Bound::Excluded(segment), Bound::Unbounded));
+    later_segments.map(|(segment, _)| *segment).filter(|segment| segment.is_head())
+}
+
+struct Replay<'a> {
+    directory: &'a LogDirectory,
+    manifest: &'a Manifest,
+    /// Records up to this one are not passed to the visitor.
+    skipped_sequence: u64,
+    /// `None` at a batch that is known to be synced, but whose predecessor was not read.
+    next_sequence: Option<u64>,
+    last_incarnation: u64,
+    end: LogEnd,
+}
+
+impl Replay<'_> {
+    fn to_error(&self, reason: impl ToString) -> LogError {
+        let Location { segment, offset } = self.end.next_batch;
+        LogError::from_corruption(&self.directory.get_segment_path(segment), offset, reason)
+    }
+
+    /// Returns whether the log continues in the next segment.
+    fn replay_segment<E: From<LogError>>(
+        &mut self,
+        visitor: &mut impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let segment = self.end.next_batch.segment;
+        let mut reader = self.open_synced_reader(segment)?;
+        loop {
+            let offset = self.end.next_batch.offset;
+            if !reader.read_batch(offset)?.is_some_and(|batch| batch.is_intact()) {
+                let remainder = reader.scan_remainder(offset)?;
+                if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere()? {
+                    let length = remainder.written_end - offset;
+                    self.end.torn_tail =
+                        (length > 0).then_some(TornTail { location: self.end.next_batch, length });
+                    return Ok(false);
+                }
+                // The batch was synced. If only payload bytes are damaged, its records still parse.
+            }
+            let batch = reader
+                .read_batch(offset)?
+                .ok_or_else(|| self.to_error("synced batch is damaged or missing"))?;
+            self.replay_batch(&batch, visitor)?;
+            if batch.header.ends_segment {
+                self.end.next_batch = Location { segment: segment.get_successor(), offset: 0 };
+                return Ok(true);
+            }
+            self.end.next_batch.offset += batch.bytes.len() as u32;
+        }
+    }
+
+    /// After a process crash the tail may be in the page cache only. After a failed sync the cache
+    /// may hold pages that will never reach the device. Syncing and then evicting covers both.
+    fn open_synced_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+        let path = self.directory.get_segment_path(segment);
+        let file = self.directory.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        // A batch in the next segment proves that this one is synced to its end.
+        let successor = segment.get_successor();
+        if !(self.manifest.segments.contains_key(&successor) && self.is_segment_used(successor)?) {
+            file.sync().with_path("sync", &path)?;
+            file.drop_cache().with_path("evict", &path)?;
+        }
+        let reader = SegmentReader::new(file, path, segment, self.directory.identity.salt)?;
+        let (length, listed_length) = (reader.get_file_length(), self.manifest.segments[&segment]);
+        if length < listed_length as usize {
+            return Err(
+                self.to_error(format!("file has {length} bytes, but the manifest lists {listed_length}"))
+            );
+        }
+        Ok(reader)
+    }
+
+    fn is_segment_used(&self, segment: SegmentId) -> Result<bool, LogError> {
+        Ok(self.directory.open_reader(segment)?.read_header(0)?.is_some())
+    }
+
+    /// Whether the caller's position, the manifest or a later segment proves that the batch at
+    /// `next_batch` was synced.
+    fn is_sync_recorded_elsewhere(&self) -> Result<bool, LogError> {
+        if self.next_sequence.is_none_or(|sequence| sequence <= self.manifest.synced_sequence) {
+            return Ok(true);
+        }
+        for segment in list_later_heads(self.manifest, self.end.next_batch.segment) {
+            if self.is_segment_used(segment)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn replay_batch<E: From<LogError>>(
+        &mut self,
+        batch: &Batch<'_>,
+        visitor: &mut impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let first_sequence = batch.header.first_sequence;
+        let mut next_sequence = self.next_sequence.unwrap_or(first_sequence);
+        if first_sequence != next_sequence {
+            return Err(self
+                .to_error(format!("batch starts at record {first_sequence}, expected {next_sequence}"))
+                .into());
+        }
+        if batch.header.incarnation > self.last_incarnation {
+            self.last_incarnation = batch.header.incarnation;
+            self.directory.add_incarnation(Incarnation { id: self.last_incarnation, first_sequence });
+        }
+        for record in batch.parse_records() {
+            let record = record?;
+            if record.sequence != next_sequence {
+                return Err(record
+                    .to_error(format!("found record {}, expected {next_sequence}", record.sequence))
+                    .into());
+            }
+            next_sequence += 1;
+            if record.sequence > self.skipped_sequence {
+                self.end.position = LogPosition { sequence: record.sequence, batch: batch.location };
+                visitor(record)?;
+            }
+        }
+        self.next_sequence = Some(next_sequence);
+        self.end.replayed_bytes += batch.bytes.len() as u64;
+        Ok(())
+    }
+}

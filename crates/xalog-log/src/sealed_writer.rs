@@ -1,0 +1,74 @@
+//! Writes a sealed segment: records that keep their original sequence numbers, in any order.
+
+use std::{mem, path::PathBuf, sync::Arc};
+
+use crate::{
+    batch::BatchBuilder,
+    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    error::{IoContext, LogError},
+    file_system::File,
+    record::RecordBuffer,
+    segment::{Location, SegmentId},
+};
+
+/// Dropping the writer before [`Self::publish`] deletes its file.
+pub struct SealedWriter {
+    directory: Arc<LogDirectory>,
+    file: Arc<dyn File>,
+    path: PathBuf,
+    batch: BatchBuilder,
+    may_be_listed: bool,
+}
+
+impl SealedWriter {
+    pub fn create(directory: &Arc<LogDirectory>) -> Result<Self, LogError> {
+        let segment = directory.allocate_sealed_id();
+        let path = directory.get_segment_path(segment);
+        let file = directory.environment.file_system.create_file(&path).with_path("create", &path)?;
+        let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
+        Ok(Self { directory: directory.clone(), file, path, batch, may_be_listed: false })
+    }
+
+    pub fn get_segment(&self) -> SegmentId {
+        self.batch.start.segment
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.batch.get_end_offset(0) as u64
+    }
+
+    pub fn append(&mut self, record: &RecordBuffer, sequence: u64) -> Result<Location, LogError> {
+        if self.batch.get_body_length() >= BACKGROUND_WRITE_SIZE {
+            self.write_batch()?;
+        }
+        Ok(self.batch.push_record(record, sequence))
+    }
+
+    fn write_batch(&mut self) -> Result<(), LogError> {
+        let start = self.batch.start;
+        let end = Location { segment: start.segment, offset: self.batch.get_end_offset(0) as u32 };
+        let batch = mem::replace(&mut self.batch, BatchBuilder::new(end, 0, Vec::new()));
+        let bytes = batch.finish(self.directory.identity.salt, 0);
+        self.file.write_at(&bytes, start.offset.into()).with_path("write", &self.path)?;
+        self.batch = BatchBuilder::new(end, 0, bytes);
+        self.file.sync().with_path("sync", &self.path)
+    }
+
+    /// Syncs the segment and lists it in the manifest. Returns its length.
+    pub fn publish(mut self) -> Result<u32, LogError> {
+        self.batch.ends_segment = true;
+        self.write_batch()?;
+        let length = self.batch.start.offset;
+        let result = self.directory.add_sealed_segment(self.get_segment(), length);
+        self.may_be_listed = !result.as_ref().is_err_and(LogError::is_storage_full);
+        result.map(|()| length)
+    }
+}
+
+impl Drop for SealedWriter {
+    fn drop(&mut self) {
+        if !self.may_be_listed {
+            self.directory.discard_file(self.get_segment());
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The log's background tasks: the writer, the allocator of head segments, and the idle timer.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    batch::{BLOCK_SIZE, BatchBuilder},
+    error::{IoContext, LogError},
+    file_system::File,
+    log::Shared,
+    segment::{Location, SegmentId},
+};
+
+/// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
+const SPARE_SEGMENT_COUNT: u64 = 2;
+const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A larger buffer is freed after its batch, so that one large record does not hold memory.
+const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
+
+struct HeadFile {
+    segment: SegmentId,
+    path: PathBuf,
+    file: Arc<dyn File>,
+    length: u64,
+}
+
+impl HeadFile {
+    fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
+        let path = shared.directory.get_segment_path(segment);
+        let file =
+            shared.directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+        Ok(Self { segment, length: file.get_length().with_path("open", &path)?, path, file })
+    }
+}
+
+/// Records the new incarnation, and the sync of everything that recovery replayed.
+pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
+    let get_segment_length = |segment| shared.get_segment_length(segment);
+    let mut state = shared.state.lock();
+    state.queue.close_batch(false, get_segment_length);
+    let (batch, _) = state.queue.pop_batch(get_segment_length).expect("a batch was just queued");
+    let start = batch.start;
+    let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
+    let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
+    file.write_at(&bytes, start.offset.into()).with_path("write", &path)?;
+    file.sync().with_path("sync", &path)
+}
+
+pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
+    type Task = for<'a> fn(&'a Shared) -> BoxFuture<'a, Result<(), LogError>>;
+    let tasks: [(_, Task); 2] = [
+        ("log-writer", |shared| Box::pin(run_writer(shared))),
+        ("log-allocator", |shared| Box::pin(run_allocator(shared))),
+    ];
+    for (name, task) in tasks {
+        let (owner, guard) = (shared.clone(), shared.running_tasks.subscribe());
+        let task = async move {
+            if let Err(error) = task(&owner).await {
+                owner.durable.fail_with(error);
+                owner.begin_closing();
+            }
+            drop(guard);
+        };
+        shared.directory.environment.scheduler.spawn_worker(name, Box::pin(task));
+    }
+    tokio::spawn(run_timer(shared.clone()));
+}
+
+/// Always ends with an error: [`LogError::Closed`], or the write or sync that failed. That write is
+/// never retried, because the kernel may already have dropped its pages.
+async fn run_writer(shared: &Shared) -> Result<(), LogError> {
+    let get_segment_length = |segment| shared.get_segment_length(segment);
+    let mut head: Option<HeadFile> = None;
+    loop {
+        let is_closing = shared.is_closing();
+        let next_batch = {
+            let mut state = shared.state.lock();
+            if is_closing && state.needs_marker && state.queue.is_empty() {
+                state.queue.close_batch(false, get_segment_length);
+            }
+            let next_batch = state.queue.pop_batch(get_segment_length);
+            state.is_writer_idle = next_batch.is_none();
+            if let Some((batch, _)) = &next_batch {
+                state.needs_marker = batch.get_body_length() > 0;
+            }
+            next_batch
+        };
+        match next_batch {
+            Some((batch, last_sequence)) => {
+                let file = match head.take().filter(|head| head.segment == batch.start.segment) {
+                    Some(file) => file,
+                    None => open_next_head(shared, batch.start.segment).await?,
+                };
+                write_batch(shared, head.insert(file), batch, last_sequence).await?;
+            }
+            None if is_closing => return Err(LogError::Closed),
+            None => shared.writer_signal.notified().await,
+        }
+    }
+}
+
+async fn open_next_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogError> {
+    shared.allocator_signal.notify_one();
+    while !shared.directory.get_manifest().segments.contains_key(&segment) {
+        if shared.is_closing() {
+            return Err(LogError::Closed);
+        }
+        sleep(SEGMENT_POLL_INTERVAL).await;
+    }
+    HeadFile::open(shared, segment)
+}
+
+/// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
+async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Result<(), LogError> {
+    loop {
+        match head.file.allocate(length).with_path("allocate", &head.path) {
+            Err(error) if error.is_storage_full() && !shared.is_closing() => {
+                shared.is_out_of_space.store(true, Ordering::Relaxed);
+                sleep(TIMER_INTERVAL).await;
+            }
+            result => {
+                head.length = length;
+                shared.allocator_signal.notify_one();
+                return result;
+            }
+        }
+    }
+}
+
+async fn write_batch(
+    shared: &Shared,
+    head: &mut HeadFile,
+    batch: BatchBuilder,
+    last_sequence: u64,
+) -> Result<(), LogError> {
+    let environment = &shared.directory.environment;
+    let (offset, body_length, end_offset) =
+        (batch.start.offset, batch.get_body_length(), batch.get_end_offset(0) as u64);
+    if end_offset > head.length {
+        extend_head(shared, head, end_offset).await?;
+    }
+    let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
+    environment.yield_at("log.before_write").await;
+    let start_time = Instant::now();
+    head.file.write_at(&bytes, offset.into()).with_path("write", &head.path)?;
+    environment.yield_at("log.before_sync").await;
+    head.file.sync().with_path("sync", &head.path)?;
+    let latency = start_time.elapsed();
+    shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
+    environment.yield_at("log.after_sync").await;
+    shared.pending_bytes.fetch_sub(body_length as u64, Ordering::Relaxed);
+    let mut state = shared.state.lock();
+    state.statistics.record_batch(bytes.len(), latency);
+    if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
+        state.queue.spare_buffer = bytes;
+    }
+    state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
+    drop(state);
+    shared.durable.advance_to(last_sequence);
+    Ok(())
+}
+
+async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
+    while !shared.is_closing() {
+        let open_number = shared.state.lock().queue.get_open_segment().get_number();
+        let next_number = shared.directory.get_manifest().next_head_number;
+        if next_number > open_number + SPARE_SEGMENT_COUNT {
+            shared.is_out_of_space.store(false, Ordering::Relaxed);
+            shared.allocator_signal.notified().await;
+            continue;
+        }
+        // A segment that the writer already needs, or that barely fits, is made as small as possible.
+        let is_urgent = next_number <= open_number || shared.is_out_of_space.load(Ordering::Relaxed);
+        let length = if is_urgent {
+            shared.min_segment_size
+        } else {
+            shared.target_segment_size.load(Ordering::Relaxed)
+        };
+        shared.directory.environment.yield_at("log.before_allocating_head").await;
+        match shared.directory.add_head_segment(length as u32, &shared.is_closing) {
+            Err(error) if error.is_storage_full() => {
+                shared.is_out_of_space.store(true, Ordering::Relaxed);
+                let _ = timeout(TIMER_INTERVAL, shared.allocator_signal.notified()).await;
+            }
+            Err(LogError::Closed) => break,
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Appends a marker to an idle log, so that its last batch can be told from a torn one. Also sizes
+/// new segments: a small store wastes little on spares, and a large or busy one rolls rarely.
+async fn run_timer(shared: Arc<Shared>) {
+    const SIZING_TICK_COUNT: u64 = 10;
+    let (mut previous_bytes, mut recent_bytes, mut listed_bytes) = (0, 0, 0);
+    for tick in 0u64.. {
+        if shared.is_closing() {
+            return;
+        }
+        let written_bytes = {
+            let mut state = shared.state.lock();
+            let is_idle = state.statistics.written_bytes == previous_bytes && state.is_writer_idle;
+            if is_idle && state.needs_marker && state.queue.is_empty() {
+                state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
+                shared.writer_signal.notify_one();
+            }
+            state.statistics.written_bytes
+        };
+        // Decays to the bytes written in about half a second.
+        recent_bytes = recent_bytes * 4 / 5 + (written_bytes - previous_bytes);
+        previous_bytes = written_bytes;
+        if tick % SIZING_TICK_COUNT == 0 {
+            listed_bytes =
+                shared.directory.get_manifest().segments.values().map(|length| u64::from(*length)).sum();
+        }
+        let size = (listed_bytes / 64)
+            .max(recent_bytes / 4)
+            .min(shared.segment_size_limit.load(Ordering::Relaxed))
+            .clamp(shared.min_segment_size, shared.max_segment_size);
+        shared.target_segment_size.store(size - size % BLOCK_SIZE as u64, Ordering::Relaxed);
+        sleep(TIMER_INTERVAL).await;
+    }
+}

@@ -4,8 +4,9 @@
 #[allow(dead_code)]
 mod arguments;
 mod commands;
-#[allow(dead_code)]
 mod exit_status;
+mod narayana;
+mod output;
 
 use std::process::ExitCode;
 

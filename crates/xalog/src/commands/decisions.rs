@@ -1,0 +1,95 @@
+//! `commit`, `rollback` and `forget`: an operator's decisions.
+
+use clap::Args;
+use serde_json::json;
+use xalog_proto::{BranchState, CommitRequest, ForgetRequest, GetBranchRequest, RollbackRequest, Xid};
+
+use crate::{
+    arguments::ConnectionArguments,
+    output::{format_state, print_line},
+};
+
+#[derive(Args)]
+pub struct DecisionArguments {
+    /// The branch, as `xalog recover` prints it: FORMAT_ID:GLOBAL_TRANSACTION_ID:BRANCH_QUALIFIER
+    #[arg(allow_hyphen_values = true)]
+    xid: Xid,
+    /// Recorded with the decision and shown by `xalog recover`
+    #[arg(long, env = "XALOG_REASON", default_value = "decided on the command line; no reason given")]
+    reason: String,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl DecisionArguments {
+    fn print_outcome(&self, state: BranchState, is_heuristic: bool, was_unknown: bool) -> anyhow::Result<()> {
+        let (xid, state) = (self.xid.to_string(), format_state(state));
+        if self.json {
+            print_line(
+                json!({ "xid": xid, "state": state, "heuristic": is_heuristic, "was_unknown": was_unknown }),
+            )?;
+        } else {
+            print_line(format_args!("{} {xid}", state.replace('_', " ")))?;
+        }
+        if is_heuristic {
+            eprintln!(
+                "This is a heuristic decision, on this node only. The transaction's other branches are \
+                 unchanged;\nif any of them ends the other way, the transaction is split. The transaction \
+                 manager sees this\ndecision, and `xalog recover` lists it, until the manager or `xalog forget` \
+                 acknowledges it."
+            );
+        }
+        if was_unknown {
+            eprintln!(
+                "warning: the node had no record of this XID. It now refuses it, but nothing was undone."
+            );
+        }
+        Ok(())
+    }
+}
+
+pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
+    let request =
+        CommitRequest { xid: Some(arguments.xid.clone()), heuristic_reason: Some(arguments.reason.clone()) };
+    let response = arguments.connection.create_client()?.commit(request).await?;
+    arguments.print_outcome(response.state(), response.heuristic, false)
+}
+
+pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
+    let request = RollbackRequest {
+        xid: Some(arguments.xid.clone()),
+        heuristic_reason: Some(arguments.reason.clone()),
+    };
+    let response = arguments.connection.create_client()?.rollback(request).await?;
+    arguments.print_outcome(response.state(), response.heuristic, response.was_unknown)
+}
+
+/// Acknowledge a heuristic decision, so that `recover` stops listing it
+///
+/// The outcome is kept, but the transaction manager can no longer tell that an operator decided it.
+#[derive(Args)]
+pub struct ForgetArguments {
+    /// The branch, as `xalog recover` prints it
+    #[arg(allow_hyphen_values = true)]
+    xid: Xid,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_forget(ForgetArguments { xid, json, connection }: ForgetArguments) -> anyhow::Result<()> {
+    let client = connection.create_client()?;
+    let was_heuristic =
+        client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await?.heuristic.is_some();
+    client.forget(ForgetRequest { xid: Some(xid.clone()) }).await?;
+    Ok(print_line(match was_heuristic {
+        _ if json => json!({ "xid": xid.to_string(), "was_heuristic": was_heuristic }).to_string(),
+        true => format!("forgot {xid}"),
+        false => format!("{xid} has no heuristic decision to forget"),
+    })?)
+}

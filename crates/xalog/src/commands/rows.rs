@@ -1,0 +1,210 @@
+//! `get`, `put`, `delete` and `scan`.
+
+use std::{
+    ffi::OsString,
+    fs,
+    io::{self, Write},
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::Context;
+use clap::Args;
+use serde_json::json;
+use xalog_client::{Branch, Client, ClientError, operation};
+use xalog_proto::{BranchState, Operation, OperationResult, ReadRequest, Xid};
+
+use crate::{
+    arguments::{ConnectionArguments, parse_duration},
+    exit_status::ExitStatus,
+    output::{escape_bytes, insert_json_bytes, print_line},
+};
+
+/// "xcli" in ASCII: the format ID of the one-phase commits of `put` and `delete`.
+const FORMAT_ID: i32 = 0x7863_6c69;
+const SCAN_PAGE_ROW_COUNT: u64 = 10_000;
+
+#[derive(Args)]
+struct RowArguments {
+    /// Keys and values are hexadecimal, in arguments and in output
+    #[arg(long)]
+    hex: bool,
+    /// Longest wait for a lock that another branch holds
+    #[arg(long, env = "XALOG_LOCK_TIMEOUT", value_name = "DURATION", default_value = "1s")]
+    #[arg(value_parser = parse_duration)]
+    lock_timeout: Duration,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl RowArguments {
+    fn parse_bytes(&self, argument: &OsString) -> anyhow::Result<Vec<u8>> {
+        if !self.hex {
+            return Ok(argument.as_bytes().to_vec());
+        }
+        hex::decode(argument.as_bytes()).map_err(|error| {
+            ExitStatus::InvalidArgument.with_message(format!("{argument:?} is not hexadecimal: {error}"))
+        })
+    }
+
+    fn format_bytes(&self, bytes: &[u8]) -> String {
+        if self.hex { hex::encode(bytes) } else { escape_bytes(bytes) }
+    }
+
+    fn format_json_row(&self, key: &[u8], value: &[u8]) -> serde_json::Value {
+        if self.hex {
+            return json!({ "key_hex": hex::encode(key), "value_hex": hex::encode(value) });
+        }
+        let mut row = json!({});
+        insert_json_bytes(&mut row, "key", key);
+        insert_json_bytes(&mut row, "value", value);
+        row
+    }
+
+    async fn run_read(&self, client: &Client, operation: Operation) -> anyhow::Result<OperationResult> {
+        let lock_timeout_ms = Some(self.lock_timeout.as_millis().try_into().unwrap_or(u32::MAX));
+        let mut response = client.read(ReadRequest { operations: vec![operation], lock_timeout_ms }).await?;
+        response.results.pop().context("the node's response has no result")
+    }
+
+    async fn run_write(&self, operation: Operation) -> anyhow::Result<()> {
+        let global_transaction_id = rand::random::<[u8; 16]>().into();
+        let xid = Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
+        let client = self.connection.create_client()?;
+        let mut branch = Branch::new(&client, xid).with_lock_timeout(self.lock_timeout);
+        let error = match branch.execute_and_commit(vec![operation]).await {
+            Err(error) if error.is_outcome_unknown() => error,
+            result => return Ok(result.map(drop)?),
+        };
+        // A rollback either prevents the commit or reveals that it took effect.
+        match branch.rollback().await {
+            Ok(_) => Err(ExitStatus::Retryable.with_message("the node did not answer; nothing was written")),
+            Err(ClientError::Node(refusal)) if refusal.state() == BranchState::Committed => Ok(()),
+            Err(_) => Err(error).with_context(|| {
+                format!("`xalog rollback {}` reveals whether this write was committed", branch.get_xid())
+            }),
+        }
+    }
+}
+
+/// Print the committed value of a key
+#[derive(Args)]
+pub struct GetArguments {
+    key: OsString,
+    /// Write the value's bytes as they are, without escapes or a newline
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+    /// Print the key and the value as a JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+pub async fn run_get(GetArguments { key, raw, json, row }: GetArguments) -> anyhow::Result<()> {
+    let key = row.parse_bytes(&key)?;
+    let result = row.run_read(&row.connection.create_client()?, operation::get(key.clone())).await?;
+    let Some(value) = result.value else {
+        return Err(ExitStatus::NotFound.with_message(format!("key {} is absent", row.format_bytes(&key))));
+    };
+    if raw {
+        io::stdout().write_all(&value)?;
+        return Ok(io::stdout().flush()?);
+    }
+    Ok(print_line(if json {
+        row.format_json_row(&key, &value).to_string()
+    } else {
+        row.format_bytes(&value)
+    })?)
+}
+
+/// Write a key and commit in one phase
+#[derive(Args)]
+pub struct PutArguments {
+    key: OsString,
+    #[arg(required_unless_present = "value_file", allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Take the value's bytes from this file
+    #[arg(long, value_name = "FILE", conflicts_with = "value")]
+    value_file: Option<PathBuf>,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+pub async fn run_put(PutArguments { key, value, value_file, row }: PutArguments) -> anyhow::Result<()> {
+    let value = match value_file {
+        Some(path) => fs::read(&path).with_context(|| format!("cannot read --value-file {path:?}"))?,
+        None => row.parse_bytes(&value.unwrap_or_default())?,
+    };
+    row.run_write(operation::put(row.parse_bytes(&key)?, value)).await
+}
+
+/// Delete a key and commit in one phase
+#[derive(Args)]
+pub struct DeleteArguments {
+    key: OsString,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+pub async fn run_delete(DeleteArguments { key, row }: DeleteArguments) -> anyhow::Result<()> {
+    row.run_write(operation::delete(row.parse_bytes(&key)?)).await
+}
+
+/// Print the committed rows in [START_KEY, END_KEY), as key, tab, value
+///
+/// Rows are read in pages. Each page is consistent, but a commit may fall between two pages.
+#[derive(Args)]
+pub struct ScanArguments {
+    /// First key [default: the lowest]
+    start_key: Option<OsString>,
+    /// Key before which the scan ends [default: none]
+    end_key: Option<OsString>,
+    /// Scan the keys that start with this
+    #[arg(long, conflicts_with = "start_key")]
+    prefix: Option<OsString>,
+    /// Print at most this many rows
+    #[arg(long, value_name = "ROW_COUNT")]
+    limit: Option<u64>,
+    /// Print one JSON object for each row
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+/// The lowest key above all that start with `prefix`, or the empty key if there is none.
+fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
+    let Some(index) = prefix.iter().rposition(|&byte| byte != u8::MAX) else { return Vec::new() };
+    [&prefix[..index], &[prefix[index] + 1]].concat()
+}
+
+pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
+    let ScanArguments { start_key, end_key, prefix, limit, json, row } = arguments;
+    let has_prefix = prefix.is_some();
+    let mut start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
+    let end_key = if has_prefix {
+        compute_prefix_end(&start_key)
+    } else {
+        row.parse_bytes(&end_key.unwrap_or_default())?
+    };
+    let client = row.connection.create_client()?;
+    let mut output = io::BufWriter::new(io::stdout());
+    let mut remaining_count = limit.unwrap_or(u64::MAX);
+    while remaining_count > 0 {
+        let page_limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
+        let page = row.run_read(&client, operation::scan(start_key, end_key.clone(), page_limit)).await?;
+        for entry in &page.rows {
+            if json {
+                writeln!(output, "{}", row.format_json_row(&entry.key, &entry.value))?;
+            } else {
+                writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_bytes(&entry.value))?;
+            }
+        }
+        remaining_count = remaining_count.saturating_sub(page.rows.len() as u64);
+        let Some(resume_key) = page.resume_key else { break };
+        start_key = resume_key;
+    }
+    Ok(output.flush()?)
+}

@@ -132,6 +132,9 @@ impl Connection {
                 .unwrap_or_else(|_| Err(self.create_not_sent_error("the handshake timed out")));
             match result {
                 Ok(responses) => {
+                    if let Some(hook) = &self.options.handshake_hook {
+                        hook.report_connection();
+                    }
                     let reason = self.read_responses(responses).await;
                     self.mark_down(self.create_not_sent_error(&reason), &reason);
                     backoff = MIN_RECONNECT_BACKOFF;
@@ -165,9 +168,13 @@ impl Connection {
             (state.history_point.clone(), state.stream_number)
         };
         let expected_store_id = self.options.expected_store_id.clone().unwrap_or_default();
+        let mut request = GetStoreInfoRequest { expected_store_id, known_point, session: None };
+        if let Some(hook) = &self.options.handshake_hook {
+            hook.adjust_request(&mut request);
+        }
         let handshake = MultiplexRequest {
             request_id: HANDSHAKE_REQUEST_ID,
-            request: Some(Request::GetStoreInfo(GetStoreInfoRequest { expected_store_id, known_point })),
+            request: Some(Request::GetStoreInfo(request)),
         };
         let requests = RequestStream { connection: self.clone(), stream_number, batch: VecDeque::new() };
         let mut responses = ResourceManagerClient::new(channel)

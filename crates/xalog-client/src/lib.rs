@@ -23,5 +23,5 @@ mod request_table;
 pub use branch::Branch;
 pub use client::{Client, ResponseFuture};
 pub use error::ClientError;
-pub use options::{ClientOptions, TlsOptions};
+pub use options::{ClientOptions, HandshakeHook, TlsOptions};
 pub use xalog_proto as proto;

@@ -1,7 +1,7 @@
-use std::{fmt, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
-use xalog_proto::HistoryPoint;
+use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
 
 use crate::{ClientError, error::describe_status};
 
@@ -24,6 +24,14 @@ impl fmt::Debug for TlsOptions {
     }
 }
 
+/// Takes part in the handshake of every stream, the first and each reconnection.
+pub trait HandshakeHook: fmt::Debug + Send + Sync {
+    /// Called before the request is sent, for example to present a point that another client saw.
+    fn adjust_request(&self, request: &mut GetStoreInfoRequest);
+    /// Called when the node has accepted the handshake.
+    fn report_connection(&self);
+}
+
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// Any other store is refused with `STALE_STORE`. Unset, the first store that answers is pinned.
@@ -44,6 +52,7 @@ pub struct ClientOptions {
     /// failing at once.
     pub wait_for_ready: bool,
     pub tls: Option<TlsOptions>,
+    pub handshake_hook: Option<Arc<dyn HandshakeHook>>,
 }
 
 impl Default for ClientOptions {
@@ -58,6 +67,7 @@ impl Default for ClientOptions {
             max_reconnect_backoff: Duration::from_millis(100),
             wait_for_ready: false,
             tls: None,
+            handshake_hook: None,
         }
     }
 }

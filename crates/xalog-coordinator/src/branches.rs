@@ -1,0 +1,283 @@
+//! Phase one: runs a transaction's branches on their nodes and collects the votes.
+
+use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+
+use smallvec::SmallVec;
+use xalog_client::{ClientError, ResponseFuture};
+use xalog_proto::{
+    BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
+};
+
+use crate::{
+    Coordinator, Decision, TransactionError,
+    decision::build_decision_request,
+    id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
+    store::{Store, Stream},
+};
+
+/// The operations of one transaction on one node.
+#[derive(Clone, Debug)]
+pub struct Branch {
+    /// Index into the coordinator's endpoints.
+    pub node_index: usize,
+    pub operations: Vec<Operation>,
+}
+
+/// For each branch of a call, in the call's order, one result for each operation.
+pub type BranchResults = Vec<Vec<OperationResult>>;
+
+/// How one call takes its locks on several nodes. No node can see a deadlock across nodes, so only
+/// `lock_timeout` ends one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum LockPolicy {
+    /// All nodes at once. Fastest without contention; needs a short timeout with it.
+    Parallel { lock_timeout: Duration },
+    /// One node after another, in store ID order. Such calls cannot deadlock across nodes.
+    Ordered { lock_timeout: Duration },
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ExecuteOptions {
+    /// `None` chooses by the number of participants.
+    pub lock_policy: Option<LockPolicy>,
+    pub branch_timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BranchStatus {
+    Unsent,
+    /// May hold locks on its node.
+    Open,
+    /// Voted read-only, or its node has reported its rollback.
+    Finished,
+}
+
+pub(crate) struct BranchHandle {
+    pub node_index: usize,
+    pub status: BranchStatus,
+    token: Vec<u8>,
+}
+
+struct PendingRequest {
+    handle_index: usize,
+    /// Where the operations' results go.
+    result_index: Option<usize>,
+    response: ResponseFuture<Response>,
+}
+
+type PendingRequests = SmallVec<[PendingRequest; 4]>;
+
+/// Owns a transaction's table entry and its branches. Dropping it before a decision rolls it back.
+pub(crate) struct BranchSet {
+    pub coordinator: Coordinator,
+    pub id: TransactionId,
+    pub handles: SmallVec<[BranchHandle; 4]>,
+    /// The transaction is committed or left undecided, so dropping this value must not end it.
+    pub keeps_entry: bool,
+}
+
+impl Drop for BranchSet {
+    fn drop(&mut self) {
+        if self.keeps_entry {
+            return;
+        }
+        let shared = self.coordinator.get_shared();
+        // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
+        // branch and the release of its range ends an active one.
+        if !shared.is_closed() && tokio::runtime::Handle::try_current().is_ok() {
+            drop(self.send_decision(Decision::Rollback));
+        }
+        shared.table.lock_shard(self.id).finish_transaction(self.id);
+    }
+}
+
+fn convert_to_milliseconds(duration: Duration) -> u32 {
+    duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u32::MAX)
+}
+
+impl BranchSet {
+    pub fn get_store(&self, handle_index: usize) -> &Store {
+        let node = &self.coordinator.get_shared().nodes[self.handles[handle_index].node_index];
+        node.store.get().expect("a handle is created only for a node whose store is known")
+    }
+
+    pub fn get_stream(&self, handle_index: usize) -> &Stream {
+        self.get_store(handle_index).get_stream(self.id)
+    }
+
+    /// Sends `decision` to every open branch. Returns each one's handle index and response.
+    pub fn send_decision(&self, decision: Decision) -> SmallVec<[(usize, ResponseFuture<Response>); 4]> {
+        let open_indexes =
+            (0..self.handles.len()).filter(|&index| self.handles[index].status == BranchStatus::Open);
+        let send_request = |index| {
+            let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
+            (index, self.get_stream(index).decision_client.send_request(request))
+        };
+        open_indexes.map(send_request).collect()
+    }
+
+    /// Returns the handle index for each branch.
+    async fn add_participants(
+        &mut self,
+        branches: &[Branch],
+    ) -> Result<SmallVec<[usize; 4]>, TransactionError> {
+        let mut handle_indexes = SmallVec::new();
+        for &Branch { node_index, .. } in branches {
+            let existing_index = self.handles.iter().position(|handle| handle.node_index == node_index);
+            if existing_index.is_some_and(|index| handle_indexes.contains(&index)) {
+                return Err(TransactionError::InvalidUse(format!(
+                    "node_index {node_index} occurs twice in one call"
+                )));
+            }
+            handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
+            if existing_index.is_none() {
+                self.coordinator.wait_for_store(node_index).await?;
+                self.handles.push(BranchHandle {
+                    node_index,
+                    status: BranchStatus::Unsent,
+                    token: Vec::new(),
+                });
+            }
+        }
+        if self.handles.len() > MAX_PARTICIPANT_COUNT {
+            let message =
+                format!("{} participants exceed the limit of {MAX_PARTICIPANT_COUNT}", self.handles.len());
+            return Err(TransactionError::InvalidUse(message));
+        }
+        Ok(handle_indexes)
+    }
+
+    fn build_context(&self) -> Vec<u8> {
+        encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
+    }
+
+    fn send_request(
+        &mut self,
+        handle_index: usize,
+        result_index: Option<usize>,
+        request: Request,
+    ) -> PendingRequest {
+        self.handles[handle_index].status = BranchStatus::Open;
+        let response = self.get_stream(handle_index).client.send_request(request);
+        PendingRequest { handle_index, result_index, response }
+    }
+
+    /// Runs `branches`. A `completion` applies to every branch of the transaction.
+    pub async fn execute_branches(
+        &mut self,
+        mut branches: Vec<Branch>,
+        completion: Completion,
+        options: ExecuteOptions,
+    ) -> Result<BranchResults, TransactionError> {
+        let handle_indexes = self.add_participants(&branches).await?;
+        let defaults = &self.coordinator.get_shared().options;
+        let (is_ordered, lock_timeout) = match options.lock_policy {
+            Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
+            Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
+            None if self.handles.len() == 1 => (false, defaults.lock_timeout),
+            None => (false, defaults.parallel_lock_timeout),
+        };
+        let mut send_execute =
+            |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
+                let operations = result_index.map(|index| std::mem::take(&mut branches[index].operations));
+                let request = ExecuteRequest {
+                    xid: Some(this.coordinator.get_id().encode_xid(this.id)),
+                    branch_token: std::mem::take(&mut this.handles[handle_index].token),
+                    operations: operations.unwrap_or_default(),
+                    completion: i32::from(completion),
+                    lock_timeout_ms: Some(convert_to_milliseconds(lock_timeout)),
+                    branch_timeout_ms: options.branch_timeout.map(convert_to_milliseconds),
+                    coordinator_context: if completion == Completion::Prepare {
+                        this.build_context()
+                    } else {
+                        Vec::new()
+                    },
+                };
+                this.send_request(handle_index, result_index, Request::Execute(request))
+            };
+
+        let mut results = vec![Vec::new(); handle_indexes.len()];
+        // The pairs (handle index, result index) that remain, the next in order last.
+        let mut remaining: SmallVec<[(usize, usize); 4]> = handle_indexes.into_iter().zip(0..).collect();
+        if is_ordered {
+            remaining.sort_unstable_by_key(|&(handle_index, _)| {
+                std::cmp::Reverse(self.get_store(handle_index).key)
+            });
+            // Not prepared yet, so each step costs a round trip but no sync.
+            while let [_, .., (handle_index, result_index)] = remaining[..] {
+                remaining.pop();
+                let request = send_execute(self, handle_index, Some(result_index), Completion::Unspecified);
+                self.collect_responses(smallvec::smallvec![request], &mut results).await?;
+            }
+        }
+        let mut requests = PendingRequests::new();
+        for handle_index in 0..self.handles.len() {
+            let result_index = remaining.iter().find(|pair| pair.0 == handle_index).map(|pair| pair.1);
+            // Not the Prepare call: a read-only vote would release locks while a sibling still takes its own.
+            if result_index.is_some() || completion != Completion::Unspecified {
+                requests.push(send_execute(self, handle_index, result_index, completion));
+            }
+        }
+        self.collect_responses(requests, &mut results).await?;
+        Ok(results)
+    }
+
+    pub async fn prepare_branches(&mut self) -> Result<(), TransactionError> {
+        let send_prepare = |handle_index: usize| {
+            let request = PrepareRequest {
+                xid: Some(self.coordinator.get_id().encode_xid(self.id)),
+                branch_token: self.handles[handle_index].token.clone(),
+                coordinator_context: self.build_context(),
+            };
+            let response = self.get_stream(handle_index).client.send_request(Request::Prepare(request));
+            PendingRequest { handle_index, result_index: None, response }
+        };
+        let requests = (0..self.handles.len()).map(send_prepare).collect();
+        self.collect_responses(requests, &mut []).await
+    }
+
+    /// Returns at the first failure, so that the other branches give up their locks at once.
+    async fn collect_responses(
+        &mut self,
+        mut requests: PendingRequests,
+        results: &mut [Vec<OperationResult>],
+    ) -> Result<(), TransactionError> {
+        while !requests.is_empty() {
+            let (request_index, response) = poll_fn(|context| {
+                for (request_index, request) in requests.iter_mut().enumerate() {
+                    if let Poll::Ready(response) = Pin::new(&mut request.response).poll(context) {
+                        return Poll::Ready((request_index, response));
+                    }
+                }
+                Poll::Pending
+            })
+            .await;
+            let request = requests.swap_remove(request_index);
+            let handle = &mut self.handles[request.handle_index];
+            match response {
+                Ok(Response::Execute(response)) => {
+                    handle.token = response.branch_token;
+                    if let Some(result_index) = request.result_index {
+                        results[result_index] = response.results;
+                    }
+                }
+                Ok(Response::Prepare(response)) if response.state() == BranchState::Prepared => {}
+                Ok(Response::Prepare(response)) if response.state() == BranchState::ReadOnly => {
+                    handle.status = BranchStatus::Finished;
+                }
+                response => {
+                    let source = response.err().unwrap_or_else(create_unexpected_response_error);
+                    if source.get_node_error().is_some_and(|error| error.state() == BranchState::RolledBack) {
+                        handle.status = BranchStatus::Finished;
+                    }
+                    return Err(TransactionError::Node { node_index: handle.node_index, source });
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn create_unexpected_response_error() -> ClientError {
+    ClientError::InvalidArgument("the node's response does not match the request".into())
+}

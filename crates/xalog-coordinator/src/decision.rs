@@ -1,0 +1,264 @@
+//! Phase two: logs a decision and delivers it.
+
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
+use xalog_client::ClientError;
+use xalog_proto::{BranchState, CommitRequest, ErrorCode, Request, Response, RollbackRequest, Xid};
+
+use crate::{
+    Decision, TransactionError,
+    branches::{BranchSet, BranchStatus, create_unexpected_response_error},
+    decision_log::Record,
+    table::{Participant, Phase, Progress},
+};
+
+/// How far a decision has got. Either way it is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Every participant has acknowledged it.
+    Complete,
+    /// A participant has not; its branch keeps its locks until recovery reaches it.
+    Pending,
+}
+
+pub(crate) fn build_decision_request(decision: Decision, xid: Xid) -> Request {
+    match decision {
+        Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
+        Decision::Rollback => Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason: None }),
+    }
+}
+
+/// A final response to a decision.
+#[derive(PartialEq)]
+pub(crate) enum Acknowledgement {
+    Plain,
+    /// An operator made the same decision, which remains to be forgotten.
+    Heuristic,
+    Contrary {
+        state: BranchState,
+        is_heuristic: bool,
+    },
+}
+
+impl Acknowledgement {
+    /// An error means that the decision must be sent again.
+    pub fn from_response(response: Result<Response, ClientError>) -> Result<Self, ClientError> {
+        let convert_flag = |is_heuristic| if is_heuristic { Self::Heuristic } else { Self::Plain };
+        match response {
+            Ok(Response::Commit(response)) => Ok(convert_flag(response.heuristic)),
+            Ok(Response::Rollback(response)) => Ok(convert_flag(response.heuristic)),
+            Ok(_) => Err(create_unexpected_response_error()),
+            Err(ClientError::Node(error)) => match error.code() {
+                // Only finished transactions are released.
+                ErrorCode::OutcomeReleased => Ok(Self::Plain),
+                ErrorCode::AlreadyDecided if error.state() == BranchState::ReadOnly => Ok(Self::Plain),
+                ErrorCode::AlreadyDecided | ErrorCode::UnknownXid => {
+                    Ok(Self::Contrary { state: error.state(), is_heuristic: error.heuristic })
+                }
+                _ => Err(ClientError::Node(error)),
+            },
+            Err(error) => Err(error),
+        }
+    }
+}
+
+/// A rollback is neither logged nor remembered: a scan finds whatever this call does not reach.
+pub(crate) async fn roll_back_branches(mut branch_set: BranchSet) -> Result<Delivery, TransactionError> {
+    if branch_set.coordinator.get_shared().is_closed() {
+        return Ok(Delivery::Pending);
+    }
+    let responses = branch_set.send_decision(Decision::Rollback);
+    branch_set.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+    let shared = branch_set.coordinator.get_shared();
+    let (mut delivery, mut has_conflict) = (Delivery::Complete, false);
+    let mut stores_to_scan = Vec::new();
+    for (handle_index, response) in responses {
+        let store = branch_set.get_store(handle_index);
+        match Acknowledgement::from_response(response.await) {
+            Ok(Acknowledgement::Plain) => continue,
+            Ok(Acknowledgement::Heuristic) => {}
+            Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
+                shared.report_conflict(branch_set.id, store, Decision::Rollback, state, is_heuristic);
+                has_conflict = true;
+            }
+            Err(_) => delivery = Delivery::Pending,
+        }
+        stores_to_scan.push(store);
+    }
+    // A scan skips a transaction that is still in the table.
+    if !stores_to_scan.is_empty() {
+        shared.table.lock_shard(branch_set.id).finish_transaction(branch_set.id);
+        stores_to_scan.into_iter().for_each(|store| _ = store.request_scan());
+    }
+    if has_conflict {
+        Err(TransactionError::Conflict(shared.findings.list_conflicts(branch_set.id)))
+    } else {
+        Ok(delivery)
+    }
+}
+
+/// A transaction with every vote. Recovery leaves it alone while it exists; dropping it rolls it back.
+pub struct PreparedTransaction(BranchSet);
+
+impl PreparedTransaction {
+    pub(crate) fn new(branch_set: BranchSet) -> Self {
+        let participants = branch_set.handles.iter().enumerate().map(|(index, handle)| {
+            Participant::new(branch_set.get_store(index).key, handle.status == BranchStatus::Finished)
+        });
+        if let Some(entry) = branch_set
+            .coordinator
+            .get_shared()
+            .table
+            .lock_shard(branch_set.id)
+            .entries
+            .get_mut(&branch_set.id)
+        {
+            entry.phase = Phase::Prepared;
+            entry.participants.extend(participants);
+        }
+        Self(branch_set)
+    }
+
+    pub fn get_xid(&self) -> Xid {
+        self.0.coordinator.get_id().encode_xid(self.0.id)
+    }
+
+    /// Syncs the decision, sends it, and returns after the last acknowledgement or `delivery_timeout`.
+    /// If the future is dropped after its first poll, the commit continues in the background.
+    pub async fn commit(self) -> Result<Delivery, TransactionError> {
+        self.log_commit().await?.deliver().await
+    }
+
+    pub async fn rollback(self) -> Result<Delivery, TransactionError> {
+        roll_back_branches(self.0).await
+    }
+
+    /// Leaves the branches in doubt, with their locks, until the next epoch rolls them back.
+    pub fn leave_undecided(mut self) {
+        self.0.keeps_entry = true;
+    }
+
+    /// The first half of `commit`: the decision is durable, and nothing has been sent.
+    pub async fn log_commit(self) -> Result<DecidedTransaction, TransactionError> {
+        let mut branch_set = self.0;
+        if !branch_set.coordinator.get_shared().can_log_commits() {
+            return Err(TransactionError::Closed);
+        }
+        if branch_set.handles.iter().all(|handle| handle.status == BranchStatus::Finished) {
+            return Ok(DecidedTransaction { branch_set, is_undelivered: false });
+        }
+        branch_set.keeps_entry = true;
+        let decided = DecidedTransaction { branch_set, is_undelivered: true };
+        let log_sequence = decided.append_commit();
+        let shared = decided.branch_set.coordinator.get_shared();
+        if let Err(error) = shared.log.wait_until_durable(log_sequence).await {
+            return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
+        }
+        Ok(decided)
+    }
+}
+
+/// A committed transaction whose participants do not know it yet. Dropping it delivers the decision
+/// in the background.
+pub struct DecidedTransaction {
+    branch_set: BranchSet,
+    /// This value, not recovery, is responsible for delivery.
+    is_undelivered: bool,
+}
+
+impl Drop for DecidedTransaction {
+    fn drop(&mut self) {
+        if self.is_undelivered {
+            drop(self.hand_over_to_recovery());
+        }
+    }
+}
+
+impl DecidedTransaction {
+    pub fn get_xid(&self) -> Xid {
+        self.branch_set.coordinator.get_id().encode_xid(self.branch_set.id)
+    }
+
+    fn append_commit(&self) -> u64 {
+        let BranchSet { coordinator, id, handles, .. } = &self.branch_set;
+        let participants = (0..handles.len()).map(|index| {
+            (self.branch_set.get_store(index).key, self.branch_set.get_stream(index).get_point())
+        });
+        let record = Record::Commit { id: *id, participants: participants.collect() }.encode();
+        let shared = coordinator.get_shared();
+        // Appended under the shard's lock: compaction must find the entry of every appended record.
+        let mut shard = shared.table.lock_shard(*id);
+        let log_sequence = shared.log.append(&record).sequence;
+        let entry = shard.entries.get_mut(id).expect("only its owner removes a prepared transaction");
+        entry.phase = Phase::Committing { log_sequence };
+        log_sequence
+    }
+
+    /// The receiver wakes when every participant has responded.
+    fn hand_over_to_recovery(&mut self) -> oneshot::Receiver<()> {
+        self.is_undelivered = false;
+        let (shared, id) = (self.branch_set.coordinator.get_shared(), self.branch_set.id);
+        let (sender, receiver) = oneshot::channel();
+        let mut shard = shared.table.lock_shard(id);
+        for (index, handle) in self.branch_set.handles.iter().enumerate() {
+            if handle.status == BranchStatus::Finished {
+                shard.record_progress(id, self.branch_set.get_store(index).key, Progress::Done);
+            }
+        }
+        if let Some(entry) = shard.entries.get_mut(&id) {
+            entry.waiter = Some(sender);
+            entry.list_pending_stores().for_each(|store| shared.stores.enqueue_transaction(store, id));
+        }
+        receiver
+    }
+
+    /// The second half of `commit`.
+    pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
+        if !self.is_undelivered {
+            return Ok(Delivery::Complete);
+        }
+        if self.branch_set.coordinator.get_shared().is_closed() {
+            return Ok(Delivery::Pending);
+        }
+        let start_time = Instant::now();
+        let mut is_complete = true;
+        for (handle_index, response) in self.branch_set.send_decision(Decision::Commit) {
+            match Acknowledgement::from_response(response.await) {
+                Ok(Acknowledgement::Plain) => {
+                    self.branch_set.handles[handle_index].status = BranchStatus::Finished
+                }
+                Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
+                    let BranchSet { coordinator, id, .. } = &self.branch_set;
+                    let store = self.branch_set.get_store(handle_index);
+                    coordinator.get_shared().report_conflict(
+                        *id,
+                        store,
+                        Decision::Commit,
+                        state,
+                        is_heuristic,
+                    );
+                    is_complete = false;
+                }
+                _ => is_complete = false,
+            }
+        }
+        let id = self.branch_set.id;
+        if is_complete {
+            self.is_undelivered = false;
+            self.branch_set.coordinator.get_shared().table.lock_shard(id).finish_transaction(id);
+            return Ok(Delivery::Complete);
+        }
+        // Resending, and everything heuristic, is recovery's job.
+        let receiver = self.hand_over_to_recovery();
+        let shared = self.branch_set.coordinator.get_shared();
+        let remaining_time = shared.options.delivery_timeout.saturating_sub(start_time.elapsed());
+        let is_delivered = timeout(remaining_time, receiver).await.is_ok();
+        match shared.findings.list_conflicts(id) {
+            conflicts if !conflicts.is_empty() => Err(TransactionError::Conflict(conflicts)),
+            _ if is_delivered => Ok(Delivery::Complete),
+            _ => Ok(Delivery::Pending),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The coordinator's durable state: its records, and the state that replaying them yields.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xalog_log::{Environment, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+
+use crate::{CoordinatorId, StoreKey, id::TransactionId, table::Participants};
+
+/// Enough for a commit record with four participants.
+const RECORD_CAPACITY: usize = 128;
+
+/// A store's history point without its store ID. The default precedes every real point.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Point {
+    pub incarnation: u64,
+    pub synced_position: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StoreRecord {
+    pub store_id: [u8; 16],
+    pub endpoint: String,
+}
+
+/// Encoded with postcard, so the order of variants and fields is part of the format.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Durable before the epoch issues an ID.
+    Epoch {
+        coordinator_id: CoordinatorId,
+        epoch: u64,
+    },
+    /// Durable before the store takes part in a transaction.
+    Store(StoreRecord),
+    Retired(StoreKey),
+    /// Durable before any `Commit` is sent. Each point covers that participant's vote.
+    Commit {
+        id: TransactionId,
+        participants: SmallVec<[(StoreKey, Point); 4]>,
+    },
+    /// These commits need no resending. The points cover their acknowledgements.
+    Delivered {
+        ids: Vec<TransactionId>,
+        points: Vec<(StoreKey, Point)>,
+    },
+}
+
+impl Record {
+    pub fn encode(&self) -> RecordBuffer {
+        RecordBuffer::encode(self, RECORD_CAPACITY)
+    }
+
+    /// A commit record that leaves the points to other records.
+    pub fn from_participants(id: TransactionId, participants: &Participants) -> Self {
+        Self::Commit {
+            id,
+            participants: participants.iter().map(|each| (each.store, Point::default())).collect(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LoggedState {
+    pub coordinator_id: Option<CoordinatorId>,
+    pub epoch: u64,
+    pub stores: BTreeMap<StoreKey, StoreRecord>,
+    pub points: HashMap<StoreKey, Point>,
+    pub retired_keys: Vec<StoreKey>,
+    pub undelivered_commits: HashMap<TransactionId, SmallVec<[StoreKey; 4]>>,
+}
+
+impl LoggedState {
+    pub fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Epoch { coordinator_id, epoch } => {
+                (self.coordinator_id, self.epoch) = (Some(coordinator_id), epoch)
+            }
+            Record::Store(store) => drop(self.stores.insert(StoreKey::from_store_id(&store.store_id), store)),
+            Record::Retired(key) => {
+                self.stores.remove(&key);
+                if !self.retired_keys.contains(&key) {
+                    self.retired_keys.push(key);
+                }
+            }
+            Record::Commit { id, participants } => {
+                self.undelivered_commits.insert(id, participants.iter().map(|&(key, _)| key).collect());
+                self.advance_points(&participants);
+            }
+            Record::Delivered { ids, points } => {
+                ids.iter().for_each(|id| drop(self.undelivered_commits.remove(id)));
+                self.advance_points(&points);
+            }
+        }
+    }
+
+    fn advance_points(&mut self, points: &[(StoreKey, Point)]) {
+        for &(key, point) in points {
+            let newest_point = self.points.entry(key).or_default();
+            *newest_point = point.max(*newest_point);
+        }
+    }
+}
+
+/// A subdirectory, so that a node's log is never mistaken for a decision log.
+fn get_log_directory(directory: &Path) -> PathBuf {
+    directory.join("decisions")
+}
+
+/// Locks and replays the log in `directory`. Blocks.
+pub(crate) fn replay_log(
+    environment: &Environment,
+    directory: &Path,
+    options: LogOptions,
+) -> Result<(RecoveringLog, LoggedState), LogError> {
+    let mut log = RecoveringLog::open(environment, &get_log_directory(directory), options)?;
+    let mut state = LoggedState::default();
+    log.replay(None, |record| record.decode().map(|record| state.apply_record(record)))?;
+    Ok((log, state))
+}
+
+/// Opens the log in `directory` for appending, after creating it if there is none. Blocks.
+pub(crate) fn open_log(
+    environment: &Environment,
+    directory: &Path,
+    options: LogOptions,
+) -> Result<(Log, LoggedState), LogError> {
+    let (log, state) = match replay_log(environment, directory, options.clone()) {
+        Err(LogError::NoStore(log_directory)) => {
+            create_log(environment, &log_directory)?;
+            replay_log(environment, directory, options)?
+        }
+        result => result?,
+    };
+    Ok((log.start()?, state))
+}

@@ -1,0 +1,110 @@
+use std::fmt;
+
+use xalog_client::ClientError;
+use xalog_log::LogError;
+use xalog_proto::{BranchState, ErrorCode, Xid};
+
+use crate::{Decision, StoreKey};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("cannot open the decision log: {0}")]
+    Log(LogError),
+}
+
+impl From<LogError> for OpenError {
+    fn from(error: LogError) -> Self {
+        Self::Log(error)
+    }
+}
+
+/// A branch whose outcome contradicts its transaction's decision. The transaction is not atomic.
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutcomeConflict {
+    pub xid: Xid,
+    pub store: StoreKey,
+    pub endpoint: String,
+    pub decision: Decision,
+    /// `Unspecified` if the node has no record of the branch.
+    pub branch_state: BranchState,
+    /// An operator decided the branch. The node lists it, and the coordinator reports it in every
+    /// epoch, until the operator calls `Forget`.
+    pub is_heuristic: bool,
+}
+
+impl fmt::Display for OutcomeConflict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { xid, store, endpoint, decision, .. } = self;
+        let state = match self.branch_state {
+            BranchState::Committed => "committed",
+            BranchState::RolledBack => "rolled back",
+            BranchState::Unspecified => "unknown",
+            _ => "not prepared",
+        };
+        let cause = if self.is_heuristic { " by a heuristic decision" } else { "" };
+        write!(
+            formatter,
+            "the decision for {xid} is {decision}, but its branch on {endpoint} (store {store}) is {state}{cause}"
+        )
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum TransactionError {
+    /// A request failed. The transaction is rolled back.
+    #[error("node {node_index}: {source}")]
+    Node { node_index: usize, source: ClientError },
+    /// The node has not answered since the coordinator opened, or serves the wrong store. The
+    /// transaction is rolled back.
+    #[error("node {node_index} is unavailable: {reason}")]
+    Unavailable { node_index: usize, reason: String },
+    /// The transaction is rolled back.
+    #[error("{0}")]
+    InvalidUse(String),
+    /// No decision can be logged, so the transaction ends rolled back.
+    #[error("the coordinator is closed, or its decision log has failed or is out of space")]
+    Closed,
+    /// The transaction is either committed or rolled back as a whole, but this process cannot tell.
+    #[error("the outcome is unknown: {0}")]
+    OutcomeUnknown(String),
+    /// The decision holds for every other branch. Never empty.
+    #[error("{}", .0.iter().map(ToString::to_string).collect::<Vec<_>>().join("; "))]
+    Conflict(Vec<OutcomeConflict>),
+}
+
+impl TransactionError {
+    /// Whether the same work may succeed in a new transaction.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            // A branch vanishes if its node restarts, or its timeout ends, while it is active.
+            Self::Node { source, .. } => {
+                source.is_retryable()
+                    || source.get_node_error().is_some_and(|error| match error.code() {
+                        ErrorCode::UnknownXid => true,
+                        ErrorCode::AlreadyDecided => error.state() == BranchState::RolledBack,
+                        _ => false,
+                    })
+            }
+            Self::Unavailable { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// Whether the coordinator will never commit any branch of the transaction.
+    pub fn is_rolled_back(&self) -> bool {
+        !matches!(self, Self::OutcomeUnknown(_) | Self::Conflict(_))
+    }
+
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::OutcomeUnknown(_))
+    }
+
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Node { source, .. } => source.get_code(),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps the decision log short: records which commits are delivered, and compacts.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use xalog_log::{LogError, SegmentId};
+
+use crate::{
+    StoreKey,
+    coordinator::Shared,
+    decision_log::{Point, Record},
+    table::Phase,
+};
+
+/// A restart resends the commits of about this long.
+const DELIVERY_RECORD_INTERVAL: Duration = Duration::from_millis(50);
+
+fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
+    shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()
+}
+
+/// Appends a `Delivered` record if a commit has finished since the last one.
+pub(crate) fn record_deliveries(shared: &Shared) {
+    let ids = shared.table.take_delivered_ids();
+    if !ids.is_empty() {
+        // Read after the IDs, so that the points cover every acknowledgement.
+        shared.append_record(&Record::Delivered { ids, points: list_points(shared) });
+    }
+}
+
+/// Appends everything that is still needed from the records so far. Returns its size in bytes.
+fn append_snapshot(shared: &Shared) -> u64 {
+    let mut byte_count = 0;
+    let mut append_record = |record: Record| {
+        let buffer = record.encode();
+        byte_count += buffer.get_length() as u64;
+        shared.log.append(&buffer);
+    };
+    append_record(Record::Epoch { coordinator_id: shared.id, epoch: shared.table.epoch });
+    shared.stores.retired_keys.iter().for_each(|&key| append_record(Record::Retired(key)));
+    for store in shared.stores.list_stores() {
+        if let Some(record) = &*store.record.lock() {
+            append_record(Record::Store(record.clone()));
+        }
+    }
+    shared.table.visit_entries(|id, entry| {
+        if matches!(entry.phase, Phase::Committing { .. }) {
+            append_record(Record::from_participants(id, &entry.participants));
+        }
+    });
+    append_record(Record::Delivered { ids: Vec::new(), points: list_points(shared) });
+    byte_count
+}
+
+/// Replaces the full segments with a snapshot, once they are larger than the previous snapshot was.
+async fn compact_log(shared: &Arc<Shared>, snapshot_size: &mut u64) -> Result<(), LogError> {
+    let head_segment = shared.log.get_end_position().batch.segment;
+    let manifest = shared.log.get_manifest();
+    let full_segments = manifest.segments.range(..head_segment);
+    if full_segments.clone().map(|(_, &length)| u64::from(length)).sum::<u64>() <= 2 * *snapshot_size {
+        return Ok(());
+    }
+    let segments: Vec<SegmentId> = full_segments.map(|(&segment, _)| segment).collect();
+    *snapshot_size = append_snapshot(shared);
+    shared.log.wait_until_durable(shared.log.get_end_position().sequence).await?;
+    // `close` takes this lock before it unlocks the directory; stopping this task does not stop the job.
+    let guard = shared.compaction_lock.clone().lock_owned().await;
+    let directory = shared.log.get_directory().clone();
+    let remove_segments = move || {
+        let _guard = guard;
+        directory.remove_segments(&segments)
+    };
+    tokio::task::spawn_blocking(remove_segments).await.unwrap_or(Err(LogError::Closed))
+}
+
+pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
+    let maintain_log = async {
+        let mut snapshot_size = 0;
+        loop {
+            tokio::time::sleep(DELIVERY_RECORD_INTERVAL).await;
+            record_deliveries(&shared);
+            if let Err(error) = compact_log(&shared, &mut snapshot_size).await {
+                tracing::warn!(%error, "cannot compact the decision log");
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        error = shared.log.wait_for_failure() => {
+            tracing::error!(%error, "the decision log has failed; reopen the coordinator");
+            shared.has_log_failed.store(true, Ordering::Release);
+        }
+        () = maintain_log => {}
+    }
+}

@@ -1,0 +1,74 @@
+use std::time::Duration;
+
+use xalog_client::TlsOptions;
+
+use crate::{CoordinatorId, OpenError, StoreKey};
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorOptions {
+    /// `Multiplex` streams to each node. One stream is encoded by one task at a time, so raise this
+    /// above about 100,000 transactions a second on one node.
+    pub streams_per_node: usize,
+    /// Longest wait for a node's response, in addition to the request's lock timeout.
+    pub request_timeout: Duration,
+    /// Longest time that a commit or rollback waits for acknowledgements.
+    pub delivery_timeout: Duration,
+    /// Time between two `Recover` scans of a node. A reconnection starts one at once.
+    pub recovery_interval: Duration,
+    /// Time between two `ReleaseOutcomes` calls to a node. With `None`, nodes keep every outcome.
+    pub release_interval: Option<Duration>,
+    /// The default policy's lock timeout where waiting cannot cause a deadlock across nodes.
+    pub lock_timeout: Duration,
+    /// The default policy's lock timeout where it can.
+    pub parallel_lock_timeout: Duration,
+    /// `run_with_retries` starts no attempt later than this after the first.
+    pub retry_timeout: Duration,
+    /// The decision log is compacted a segment at a time.
+    pub log_segment_size: u64,
+    pub tls: Option<TlsOptions>,
+    /// The ID that a new log takes, and that an existing log must have. Set it to recover the
+    /// branches of a coordinator whose log is lost; that coordinator must not be running.
+    pub coordinator_id: Option<CoordinatorId>,
+    /// Stores that are gone for good. The log records them: their undelivered decisions are
+    /// dropped, nothing waits for their answers, and they are refused if they return.
+    pub retired_stores: Vec<StoreKey>,
+    /// Accepts an endpoint that serves another store than the one logged for it. Off by default,
+    /// because that is also what a wrong or reinitialized disk looks like.
+    pub repin_endpoints: bool,
+}
+
+impl Default for CoordinatorOptions {
+    fn default() -> Self {
+        Self {
+            streams_per_node: 1,
+            request_timeout: Duration::from_secs(10),
+            delivery_timeout: Duration::from_secs(2),
+            recovery_interval: Duration::from_secs(5),
+            release_interval: Some(Duration::from_millis(200)),
+            lock_timeout: Duration::from_secs(1),
+            parallel_lock_timeout: Duration::from_millis(5),
+            retry_timeout: Duration::from_secs(10),
+            log_segment_size: 16 << 20,
+            tls: None,
+            coordinator_id: None,
+            retired_stores: Vec::new(),
+            repin_endpoints: false,
+        }
+    }
+}
+
+impl CoordinatorOptions {
+    pub(crate) fn validate(&self) -> Result<(), OpenError> {
+        let zero_checks = [
+            ("streams_per_node", self.streams_per_node == 0),
+            ("request_timeout", self.request_timeout.is_zero()),
+            ("delivery_timeout", self.delivery_timeout.is_zero()),
+            ("recovery_interval", self.recovery_interval.is_zero()),
+            ("release_interval", self.release_interval == Some(Duration::ZERO)),
+        ];
+        match zero_checks.into_iter().find(|&(_, is_zero)| is_zero) {
+            Some((name, _)) => Err(OpenError::InvalidArgument(format!("{name} is 0; it must be positive"))),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! The background work for one store: scans, inquiries, resent decisions and releases.
+//!
+//! Each store has its own worker, so a store that is down delays no other. A worker takes its steps
+//! one after another, so a scan never lists a branch that the same worker has already resolved.
+
+use std::{collections::hash_map, sync::atomic::Ordering, time::Duration};
+
+use tokio::time::{Instant, timeout, timeout_at};
+use xalog_client::ClientError;
+use xalog_proto::{
+    BranchState, ErrorCode, ForgetRequest, GetBranchRequest, RecoverRequest, Request, Response, Xid,
+};
+
+use crate::{
+    Decision,
+    branches::create_unexpected_response_error,
+    coordinator::Shared,
+    decision::{Acknowledgement, build_decision_request},
+    decision_log::Record,
+    id::{TransactionId, decode_context},
+    inquiry::{Evidence, infer_decision},
+    release::ReleasedRanges,
+    store::Store,
+    table::{Entry, Participant, Phase, Progress},
+};
+
+const SCAN_PAGE_SIZE: u32 = 10_000;
+/// Longest wait after a failed round. A reconnection ends it at once.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct RecoveryWorker<'a> {
+    shared: &'a Shared,
+    store: &'a Store,
+    /// Contrary heuristic decisions, checked again at each scan until the operator forgets them.
+    conflicting_ids: Vec<TransactionId>,
+    released_ranges: ReleasedRanges,
+    last_scan_time: Instant,
+}
+
+impl<'a> RecoveryWorker<'a> {
+    pub fn new(shared: &'a Shared, store: &'a Store) -> Self {
+        let (conflicting_ids, released_ranges) = Default::default();
+        Self { shared, store, conflicting_ids, released_ranges, last_scan_time: Instant::now() }
+    }
+
+    pub async fn run(mut self) {
+        let store = self.store;
+        loop {
+            let failure = self.run_round().await.err().map(|error| error.to_string());
+            let previous_failure = std::mem::replace(&mut *store.last_error.lock(), failure.clone());
+            if let Some(reason) = &failure {
+                if failure != previous_failure {
+                    tracing::warn!(store = %store.key, reason, "recovery work failed and will be retried");
+                }
+                store.request_scan();
+                let _ = timeout(RETRY_DELAY, store.connection_signal.notified()).await;
+                continue;
+            }
+            let scan_time = self.last_scan_time + self.shared.options.recovery_interval;
+            if Instant::now() >= scan_time
+                || timeout_at(scan_time, store.work_signal.notified()).await.is_err()
+            {
+                store.request_scan();
+            }
+        }
+    }
+
+    async fn run_round(&mut self) -> Result<(), ClientError> {
+        if let Some(scan_count) = self.store.get_unserved_scan_count() {
+            self.scan_branches().await?;
+            std::mem::take(&mut self.conflicting_ids).into_iter().for_each(|id| self.enqueue_here(id));
+            self.store.served_scan_count.store(scan_count, Ordering::SeqCst);
+            self.last_scan_time = Instant::now();
+        }
+        // One branch that keeps failing must not stop the release of the others.
+        let queue_result = self.process_queue().await;
+        queue_result.and(self.released_ranges.release_outcomes(self.shared.id, self.store).await)
+    }
+
+    fn enqueue_here(&self, id: TransactionId) {
+        self.shared.stores.enqueue_transaction(self.store.key, id);
+    }
+
+    async fn scan_branches(&self) -> Result<(), ClientError> {
+        let client = &self.store.get_streams()[0].client;
+        let mut unadopted_xids = Vec::new();
+        let mut page_token = Vec::new();
+        loop {
+            let page = client.recover(RecoverRequest { page_size: SCAN_PAGE_SIZE, page_token }).await?;
+            let prepared = page
+                .branches
+                .into_iter()
+                .map(|branch| (branch.xid, Evidence::Inconclusive, branch.coordinator_context));
+            let heuristic = page.heuristic_branches.into_iter().map(|branch| {
+                let evidence = Evidence::from_state(branch.state(), true);
+                (branch.xid, evidence, branch.coordinator_context)
+            });
+            for (xid, evidence, context) in prepared.chain(heuristic) {
+                let xid = xid.unwrap_or_default();
+                if self
+                    .shared
+                    .id
+                    .decode_xid(&xid)
+                    .is_some_and(|id| !self.adopt_branch(id, evidence, &context))
+                {
+                    unadopted_xids.push(xid);
+                }
+            }
+            page_token = page.next_page_token;
+            if page_token.is_empty() {
+                self.shared.findings.set_unadopted_xids(self.store.key, unadopted_xids);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Takes over a listed branch unless its transaction is running. Returns `false` for a branch
+    /// that must be left alone: one of a later epoch, or without a list of participants.
+    fn adopt_branch(&self, id: TransactionId, evidence: Evidence, context: &[u8]) -> bool {
+        let (shared, key) = (self.shared, self.store.key);
+        let mut shard = shared.table.lock_shard(id);
+        let (entry, is_new) = match shard.entries.entry(id) {
+            hash_map::Entry::Occupied(occupied) => (occupied.into_mut(), false),
+            hash_map::Entry::Vacant(_) if id >= shared.table.get_next_id() => return false,
+            hash_map::Entry::Vacant(vacant) if id.epoch == shared.table.epoch => {
+                (vacant.insert(Entry::new(Phase::RollingBack, Default::default())), true)
+            }
+            hash_map::Entry::Vacant(vacant) => {
+                let Some(siblings) = decode_context(context) else { return false };
+                let participants =
+                    siblings.into_iter().filter(|key| !shared.stores.retired_keys.contains(key));
+                let participants = participants.map(|key| Participant::new(key, false)).collect();
+                (vacant.insert(Entry::new(Phase::Inquiring, participants)), true)
+            }
+        };
+        let phase = entry.phase;
+        if matches!(phase, Phase::Running | Phase::Prepared) {
+            return true;
+        }
+        if entry.find_participant(key).is_none() {
+            entry.participants.push(Participant::new(key, true));
+        }
+        let participant = entry.find_participant(key).expect("the participant was just added");
+        participant.is_listed = true;
+        match phase {
+            Phase::RollingBack if participant.progress == Progress::Done => {
+                participant.progress = Progress::Pending;
+                self.enqueue_here(id);
+            }
+            Phase::Inquiring => {
+                let is_decided = self.record_evidence(id, entry, evidence);
+                if is_new && !is_decided {
+                    entry.list_pending_stores().for_each(|key| shared.stores.enqueue_transaction(key, id));
+                }
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// Records this store's answer to an inquiry. Returns whether that decided the transaction.
+    fn record_evidence(&self, id: TransactionId, entry: &mut Entry, evidence: Evidence) -> bool {
+        if let Some(participant) = entry.find_participant(self.store.key) {
+            participant.progress = Progress::Answered(evidence);
+        }
+        let answers = entry.participants.iter().map(|participant| match participant.progress {
+            Progress::Answered(evidence) => Some(evidence),
+            _ => None,
+        });
+        let Some(decision) = infer_decision(answers) else { return false };
+        for participant in &mut entry.participants {
+            // One that has not answered may have the transaction queued already; a second request is harmless.
+            participant.progress = Progress::Pending;
+            self.shared.stores.enqueue_transaction(participant.store, id);
+        }
+        entry.phase = Phase::RollingBack;
+        if decision == Decision::Commit {
+            let xid = self.shared.id.encode_xid(id);
+            tracing::warn!(%xid, "the log has no decision, but a participant has committed; committing");
+            // The committed participant is durable evidence, so delivery need not wait for this record.
+            self.shared.append_record(&Record::from_participants(id, &entry.participants));
+            entry.phase = Phase::Committing { log_sequence: 0 };
+        }
+        true
+    }
+
+    /// The phase of `id`, if it needs a request to this store.
+    fn get_unanswered_phase(&self, id: TransactionId) -> Option<Phase> {
+        let mut shard = self.shared.table.lock_shard(id);
+        let entry = shard.entries.get_mut(&id)?;
+        let progress = entry.find_participant(self.store.key)?.progress;
+        matches!(progress, Progress::Pending | Progress::Conflicting).then_some(entry.phase)
+    }
+
+    /// Sends a request for every queued transaction before it waits for the first response.
+    async fn process_queue(&mut self) -> Result<(), ClientError> {
+        let mut ids = self.store.take_queue();
+        let queued_count = ids.len();
+        ids.sort_unstable();
+        ids.dedup();
+        let mut requests = Vec::with_capacity(ids.len());
+        for id in ids {
+            let xid = self.shared.id.encode_xid(id);
+            let decision = match self.get_unanswered_phase(id) {
+                Some(Phase::Inquiring) => None,
+                Some(Phase::RollingBack) => Some(Decision::Rollback),
+                Some(Phase::Committing { log_sequence }) => {
+                    // If the log has failed, only the next epoch can tell whether the record is durable.
+                    if self.shared.log.wait_until_durable(log_sequence).await.is_err() {
+                        continue;
+                    }
+                    Some(Decision::Commit)
+                }
+                _ => continue,
+            };
+            let request = match decision {
+                Some(decision) => build_decision_request(decision, xid),
+                None => Request::GetBranch(GetBranchRequest { xid: Some(xid) }),
+            };
+            requests.push((id, decision, self.store.get_stream(id).client.send_request(request)));
+        }
+        let mut failures = Vec::new();
+        let mut forget_requests = Vec::new();
+        for (id, decision, response) in requests {
+            let response = response.await;
+            let Some(decision) = decision else {
+                failures.extend(self.handle_answer(id, response).err().map(|error| (id, error)));
+                continue;
+            };
+            match Acknowledgement::from_response(response) {
+                Ok(Acknowledgement::Plain) => self.record_acknowledgement(id, decision),
+                Ok(Acknowledgement::Heuristic) => {
+                    let xid = self.shared.id.encode_xid(id);
+                    let request = ForgetRequest { xid: Some(xid.clone()) };
+                    forget_requests.push((
+                        id,
+                        decision,
+                        xid,
+                        self.store.get_stream(id).client.forget(request),
+                    ));
+                }
+                Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
+                    self.record_contrary_outcome(id, decision, state, is_heuristic);
+                }
+                Err(error) => failures.push((id, error)),
+            }
+        }
+        for (id, decision, xid, response) in forget_requests {
+            match response.await {
+                Ok(_) => self.record_forgotten_heuristic(id, decision, &xid),
+                Err(error) => failures.push((id, error)),
+            }
+        }
+        failures.iter().for_each(|&(id, _)| self.enqueue_here(id));
+        self.shared.stores.queued_count.fetch_sub(queued_count, Ordering::SeqCst);
+        failures.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn handle_answer(
+        &self,
+        id: TransactionId,
+        response: Result<Response, ClientError>,
+    ) -> Result<(), ClientError> {
+        let evidence = match response {
+            Ok(Response::GetBranch(branch)) => {
+                Evidence::from_state(branch.state(), branch.heuristic.is_some())
+            }
+            Ok(_) => return Err(create_unexpected_response_error()),
+            Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => Evidence::NotCommitted,
+            Err(error) => return Err(error),
+        };
+        let mut shard = self.shared.table.lock_shard(id);
+        if let Some(entry) = shard.entries.get_mut(&id).filter(|entry| entry.phase == Phase::Inquiring) {
+            self.record_evidence(id, entry, evidence);
+        }
+        Ok(())
+    }
+
+    fn record_acknowledgement(&self, id: TransactionId, decision: Decision) {
+        let mut shard = self.shared.table.lock_shard(id);
+        let participant = shard.entries.get_mut(&id).and_then(|entry| entry.find_participant(self.store.key));
+        if participant.is_some_and(|participant| participant.is_listed) {
+            self.shared.findings.count_resolved_branch(decision);
+        }
+        shard.record_progress(id, self.store.key, Progress::Done);
+    }
+
+    fn record_forgotten_heuristic(&self, id: TransactionId, decision: Decision, xid: &Xid) {
+        tracing::warn!(%xid, store = %self.store.key, %decision, "forgot a heuristic decision that matches");
+        self.shared.findings.forgotten_heuristic_count.fetch_add(1, Ordering::Relaxed);
+        self.shared.table.lock_shard(id).record_progress(id, self.store.key, Progress::Done);
+    }
+
+    fn record_contrary_outcome(
+        &mut self,
+        id: TransactionId,
+        decision: Decision,
+        state: BranchState,
+        is_heuristic: bool,
+    ) {
+        // A running transaction can commit and finish between a scan's listing and its adoption.
+        let is_stale_listing =
+            decision == Decision::Rollback && id.epoch == self.shared.table.epoch && !is_heuristic;
+        if !is_stale_listing {
+            self.shared.report_conflict(id, self.store, decision, state, is_heuristic);
+        }
+        if is_heuristic {
+            self.conflicting_ids.push(id);
+        }
+        let progress = if is_heuristic { Progress::Conflicting } else { Progress::Done };
+        self.shared.table.lock_shard(id).record_progress(id, self.store.key, progress);
+    }
+}

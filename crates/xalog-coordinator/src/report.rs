@@ -1,0 +1,198 @@
+//! What recovery has done, and what it is waiting for.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use xalog_proto::{BranchState, Xid};
+
+use crate::{
+    Coordinator, Decision, OutcomeConflict, StoreKey, coordinator::Shared, id::TransactionId, store::Store,
+    table::Phase,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Counts and conflicts are totals since the coordinator opened.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryReport {
+    /// Branches that a scan found in doubt and that recovery committed.
+    pub committed_branch_count: u64,
+    pub rolled_back_branch_count: u64,
+    /// Heuristic decisions that matched the coordinator's.
+    pub forgotten_heuristic_count: u64,
+    pub unresolved: Vec<UnresolvedTransaction>,
+    pub unreachable: Vec<UnreachableNode>,
+    pub conflicts: Vec<OutcomeConflict>,
+}
+
+impl RecoveryReport {
+    /// Whether every node was scanned and every decision delivered. Check `conflicts` as well.
+    pub fn is_complete(&self) -> bool {
+        self.unresolved.is_empty() && self.unreachable.is_empty()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct UnresolvedTransaction {
+    pub xid: Xid,
+    /// `None` while it depends on a participant's answer.
+    pub decision: Option<Decision>,
+    /// The participants that have not responded. Empty for a branch that this process must leave
+    /// alone: its epoch is later than this one, or its `coordinator_context` is malformed.
+    pub pending_stores: Vec<StoreKey>,
+}
+
+#[derive(Clone, Debug)]
+pub struct UnreachableNode {
+    pub endpoint: Option<String>,
+    pub store: Option<StoreKey>,
+    pub reason: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Findings {
+    committed_branch_count: AtomicU64,
+    rolled_back_branch_count: AtomicU64,
+    pub forgotten_heuristic_count: AtomicU64,
+    conflicts: Mutex<BTreeMap<TransactionId, Vec<OutcomeConflict>>>,
+    unadopted_xids: Mutex<BTreeMap<StoreKey, Vec<Xid>>>,
+}
+
+impl Findings {
+    pub fn count_resolved_branch(&self, decision: Decision) {
+        let counter = match decision {
+            Decision::Commit => &self.committed_branch_count,
+            Decision::Rollback => &self.rolled_back_branch_count,
+        };
+        counter.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn set_unadopted_xids(&self, store: StoreKey, xids: Vec<Xid>) {
+        if let Some(xid) = xids.first() {
+            tracing::error!(
+                %store, %xid, branch_count = xids.len(),
+                "this coordinator's ID is on branches that it cannot have created: another process \
+                 uses a copy of the decision log, or the clock is behind the time of a lost epoch"
+            );
+        }
+        self.unadopted_xids.lock().insert(store, xids);
+    }
+
+    pub fn list_conflicts(&self, id: TransactionId) -> Vec<OutcomeConflict> {
+        self.conflicts.lock().get(&id).cloned().unwrap_or_default()
+    }
+}
+
+impl Shared {
+    /// Logs a conflict once, and keeps it for the transaction's caller and for the report.
+    pub(crate) fn report_conflict(
+        &self,
+        id: TransactionId,
+        store: &Store,
+        decision: Decision,
+        branch_state: BranchState,
+        is_heuristic: bool,
+    ) {
+        let (xid, endpoint) = (self.id.encode_xid(id), store.get_endpoint().unwrap_or_default());
+        let conflict =
+            OutcomeConflict { xid, store: store.key, endpoint, decision, branch_state, is_heuristic };
+        let mut conflicts = self.findings.conflicts.lock();
+        let conflicts = conflicts.entry(id).or_default();
+        if conflicts.iter().all(|reported| reported.store != store.key) {
+            tracing::error!(%conflict, "a transaction is not atomic");
+            conflicts.push(conflict);
+        }
+    }
+
+    /// `scan_counts` has the `served_scan_count` that each store must reach; others need one scan.
+    fn list_unreachable_nodes(&self, scan_counts: &BTreeMap<StoreKey, u64>) -> Vec<UnreachableNode> {
+        let mut unreachable = Vec::new();
+        for node in self.nodes.iter().filter(|node| node.store.get().is_none()) {
+            let reason = node.failure.borrow().clone().unwrap_or_else(|| "it has not answered yet".into());
+            unreachable.push(UnreachableNode { endpoint: Some(node.endpoint.clone()), store: None, reason });
+        }
+        for store in self.stores.list_stores() {
+            if store.served_scan_count.load(Ordering::SeqCst) >= *scan_counts.get(&store.key).unwrap_or(&1) {
+                continue;
+            }
+            let endpoint = store.get_endpoint();
+            match unreachable.iter_mut().find(|node| node.store.is_none() && node.endpoint == endpoint) {
+                Some(node) => node.store = Some(store.key),
+                None => {
+                    let default_reason = if store.is_connected() {
+                        "its scan has not ended"
+                    } else {
+                        "no listed endpoint serves it"
+                    };
+                    let reason = store.last_error.lock().clone().unwrap_or_else(|| default_reason.into());
+                    unreachable.push(UnreachableNode { endpoint, store: Some(store.key), reason });
+                }
+            }
+        }
+        unreachable
+    }
+
+    /// Omits what callers are still working on.
+    fn list_unresolved_transactions(&self) -> Vec<UnresolvedTransaction> {
+        let mut unresolved = BTreeMap::new();
+        self.table.visit_entries(|id, entry| {
+            let decision = match entry.phase {
+                Phase::Running | Phase::Prepared => return,
+                // A commit that its caller is still delivering has no waiter.
+                Phase::Committing { .. } if id.epoch == self.table.epoch && entry.waiter.is_none() => return,
+                Phase::Committing { .. } => Some(Decision::Commit),
+                Phase::RollingBack => Some(Decision::Rollback),
+                Phase::Inquiring => None,
+            };
+            let pending_stores: Vec<StoreKey> = entry.list_pending_stores().collect();
+            if !pending_stores.is_empty() {
+                unresolved.insert(
+                    id,
+                    UnresolvedTransaction { xid: self.id.encode_xid(id), decision, pending_stores },
+                );
+            }
+        });
+        let unadopted_xids = self.findings.unadopted_xids.lock();
+        let unadopted = unadopted_xids.values().flatten().map(|xid| UnresolvedTransaction {
+            xid: xid.clone(),
+            decision: None,
+            pending_stores: Vec::new(),
+        });
+        unresolved.into_values().chain(unadopted).collect()
+    }
+}
+
+impl Coordinator {
+    /// Scans every node now, and waits until recovery has nothing left to do or `max_wait` has
+    /// passed. Recovery runs without this call too, and never touches a running transaction.
+    pub async fn recover(&self, max_wait: Duration) -> RecoveryReport {
+        let shared = self.get_shared();
+        let scan_counts =
+            shared.stores.list_stores().iter().map(|store| (store.key, store.request_scan())).collect();
+        let wait_until_idle = async {
+            // A scan queues its work before it counts as served, hence the order of the two checks.
+            while !shared.list_unreachable_nodes(&scan_counts).is_empty()
+                || shared.stores.queued_count.load(Ordering::SeqCst) > 0
+            {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let _ = timeout(max_wait, wait_until_idle).await;
+        let findings = &shared.findings;
+        let (unreachable, unresolved) =
+            (shared.list_unreachable_nodes(&scan_counts), shared.list_unresolved_transactions());
+        RecoveryReport {
+            committed_branch_count: findings.committed_branch_count.load(Ordering::Relaxed),
+            rolled_back_branch_count: findings.rolled_back_branch_count.load(Ordering::Relaxed),
+            forgotten_heuristic_count: findings.forgotten_heuristic_count.load(Ordering::Relaxed),
+            unresolved,
+            unreachable,
+            conflicts: findings.conflicts.lock().values().flatten().cloned().collect(),
+        }
+    }
+}

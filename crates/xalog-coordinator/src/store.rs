@@ -1,0 +1,205 @@
+//! The participants, named by store ID: their streams, history points and queues of recovery work.
+
+use std::{
+    fmt,
+    ops::Range,
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
+};
+
+use foldhash::HashMap;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+use xalog_client::{Client, ClientError, ClientOptions, HandshakeHook};
+use xalog_proto::{GetStoreInfoRequest, HistoryPoint, Session};
+
+use crate::{
+    CoordinatorOptions, StoreKey,
+    decision_log::{Point, StoreRecord},
+    id::TransactionId,
+};
+
+/// Two handles to one `Multiplex` stream, which differ in their timeouts.
+pub(crate) struct Stream {
+    pub client: Client,
+    pub decision_client: Client,
+}
+
+pub(crate) struct Store {
+    pub key: StoreKey,
+    /// `None` for a store that only a `coordinator_context` has named so far.
+    pub record: Mutex<Option<StoreRecord>>,
+    logged_point: Point,
+    /// Set once an endpoint has answered with this store's ID.
+    streams: OnceLock<Box<[Stream]>>,
+    /// Transactions that need a request to this store. Their table entries say which.
+    queue: Mutex<Vec<TransactionId>>,
+    pub releasable_ranges: Mutex<Option<Vec<Range<TransactionId>>>>,
+    scan_request_count: AtomicU64,
+    /// The value of `scan_request_count` at the start of the latest complete scan.
+    pub served_scan_count: AtomicU64,
+    /// Why the latest round of recovery work failed.
+    pub last_error: Mutex<Option<String>>,
+    pub work_signal: Notify,
+    pub connection_signal: Notify,
+}
+
+impl Store {
+    pub fn new(key: StoreKey, record: Option<StoreRecord>, logged_point: Point) -> Arc<Self> {
+        Arc::new(Self {
+            key,
+            record: Mutex::new(record),
+            logged_point,
+            streams: OnceLock::new(),
+            queue: Mutex::default(),
+            releasable_ranges: Mutex::default(),
+            scan_request_count: AtomicU64::new(1),
+            served_scan_count: AtomicU64::new(0),
+            last_error: Mutex::default(),
+            work_signal: Notify::new(),
+            connection_signal: Notify::new(),
+        })
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.streams.get().is_some()
+    }
+
+    /// Creates the streams, pinned to `store_id`.
+    pub fn connect(
+        self: &Arc<Self>,
+        store_id: [u8; 16],
+        endpoint: &str,
+        session: Session,
+        options: &CoordinatorOptions,
+    ) -> Result<(), ClientError> {
+        let client_options = ClientOptions {
+            expected_store_id: Some(store_id.into()),
+            handshake_hook: Some(Arc::new(StoreHandshake { store: Arc::downgrade(self), store_id, session })),
+            ..build_client_options(options)
+        };
+        let create_stream = |_| {
+            let client = Client::new(endpoint, client_options.clone())?;
+            Ok(Stream { decision_client: client.with_request_timeout(options.delivery_timeout), client })
+        };
+        let streams = (0..options.streams_per_node).map(create_stream).collect::<Result<_, _>>()?;
+        self.streams.get_or_init(|| streams);
+        Ok(())
+    }
+
+    /// All requests of one transaction use one stream, which keeps them in order.
+    pub fn get_stream(&self, id: TransactionId) -> &Stream {
+        let streams = self.get_streams();
+        &streams[(id.sequence % streams.len() as u64) as usize]
+    }
+
+    /// Empty before `connect`.
+    pub fn get_streams(&self) -> &[Stream] {
+        self.streams.get().map_or(&[], |streams| streams)
+    }
+
+    pub fn get_endpoint(&self) -> Option<String> {
+        let connected_endpoint = self.get_streams().first().map(|stream| stream.client.get_endpoint().into());
+        connected_endpoint.or_else(|| Some(self.record.lock().as_ref()?.endpoint.clone()))
+    }
+
+    /// The newest point in the log or on any stream.
+    pub fn get_newest_point(&self) -> Point {
+        self.get_streams().iter().map(Stream::get_point).fold(self.logged_point, Point::max)
+    }
+
+    /// Returns the `served_scan_count` that a scan which starts after this call will reach.
+    pub fn request_scan(&self) -> u64 {
+        let request_count = self.scan_request_count.fetch_add(1, Ordering::SeqCst) + 1;
+        self.work_signal.notify_one();
+        request_count
+    }
+
+    /// Returns the value to store in `served_scan_count` after the scan, if one is requested.
+    pub fn get_unserved_scan_count(&self) -> Option<u64> {
+        let request_count = self.scan_request_count.load(Ordering::SeqCst);
+        (request_count > self.served_scan_count.load(Ordering::SeqCst)).then_some(request_count)
+    }
+
+    pub fn take_queue(&self) -> Vec<TransactionId> {
+        std::mem::take(&mut self.queue.lock())
+    }
+}
+
+impl Stream {
+    /// Covers every response received on this stream.
+    pub fn get_point(&self) -> Point {
+        let point = self.client.get_history_point().unwrap_or_default();
+        Point { incarnation: point.incarnation, synced_position: point.synced_position }
+    }
+}
+
+pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOptions {
+    ClientOptions { request_timeout: options.request_timeout, tls: options.tls.clone(), ..Default::default() }
+}
+
+struct StoreHandshake {
+    store: Weak<Store>,
+    store_id: [u8; 16],
+    /// Makes the node discard what the previous process still has in flight.
+    session: Session,
+}
+
+impl fmt::Debug for StoreHandshake {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "StoreHandshake({})", hex::encode(self.store_id))
+    }
+}
+
+impl HandshakeHook for StoreHandshake {
+    /// A stream's own point is not enough: an old disk may lack only what another stream saw.
+    fn adjust_request(&self, request: &mut GetStoreInfoRequest) {
+        request.session = Some(self.session.clone());
+        let point = self.store.upgrade().map(|store| store.get_newest_point());
+        if let Some(Point { incarnation, synced_position }) = point.filter(|&point| point != Point::default())
+        {
+            request.known_point =
+                Some(HistoryPoint { store_id: self.store_id.into(), incarnation, synced_position });
+        }
+    }
+
+    fn report_connection(&self) {
+        if let Some(store) = self.store.upgrade() {
+            store.request_scan();
+            store.connection_signal.notify_one();
+        }
+    }
+}
+
+/// Every store that the log, an endpoint or a `coordinator_context` has named, except retired ones.
+pub(crate) struct StoreSet {
+    pub stores: RwLock<HashMap<StoreKey, Arc<Store>>>,
+    pub retired_keys: Vec<StoreKey>,
+    /// Items that are queued or being worked on. Follow-up work is counted before its cause ends.
+    pub queued_count: AtomicUsize,
+}
+
+impl StoreSet {
+    pub fn list_stores(&self) -> Vec<Arc<Store>> {
+        self.stores.read().values().cloned().collect()
+    }
+
+    pub fn get_or_create_store(&self, key: StoreKey) -> Arc<Store> {
+        if let Some(store) = self.stores.read().get(&key) {
+            return store.clone();
+        }
+        self.stores.write().entry(key).or_insert_with(|| Store::new(key, None, Point::default())).clone()
+    }
+
+    pub fn enqueue_transaction(&self, key: StoreKey, id: TransactionId) {
+        let store = self.get_or_create_store(key);
+        self.queued_count.fetch_add(1, Ordering::SeqCst);
+        let mut queue = store.queue.lock();
+        queue.push(id);
+        if queue.len() == 1 {
+            store.work_signal.notify_one();
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! A transaction before its votes.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use xalog_client::ClientError;
+use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
+
+use crate::{
+    Branch, BranchResults, Coordinator, CoordinatorId, Decision, Delivery, LockPolicy, PreparedTransaction,
+    TransactionError,
+    branches::{BranchSet, BranchStatus, ExecuteOptions},
+    decision::{Acknowledgement, build_decision_request, roll_back_branches},
+    id::TransactionId,
+};
+
+const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Any error rolls the whole transaction back. So does dropping it, or the future of any call.
+pub struct Transaction {
+    owner: CoordinatorId,
+    id: TransactionId,
+    options: ExecuteOptions,
+    /// A call takes this and returns it only on success, so a dropped future rolls back.
+    branch_set: Option<BranchSet>,
+}
+
+impl Transaction {
+    pub(crate) fn begin(coordinator: &Coordinator) -> Self {
+        let id = coordinator.get_shared().table.begin_transaction();
+        let branch_set = BranchSet {
+            coordinator: coordinator.clone(),
+            id,
+            handles: Default::default(),
+            keeps_entry: false,
+        };
+        Self {
+            owner: coordinator.get_id(),
+            id,
+            options: ExecuteOptions::default(),
+            branch_set: Some(branch_set),
+        }
+    }
+
+    /// The XID of this transaction's branch on every node.
+    pub fn get_xid(&self) -> Xid {
+        self.owner.encode_xid(self.id)
+    }
+
+    /// Applies to the calls that follow. By default they are parallel, with `lock_timeout` while the
+    /// transaction has one participant and `parallel_lock_timeout` after that.
+    pub fn set_lock_policy(&mut self, lock_policy: LockPolicy) {
+        self.options.lock_policy = Some(lock_policy);
+    }
+
+    /// Longest time that a branch started after this call may stay active.
+    pub fn set_branch_timeout(&mut self, branch_timeout: Duration) {
+        self.options.branch_timeout = Some(branch_timeout);
+    }
+
+    fn take_branch_set(&mut self) -> Result<BranchSet, TransactionError> {
+        let branch_set = self.branch_set.take().ok_or_else(|| {
+            let xid = self.get_xid();
+            TransactionError::InvalidUse(format!(
+                "{xid} is rolled back: an earlier call failed or was dropped"
+            ))
+        })?;
+        if branch_set.coordinator.get_shared().is_closed() {
+            Err(TransactionError::Closed)
+        } else {
+            Ok(branch_set)
+        }
+    }
+
+    /// Runs `operations` on one node and leaves its branch active.
+    pub async fn execute(
+        &mut self,
+        node_index: usize,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<OperationResult>, TransactionError> {
+        Ok(self.execute_branches(vec![Branch { node_index, operations }]).await?.swap_remove(0))
+    }
+
+    /// Runs operations on several nodes and leaves their branches active.
+    pub async fn execute_branches(
+        &mut self,
+        branches: Vec<Branch>,
+    ) -> Result<BranchResults, TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        let results = branch_set.execute_branches(branches, Completion::Unspecified, self.options).await?;
+        self.branch_set = Some(branch_set);
+        Ok(results)
+    }
+
+    /// Collects every vote. A branch without writes votes read-only and skips phase two.
+    pub async fn prepare(mut self) -> Result<PreparedTransaction, TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        branch_set.prepare_branches().await?;
+        Ok(PreparedTransaction::new(branch_set))
+    }
+
+    /// Runs both phases, even for one participant.
+    pub async fn commit(self) -> Result<Delivery, TransactionError> {
+        self.prepare().await?.commit().await
+    }
+
+    /// After a failed call this returns `Pending`: that call sent the rollback without waiting.
+    pub async fn rollback(mut self) -> Result<Delivery, TransactionError> {
+        match self.branch_set.take() {
+            Some(branch_set) => roll_back_branches(branch_set).await,
+            None => Ok(Delivery::Pending),
+        }
+    }
+
+    /// Sends each branch with its prepare in one request. Branches started earlier are prepared too.
+    pub async fn execute_and_prepare(
+        mut self,
+        branches: Vec<Branch>,
+    ) -> Result<(PreparedTransaction, BranchResults), TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        let results = branch_set.execute_branches(branches, Completion::Prepare, self.options).await?;
+        Ok((PreparedTransaction::new(branch_set), results))
+    }
+
+    /// `execute_and_prepare`, then commit.
+    pub async fn execute_and_commit(
+        self,
+        branches: Vec<Branch>,
+    ) -> Result<(Delivery, BranchResults), TransactionError> {
+        let (prepared, results) = self.execute_and_prepare(branches).await?;
+        Ok((prepared.commit().await?, results))
+    }
+
+    /// Runs `branch` and lets its node decide, with one sync and no decision record. The transaction
+    /// must have no other participant.
+    ///
+    /// If the response is lost but the node turns out to have committed, the results are empty. If
+    /// the future is dropped, the outcome is unknown.
+    pub async fn commit_one_phase(
+        mut self,
+        branch: Branch,
+    ) -> Result<Vec<OperationResult>, TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        if let Some(handle) = branch_set.handles.iter().find(|handle| handle.node_index != branch.node_index)
+        {
+            return Err(TransactionError::InvalidUse(format!(
+                "a one-phase commit on node {} is not atomic with the branch on node {}",
+                branch.node_index, handle.node_index
+            )));
+        }
+        let results = match branch_set.execute_branches(vec![branch], Completion::Commit, self.options).await
+        {
+            Ok(mut results) => results.swap_remove(0),
+            Err(TransactionError::Node { node_index, source }) if source.is_outcome_unknown() => {
+                if !settle_one_phase_commit(&branch_set, &source).await? {
+                    return Err(TransactionError::Node { node_index, source });
+                }
+                Vec::new()
+            }
+            Err(error) => return Err(error),
+        };
+        branch_set.handles[0].status = BranchStatus::Finished;
+        Ok(results)
+    }
+}
+
+/// Sends `Rollback`, which either prevents the commit or reveals it. Returns whether it committed.
+async fn settle_one_phase_commit(
+    branch_set: &BranchSet,
+    cause: &ClientError,
+) -> Result<bool, TransactionError> {
+    let shared = branch_set.coordinator.get_shared();
+    let query_outcome = async {
+        loop {
+            let request = build_decision_request(Decision::Rollback, shared.id.encode_xid(branch_set.id));
+            match Acknowledgement::from_response(branch_set.get_stream(0).client.send_request(request).await)
+            {
+                Ok(Acknowledgement::Contrary { state, .. }) => return state == BranchState::Committed,
+                Ok(_) => return false,
+                Err(_) => sleep(OUTCOME_QUERY_INTERVAL).await,
+            }
+        }
+    };
+    timeout(shared.options.delivery_timeout, query_outcome)
+        .await
+        .map_err(|_| TransactionError::OutcomeUnknown(format!("the one-phase commit failed: {cause}")))
+}

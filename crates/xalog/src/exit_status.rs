@@ -15,6 +15,8 @@ pub enum ExitStatus {
     Unreachable = 6,
     OutcomeUnknown = 7,
     DamagedStore = 8,
+    /// A branch contradicts its transaction's decision.
+    NotAtomic = 9,
 }
 
 impl ExitStatus {

@@ -3,6 +3,7 @@
 mod completions;
 mod decisions;
 mod recover;
+mod resolve;
 mod rows;
 
 use clap::Subcommand;
@@ -25,6 +26,7 @@ pub enum Command {
     /// transaction is committed, the transaction is split.
     Rollback(decisions::DecisionArguments),
     Forget(decisions::ForgetArguments),
+    Resolve(resolve::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -39,6 +41,7 @@ impl Command {
             Self::Commit(arguments) => block_on(decisions::run_commit(arguments)),
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
+            Self::Resolve(arguments) => resolve::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

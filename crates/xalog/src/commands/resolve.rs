@@ -1,0 +1,181 @@
+use std::{path::PathBuf, time::Duration};
+
+use clap::Args;
+use serde_json::{Value, json};
+use xalog_coordinator::{
+    Coordinator, CoordinatorId, CoordinatorOptions, OpenError, RecoveryReport, StoreKey,
+};
+
+use crate::{
+    arguments::{TlsArguments, parse_duration},
+    exit_status::ExitStatus,
+    output::{escape_bytes, format_state, print_line, print_table},
+};
+
+/// Longer lists are cut off in the table; `--json` has them whole.
+const MAX_UNRESOLVED_ROW_COUNT: usize = 20;
+
+/// Run a stopped coordinator's recovery from its directory
+///
+/// Commits what the decision log or a participant says is committed, and rolls back the
+/// coordinator's other branches. Branches of other transaction managers are left alone.
+#[derive(Args)]
+pub struct Arguments {
+    /// The coordinator's directory
+    #[arg(long, env = "XALOG_COORDINATOR_DIRECTORY", value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// Every node that the coordinator has used, in any order [default: those in the log]
+    #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    endpoints: Vec<String>,
+    /// Longest wait for nodes that are down
+    #[arg(long, env = "XALOG_TIMEOUT", value_name = "DURATION", default_value = "10s")]
+    #[arg(value_parser = parse_duration)]
+    timeout: Duration,
+    /// If the log is lost: create one with this ID, the first 16 hexadecimal digits of the
+    /// coordinator's global transaction IDs
+    #[arg(long, value_name = "HEX")]
+    coordinator_id: Option<CoordinatorId>,
+    /// Record that this store is gone for good, and stop waiting for it. Cannot be undone
+    #[arg(long, value_name = "HEX")]
+    retire_store: Vec<StoreKey>,
+    /// Accept endpoints that serve other stores than the log has for them
+    #[arg(long)]
+    repin_endpoints: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    tls: TlsArguments,
+}
+
+fn convert_open_error(error: OpenError) -> anyhow::Error {
+    match error {
+        OpenError::InvalidArgument(message) => ExitStatus::InvalidArgument.with_message(message),
+        OpenError::Log(_) => error.into(),
+    }
+}
+
+async fn choose_endpoints(arguments: &Arguments) -> anyhow::Result<Vec<String>> {
+    let directory = &arguments.directory;
+    let listed_endpoints: Vec<String> =
+        arguments.endpoints.iter().filter(|endpoint| !endpoint.trim().is_empty()).cloned().collect();
+    match Coordinator::list_logged_endpoints(directory).await.map_err(convert_open_error)? {
+        Some(logged_endpoints) if listed_endpoints.is_empty() => Ok(logged_endpoints),
+        None if arguments.coordinator_id.is_none() || listed_endpoints.is_empty() => {
+            Err(ExitStatus::NotFound.with_message(format!(
+                "{directory:?} has no decision log; if it is lost, pass --coordinator-id and --endpoints"
+            )))
+        }
+        _ => Ok(listed_endpoints),
+    }
+}
+
+fn format_json(coordinator_id: CoordinatorId, report: &RecoveryReport) -> Value {
+    let unresolved = report.unresolved.iter().map(|transaction| {
+        json!({
+            "xid": transaction.xid.to_string(),
+            "decision": transaction.decision.map(|decision| decision.to_string()),
+            "pending_stores": Value::from_iter(transaction.pending_stores.iter().map(StoreKey::to_string)),
+        })
+    });
+    let unreachable = report.unreachable.iter().map(|node| {
+        json!({ "endpoint": node.endpoint, "store": node.store.map(|key| key.to_string()), "reason": node.reason })
+    });
+    let conflicts = report.conflicts.iter().map(|conflict| {
+        json!({
+            "xid": conflict.xid.to_string(),
+            "endpoint": conflict.endpoint,
+            "store": conflict.store.to_string(),
+            "decision": conflict.decision.to_string(),
+            "branch_state": format_state(conflict.branch_state),
+            "is_heuristic": conflict.is_heuristic,
+        })
+    });
+    json!({
+        "coordinator_id": coordinator_id.to_string(),
+        "committed_branch_count": report.committed_branch_count,
+        "rolled_back_branch_count": report.rolled_back_branch_count,
+        "forgotten_heuristic_count": report.forgotten_heuristic_count,
+        "unresolved": Value::from_iter(unresolved),
+        "unreachable": Value::from_iter(unreachable),
+        "conflicts": Value::from_iter(conflicts),
+    })
+}
+
+fn print_section<const N: usize>(
+    title: &str,
+    header: [&str; N],
+    rows: Vec<[String; N]>,
+) -> std::io::Result<()> {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    print_line(format_args!("\n{title}:"))?;
+    print_table(header, &rows)
+}
+
+fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::io::Result<()> {
+    print_line(format_args!(
+        "Coordinator {coordinator_id}: branches committed {}, rolled back {}, matching heuristic decisions {}",
+        report.committed_branch_count, report.rolled_back_branch_count, report.forgotten_heuristic_count
+    ))?;
+    let rows = report.unreachable.iter().map(|node| {
+        let store = node.store.map(|key| key.to_string()).unwrap_or_default();
+        [node.endpoint.clone().unwrap_or_default(), store, escape_bytes(node.reason.as_bytes())]
+    });
+    print_section("Nodes that were not scanned", ["ENDPOINT", "STORE", "REASON"], rows.collect())?;
+    let rows = report.unresolved.iter().take(MAX_UNRESOLVED_ROW_COUNT).map(|transaction| {
+        let decision = transaction.decision.map_or("unknown".into(), |decision| decision.to_string());
+        let stores: Vec<String> = transaction.pending_stores.iter().map(StoreKey::to_string).collect();
+        let cause =
+            if stores.is_empty() { "nothing: left alone, of a later epoch".into() } else { stores.join(",") };
+        [transaction.xid.to_string(), decision, cause]
+    });
+    let rows: Vec<_> = rows.collect();
+    let title = format!("Unresolved transactions ({} of {})", rows.len(), report.unresolved.len());
+    print_section(&title, ["XID", "DECISION", "WAITING_FOR"], rows)?;
+    let rows = report.conflicts.iter().map(|conflict| {
+        let prefix = if conflict.is_heuristic { "heuristically_" } else { "" };
+        let state = format!("{prefix}{}", format_state(conflict.branch_state));
+        [conflict.xid.to_string(), conflict.decision.to_string(), conflict.endpoint.clone(), state]
+    });
+    print_section(
+        "Transactions that are NOT ATOMIC",
+        ["XID", "DECISION", "ENDPOINT", "STATE"],
+        rows.collect(),
+    )
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let endpoints = choose_endpoints(&arguments).await?;
+    let options = CoordinatorOptions {
+        // The outcomes stay for the operator to inspect. The coordinator's next run releases them.
+        release_interval: None,
+        tls: arguments.tls.read_files()?,
+        coordinator_id: arguments.coordinator_id,
+        retired_stores: arguments.retire_store,
+        repin_endpoints: arguments.repin_endpoints,
+        ..CoordinatorOptions::default()
+    };
+    let coordinator =
+        Coordinator::open(&arguments.directory, &endpoints, options).await.map_err(convert_open_error)?;
+    let report = coordinator.recover(arguments.timeout).await;
+    coordinator.close().await;
+    if arguments.json {
+        print_line(format_json(coordinator.get_id(), &report))?;
+    } else {
+        print_report(coordinator.get_id(), &report)?;
+    }
+    if !report.conflicts.is_empty() {
+        return Err(ExitStatus::NotAtomic.with_message(format!(
+            "branches that contradict their transaction's decision: {}; repair their rows, then run `xalog forget` for each",
+            report.conflicts.len()
+        )));
+    }
+    if !report.is_complete() {
+        return Err(ExitStatus::Unreachable
+            .with_message("recovery is incomplete; run this again when every node is up"));
+    }
+    Ok(())
+}

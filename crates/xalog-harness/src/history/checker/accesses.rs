@@ -1,0 +1,300 @@
+//! Translates the operations that took effect into accesses to single keys.
+
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashMap},
+    fmt,
+    ops::Bound,
+};
+
+use xalog_proto::{
+    Completion, ErrorCode, Operation, OperationResult, Request, Response, Scan, operation::Kind,
+};
+
+use super::{
+    Report, ViolationKind,
+    branches::{Branch, Branches, State, Step},
+};
+use crate::history::{Exchange, History, NEVER, Time, display::format_value};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key<'h> {
+    pub node: u32,
+    pub bytes: &'h [u8],
+}
+
+/// `None` is an absent key.
+pub type Value<'h> = Option<Cow<'h, [u8]>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Owner {
+    /// An index into [`Branches::all`].
+    Branch(usize),
+    /// A `Read`, which is a transaction of its own, identified by its `sent_at`.
+    Read(Time),
+}
+
+/// The lock was acquired between `sent_at` and `received_at`, and not released before `held_until`.
+#[derive(Clone)]
+pub struct Access<'h> {
+    pub owner: Owner,
+    pub sent_at: Time,
+    pub received_at: Time,
+    pub held_until: Time,
+    pub is_exclusive: bool,
+    /// The access belongs to a `Read`, or to the steps that were prepared or committed.
+    pub is_completed: bool,
+    /// What it found, unless that was the branch's own write.
+    pub read: Option<Value<'h>>,
+    /// A failed `Check`: the key held anything but `read`.
+    pub is_read_negated: bool,
+    pub written: Option<Value<'h>>,
+}
+
+type Accesses<'h> = BTreeMap<Key<'h>, Vec<Access<'h>>>;
+
+struct Collector<'h, 'r> {
+    accesses: Accesses<'h>,
+    own_writes: HashMap<&'h [u8], Value<'h>>,
+    report: &'r mut Report,
+}
+
+pub fn collect_accesses<'h>(
+    history: &'h History,
+    branches: &Branches<'h>,
+    report: &mut Report,
+) -> Accesses<'h> {
+    let mut collector = Collector { accesses: list_keys(history), own_writes: HashMap::new(), report };
+    for (index, branch) in branches.all.iter().enumerate() {
+        collector.add_branch(Owner::Branch(index), branch);
+    }
+    for exchange in &history.exchanges {
+        if let (Request::Read(request), Some(Response::Read(response))) =
+            (&exchange.request, &exchange.response)
+        {
+            let template = Access::new(Owner::Read(exchange.sent_at), exchange.sent_at, exchange.received_at);
+            collector.own_writes.clear();
+            collector.add_operations(exchange.node, &request.operations, &response.results, &template);
+        }
+    }
+    collector.accesses
+}
+
+/// Every key that was named or returned. A scan accesses those in its range, present or not.
+fn list_keys(history: &History) -> Accesses<'_> {
+    let mut accesses = Accesses::new();
+    for Exchange { node, request, response, .. } in &history.exchanges {
+        let results = match response {
+            Some(Response::Execute(response)) => &response.results[..],
+            Some(Response::Read(response)) => &response.results,
+            _ => &[],
+        };
+        let named = get_operations(request).iter().filter_map(|operation| get_key(operation.kind.as_ref()?));
+        let returned = results.iter().flat_map(|result| &result.rows).map(|row| &row.key[..]);
+        for bytes in named.chain(returned) {
+            accesses.entry(Key { node: *node, bytes }).or_default();
+        }
+    }
+    accesses
+}
+
+impl<'h> Collector<'h, '_> {
+    fn add_branch(&mut self, owner: Owner, branch: &Branch<'h>) {
+        let held_until = match branch.completed_steps.last() {
+            _ if branch.prepared_at != NEVER => branch.get_in_doubt_end(),
+            Some(step) if step.request.completion() == Completion::Commit => step.sent_at,
+            _ if branch.outcome == Some(State::ReadOnly) => branch.prepare_requested_at,
+            _ => branch.prepare_requested_at.min(branch.commit_requested_at),
+        };
+        self.add_steps(owner, branch.node, &branch.completed_steps, held_until, true);
+
+        // The other attempts ended in a rollback or a crash, at some time after their last step.
+        let steps: Vec<Step> = branch.list_answered_steps().collect();
+        for step in &steps {
+            let token = step.get_issued_token();
+            let has_successor =
+                steps.iter().any(|next| !token.is_empty() && next.request.branch_token == token);
+            let is_completed =
+                branch.completed_steps.iter().any(|completed| completed.sent_at == step.sent_at);
+            if !has_successor && !is_completed {
+                let mut attempt = branch.trace_steps(&step.request.branch_token).unwrap_or_default();
+                attempt.push(*step);
+                self.add_steps(owner, branch.node, &attempt, step.sent_at, false);
+            }
+        }
+        branch.exchanges.iter().for_each(|exchange| self.add_failed_check(owner, exchange));
+    }
+
+    fn add_steps(
+        &mut self,
+        owner: Owner,
+        node: u32,
+        steps: &[Step<'h>],
+        held_until: Time,
+        is_completed: bool,
+    ) {
+        self.own_writes.clear();
+        for step in steps {
+            let template = Access {
+                held_until: held_until.max(step.sent_at),
+                is_completed,
+                ..Access::new(owner, step.sent_at, step.received_at)
+            };
+            let results = step.response.map_or(&[][..], |response| &response.results);
+            self.add_operations(node, &step.request.operations, results, &template);
+        }
+    }
+
+    /// Only the first operation of a branch is certain not to have seen the branch's own write.
+    fn add_failed_check(&mut self, owner: Owner, exchange: &'h Exchange) {
+        if let (Request::Execute(request), Some(Response::Error(error))) =
+            (&exchange.request, &exchange.response)
+            && (error.code(), error.operation_index) == (ErrorCode::ConditionFailed, Some(0))
+            && request.branch_token.is_empty()
+            && let Some(Operation { kind: Some(Kind::Check(check)) }) = request.operations.first()
+        {
+            let access = Access {
+                is_completed: false,
+                read: Some(check.expected_value.as_deref().map(Cow::from)),
+                is_read_negated: true,
+                ..Access::new(owner, exchange.sent_at, exchange.received_at)
+            };
+            self.add_access(Key { node: exchange.node, bytes: &check.key }, access);
+        }
+    }
+
+    /// `results` is empty if the response was lost.
+    fn add_operations(
+        &mut self,
+        node: u32,
+        operations: &'h [Operation],
+        results: &'h [OperationResult],
+        template: &Access<'h>,
+    ) {
+        for (index, operation) in operations.iter().enumerate() {
+            let (Some(kind), result) = (&operation.kind, results.get(index)) else { continue };
+            let mut access = Access { is_exclusive: is_exclusive(kind), ..template.clone() };
+            match kind {
+                Kind::Get(_) => access.read = result.map(|result| result.value.as_deref().map(Cow::from)),
+                Kind::Put(put) => access.written = Some(Some(Cow::from(&put.value))),
+                Kind::Delete(_) => access.written = Some(None),
+                Kind::Check(check) => access.read = Some(check.expected_value.as_deref().map(Cow::from)),
+                Kind::Add(add) => {
+                    let sum = result.and_then(|result| result.value.as_deref()?.try_into().ok());
+                    if let Some(sum) = sum.map(i64::from_be_bytes) {
+                        let encode_counter =
+                            |count: i64| (count != 0).then(|| count.to_be_bytes().to_vec().into());
+                        access.read = Some(encode_counter(sum.wrapping_sub(add.delta)));
+                        access.written = Some(encode_counter(sum));
+                    }
+                }
+                Kind::Scan(scan) => {
+                    result.into_iter().for_each(|result| self.add_scan(node, scan, result, template))
+                }
+            }
+            if let Some(bytes) = get_key(kind) {
+                self.add_access(Key { node, bytes }, access);
+            }
+        }
+    }
+
+    fn add_scan(&mut self, node: u32, scan: &'h Scan, result: &'h OperationResult, template: &Access<'h>) {
+        let start = Key { node, bytes: &scan.start_key };
+        let requested_end = match &scan.end_key[..] {
+            [] => Key { node: node + 1, bytes: &[] },
+            bytes => Key { node, bytes },
+        };
+        let end = result
+            .resume_key
+            .as_deref()
+            .map_or(requested_end, |bytes| Key { node, bytes }.min(requested_end));
+        let range = self.accesses.range((Bound::Included(start), Bound::Excluded(end.max(start))));
+        let keys: Vec<Key> = range.map(|(key, _)| *key).collect();
+        let mut rows = result.rows.iter().peekable();
+        for key in keys {
+            let value = rows.next_if(|row| row.key == key.bytes).map(|row| Cow::from(&row.value));
+            self.add_access(key, Access { read: Some(value), ..template.clone() });
+        }
+        self.report.add_count("scans", 1);
+        if rows.next().is_some() || (scan.limit != 0 && result.rows.len() > scan.limit as usize) {
+            let message = format!("the scan from {start} returned rows out of order, range or limit");
+            self.report.add_violation(ViolationKind::UnexpectedResponse, [template.received_at], message);
+        }
+    }
+
+    fn add_access(&mut self, key: Key<'h>, mut access: Access<'h>) {
+        if let Some(expected) = self.own_writes.get(key.bytes).filter(|_| !access.is_read_negated)
+            && let Some(actual) = access.read.take()
+        {
+            self.report.add_count("reads of a branch's own write", 1);
+            if actual != *expected {
+                let (expected, actual) = (format_value(expected.as_deref()), format_value(actual.as_deref()));
+                let message = format!("a branch wrote {expected} to {key}, then read {actual}");
+                self.report.add_violation(ViolationKind::OwnWriteMissing, [access.received_at], message);
+            }
+        }
+        if let Some(value) = &access.written {
+            self.own_writes.insert(key.bytes, value.clone());
+        }
+        self.accesses.entry(key).or_default().push(access);
+    }
+}
+
+impl Access<'_> {
+    fn new(owner: Owner, sent_at: Time, received_at: Time) -> Self {
+        Self {
+            owner,
+            sent_at,
+            received_at,
+            held_until: sent_at,
+            is_exclusive: false,
+            is_completed: true,
+            read: None,
+            is_read_negated: false,
+            written: None,
+        }
+    }
+}
+
+impl Owner {
+    pub fn format_name(self, branches: &Branches) -> String {
+        match self {
+            Self::Branch(index) => format!("branch {}", branches.all[index].xid),
+            Self::Read(sent_at) => format!("the Read at event {sent_at}"),
+        }
+    }
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "key \"{}\" on node {}", self.bytes.escape_ascii(), self.node)
+    }
+}
+
+pub fn get_operations(request: &Request) -> &[Operation] {
+    match request {
+        Request::Execute(request) => &request.operations,
+        Request::Read(request) => &request.operations,
+        _ => &[],
+    }
+}
+
+/// `None` for a scan.
+pub fn get_key(kind: &Kind) -> Option<&[u8]> {
+    match kind {
+        Kind::Get(get) => Some(&get.key),
+        Kind::Put(put) => Some(&put.key),
+        Kind::Delete(delete) => Some(&delete.key),
+        Kind::Add(add) => Some(&add.key),
+        Kind::Check(check) => Some(&check.key),
+        Kind::Scan(_) => None,
+    }
+}
+
+fn is_exclusive(kind: &Kind) -> bool {
+    match kind {
+        Kind::Get(get) => get.for_update,
+        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => true,
+        Kind::Check(_) | Kind::Scan(_) => false,
+    }
+}

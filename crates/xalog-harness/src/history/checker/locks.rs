@@ -1,0 +1,84 @@
+//! Promise 3: conflicting accesses exclude each other, and nothing else is refused.
+
+use xalog_proto::{ErrorCode, Response, operation::Kind};
+
+use super::{
+    Report, ViolationKind,
+    accesses::{Access, Key, get_key, get_operations},
+    branches::{Branch, Branches},
+    outcomes::find_node_stop,
+};
+use crate::history::{Exchange, History, Time};
+
+/// Two accesses conflict unless one can have released its lock before the other acquired it.
+pub fn check_exclusion(key: Key, accesses: &[Access], branches: &Branches, report: &mut Report) {
+    let mut writers: Vec<&Access> = accesses.iter().filter(|access| access.is_exclusive).collect();
+    writers.sort_by_key(|writer| writer.received_at);
+    let mut latest_releases: Vec<Time> = Vec::with_capacity(writers.len());
+    for writer in &writers {
+        latest_releases.push(writer.held_until.max(latest_releases.last().copied().unwrap_or(0)));
+    }
+    for access in accesses {
+        let earlier_count = writers.partition_point(|writer| writer.received_at < access.held_until);
+        let conflict = (0..earlier_count)
+            .rev()
+            .take_while(|index| latest_releases[*index] > access.received_at)
+            .map(|index| writers[index])
+            .find(|writer| writer.held_until > access.received_at && writer.owner != access.owner);
+        if let Some(writer) = conflict {
+            let (holder, other) = (writer.owner.format_name(branches), access.owner.format_name(branches));
+            report.add_violation(
+                ViolationKind::ConflictingLocks,
+                [writer.received_at, writer.held_until, access.received_at, access.held_until],
+                format!("{holder} had an exclusive lock on {key} while {other} had a lock on it"),
+            );
+        }
+    }
+}
+
+/// The branch that a `LOCK_CONFLICT` names had asked for the key and can still have held it.
+pub fn check_refusals(history: &History, branches: &Branches, report: &mut Report) {
+    for exchange in &history.exchanges {
+        let Some(Response::Error(error)) = &exchange.response else { continue };
+        if error.code() != ErrorCode::LockConflict {
+            continue;
+        }
+        let Some(blocking_xid) = &error.blocking_xid else {
+            report.add_count("lock conflicts that name no holder", 1);
+            continue;
+        };
+        report.add_count("lock conflicts checked against their holder", 1);
+        let operations = get_operations(&exchange.request).iter().enumerate();
+        let mut refused = operations
+            .filter(|(index, _)| error.operation_index.is_none_or(|failed| failed as usize == *index))
+            .filter_map(|(_, operation)| operation.kind.as_ref());
+        let is_justified = branches.find(exchange.node, blocking_xid).is_some_and(|holder| {
+            can_hold_locks(history, holder, exchange)
+                && refused.any(|kind| holder.list_operations().any(|held| do_overlap(kind, held)))
+        });
+        if !is_justified {
+            let message = format!("node {} blamed {blocking_xid}, which held no such lock", exchange.node);
+            let events = [exchange.sent_at, exchange.received_at];
+            report.add_violation(ViolationKind::SpuriousLockConflict, events, message);
+        }
+    }
+}
+
+fn can_hold_locks(history: &History, holder: &Branch, refused: &Exchange) -> bool {
+    let executes = holder.exchanges.iter().filter(|exchange| !get_operations(&exchange.request).is_empty());
+    let last_execute =
+        executes.map(|execute| execute.sent_at).rfind(|sent_at| *sent_at < refused.received_at);
+    last_execute.is_some_and(|executed_at| {
+        let stopped_at = find_node_stop(history, holder.node, executed_at, refused.sent_at);
+        stopped_at.is_none_or(|stopped_at| holder.prepare_requested_at < stopped_at)
+            && holder.decided_at.min(holder.release_acknowledged_at) > refused.sent_at
+    })
+}
+
+fn do_overlap(first: &Kind, second: &Kind) -> bool {
+    match (first, second) {
+        (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => get_key(other)
+            .is_some_and(|key| *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)),
+        _ => get_key(first) == get_key(second),
+    }
+}

@@ -1,0 +1,53 @@
+//! Tests a [`History`] against the promises. It knows the API's messages and nothing of the engine.
+//!
+//! Every check is sound: it reports only what no correct node could have answered, whatever the
+//! faults were. That relies on three properties of the workload:
+//!
+//! - Each `Put` writes a value that is unique in the history. `Add` has a positive delta and is the
+//!   only write to its key.
+//! - A branch sends one distinct `Execute` for each token; copies of it may be sent at any time.
+//! - The `Execute` that commits in one phase first reads or checks each key that it writes and did
+//!   not lock earlier, and finds it present, unless no other branch writes that key.
+
+mod accesses;
+mod atomicity;
+mod branches;
+mod locks;
+mod outcomes;
+mod recover;
+mod report;
+mod serializability;
+#[cfg(test)]
+mod tests;
+mod versions;
+
+pub use report::{Report, Violation, ViolationKind};
+
+use super::{History, NEVER};
+
+pub fn check_history(history: &History) -> Report {
+    let mut report = Report::default();
+    for (time, message) in &history.failures {
+        report.add_violation(ViolationKind::ProcessFailure, [*time], message.escape_debug().to_string());
+    }
+    if history.audit_started_at.is_none() {
+        report.add_violation(ViolationKind::IncompleteAudit, [], "the history has no final audit".into());
+    }
+    report.add_count("requests", history.exchanges.len());
+    let unanswered = history.exchanges.iter().filter(|exchange| exchange.received_at == NEVER);
+    report.add_count("requests without a response", unanswered.count());
+
+    let branches = branches::Branches::collect(history, &mut report);
+    outcomes::check_outcomes(history, &branches, &mut report);
+    recover::check_listings(history, &branches, &mut report);
+    atomicity::check_atomicity(history, &branches, &mut report);
+    locks::check_refusals(history, &branches, &mut report);
+
+    let mut graph = serializability::DependencyGraph::new(history, &branches);
+    for (key, accesses) in accesses::collect_accesses(history, &branches, &mut report) {
+        locks::check_exclusion(key, &accesses, &branches, &mut report);
+        versions::check_reads(key, &accesses, history, &branches, &mut graph, &mut report);
+    }
+    graph.check_acyclicity(&branches, &mut report);
+    report
+}

@@ -1,0 +1,531 @@
+//! Each check has a history that violates it, beside the nearest history that does not.
+
+use xalog_client::operation::{add, check, delete, get, put, scan};
+use xalog_proto::{
+    BranchState::{Active, Committed, Prepared, ReadOnly, RolledBack},
+    *,
+};
+
+use super::{ViolationKind, ViolationKind::*, check_history};
+use crate::history::{Event, EventKind, History, TransactionResult};
+
+/// Appends to a history. Requests go to `node`.
+#[derive(Default)]
+struct Script {
+    history: History,
+    node: u32,
+}
+
+fn create_xid(name: &str) -> Option<Xid> {
+    Some(Xid { format_id: 1, global_transaction_id: name.into(), branch_qualifier: Vec::new() })
+}
+
+fn create_value(value: &str) -> OperationResult {
+    OperationResult { value: Some(value.into()), ..Default::default() }
+}
+
+fn create_empty_result() -> OperationResult {
+    OperationResult::default()
+}
+
+fn create_rows(rows: &[(&str, &str)]) -> OperationResult {
+    let rows = rows.iter().map(|(key, value)| KeyValue { key: (*key).into(), value: (*value).into() });
+    OperationResult { rows: rows.collect(), ..Default::default() }
+}
+
+fn create_error(code: ErrorCode, state: BranchState) -> Error {
+    let retryable = [ErrorCode::LockConflict, ErrorCode::Overloaded].contains(&code);
+    Error { code: code.into(), state: state.into(), retryable, ..Default::default() }
+}
+
+fn create_execute(name: &str, token: &str, operations: Vec<Operation>, completion: Completion) -> Request {
+    let (xid, branch_token, completion) = (create_xid(name), token.into(), completion.into());
+    Request::Execute(ExecuteRequest { xid, branch_token, operations, completion, ..Default::default() })
+}
+
+fn create_execute_response(results: Vec<OperationResult>, state: BranchState, token: &str) -> Response {
+    Response::Execute(ExecuteResponse { results, state: state.into(), branch_token: token.into() })
+}
+
+fn create_commit(name: &str) -> Request {
+    Request::Commit(CommitRequest { xid: create_xid(name), heuristic_reason: None })
+}
+
+fn create_rollback(name: &str) -> Request {
+    Request::Rollback(RollbackRequest { xid: create_xid(name), heuristic_reason: None })
+}
+
+impl Script {
+    fn append(&mut self, kind: EventKind) -> &mut Self {
+        self.history.append(Event { unix_microseconds: 0, node: self.node, kind: Some(kind) }).unwrap();
+        self
+    }
+
+    fn select_node(&mut self, node: u32) -> &mut Self {
+        self.node = node;
+        self
+    }
+
+    fn send(&mut self, request: Request) -> &mut Self {
+        self.append(EventKind::Request(MultiplexRequest { request_id: 0, request: Some(request) }))
+    }
+
+    /// Answers the oldest request that has no response.
+    fn answer_oldest(&mut self, response: Response) -> &mut Self {
+        let index = self.history.exchanges.iter().position(|exchange| exchange.response.is_none());
+        self.answer(index.unwrap(), response)
+    }
+
+    fn answer(&mut self, index: usize, response: Response) -> &mut Self {
+        let (request_id, response) = (index as u64, Some(response));
+        self.append(EventKind::Response(MultiplexResponse { request_id, response, synced_position: 0 }))
+    }
+
+    fn call(&mut self, request: Request, response: Response) -> &mut Self {
+        let index = self.history.exchanges.len();
+        self.send(request).answer(index, response)
+    }
+
+    fn refuse(&mut self, request: Request, code: ErrorCode, state: BranchState) -> &mut Self {
+        self.call(request, Response::Error(create_error(code, state)))
+    }
+
+    fn prepare_reads(&mut self, name: &str, steps: Vec<(Operation, OperationResult)>) -> &mut Self {
+        let (operations, results) = steps.into_iter().unzip();
+        let request = create_execute(name, "", operations, Completion::Prepare);
+        self.call(request, create_execute_response(results, Prepared, ""))
+    }
+
+    fn prepare(&mut self, name: &str, operations: Vec<Operation>) -> &mut Self {
+        self.prepare_reads(name, operations.into_iter().map(|write| (write, create_empty_result())).collect())
+    }
+
+    fn execute(
+        &mut self,
+        name: &str,
+        tokens: [&str; 2],
+        operation: Operation,
+        result: OperationResult,
+    ) -> &mut Self {
+        let request = create_execute(name, tokens[0], vec![operation], Completion::Unspecified);
+        self.call(request, create_execute_response(vec![result], Active, tokens[1]))
+    }
+
+    fn vote(&mut self, name: &str, token: &str, state: BranchState) -> &mut Self {
+        let request =
+            PrepareRequest { xid: create_xid(name), branch_token: token.into(), ..Default::default() };
+        self.call(Request::Prepare(request), Response::Prepare(PrepareResponse { state: state.into() }))
+    }
+
+    fn commit(&mut self, name: &str) -> &mut Self {
+        let response = CommitResponse { state: Committed.into(), heuristic: false };
+        self.call(create_commit(name), Response::Commit(response))
+    }
+
+    fn roll_back(&mut self, name: &str) -> &mut Self {
+        let response = RollbackResponse { state: RolledBack.into(), ..Default::default() };
+        self.call(create_rollback(name), Response::Rollback(response))
+    }
+
+    fn write(&mut self, name: &str, operation: Operation) -> &mut Self {
+        self.prepare(name, vec![operation]).commit(name)
+    }
+
+    fn read(&mut self, operation: Operation, result: OperationResult) -> &mut Self {
+        let request = ReadRequest { operations: vec![operation], lock_timeout_ms: None };
+        self.call(Request::Read(request), Response::Read(ReadResponse { results: vec![result] }))
+    }
+
+    fn refuse_read(&mut self, key: &str, holder: &str) -> &mut Self {
+        let request = ReadRequest { operations: vec![get(key)], lock_timeout_ms: None };
+        let error = create_error(ErrorCode::LockConflict, BranchState::Unspecified);
+        self.call(
+            Request::Read(request),
+            Response::Error(Error { blocking_xid: create_xid(holder), ..error }),
+        )
+    }
+
+    fn list_page(&mut self, tokens: [&str; 2], names: &[&str]) -> &mut Self {
+        let branches = names.iter().map(|name| InDoubtBranch { xid: create_xid(name), ..Default::default() });
+        let page = RecoverResponse {
+            branches: branches.collect(),
+            next_page_token: tokens[1].into(),
+            ..Default::default()
+        };
+        let request = RecoverRequest { page_size: 0, page_token: tokens[0].into() };
+        self.call(Request::Recover(request), Response::Recover(page))
+    }
+
+    fn list(&mut self, names: &[&str]) -> &mut Self {
+        self.list_page(["", ""], names)
+    }
+
+    fn get_branch(&mut self, name: &str, state: BranchState) -> &mut Self {
+        let response = GetBranchResponse { state: state.into(), ..Default::default() };
+        self.call(
+            Request::GetBranch(GetBranchRequest { xid: create_xid(name) }),
+            Response::GetBranch(response),
+        )
+    }
+
+    fn release(&mut self, start_id: &str, end_id: &str) -> &mut Self {
+        let request =
+            ReleaseOutcomesRequest { format_id: 1, start_id: start_id.into(), end_id: end_id.into() };
+        self.call(Request::ReleaseOutcomes(request), Response::ReleaseOutcomes(ReleaseOutcomesResponse {}))
+    }
+
+    fn report_result(&mut self, name: &str, is_committed: bool, written_nodes: &[u32]) -> &mut Self {
+        let (global_transaction_id, written_nodes) = (name.into(), written_nodes.into());
+        let result = TransactionResult { format_id: 1, global_transaction_id, is_committed, written_nodes };
+        self.append(EventKind::Result(result))
+    }
+
+    fn crash(&mut self) -> &mut Self {
+        self.append(EventKind::NodeStopped(()))
+    }
+
+    fn start_audit(&mut self) -> &mut Self {
+        self.append(EventKind::AuditStarted(()))
+    }
+
+    /// A script without an audit is not expected to report that.
+    #[track_caller]
+    fn expect(&self, expected: &[ViolationKind]) {
+        let report = check_history(&self.history);
+        let mut kinds: Vec<ViolationKind> = report.violation_counts.keys().copied().collect();
+        kinds.retain(|kind| *kind != IncompleteAudit || self.history.audit_started_at.is_some());
+        assert_eq!(kinds, expected, "{report}");
+    }
+}
+
+fn start_script() -> Script {
+    Script::default()
+}
+
+fn start_with_prepared_branch() -> Script {
+    let mut script = start_script();
+    script.prepare("x", vec![put("a", "1")]);
+    script
+}
+
+#[test]
+fn prepared_branch_must_survive_a_crash() {
+    start_with_prepared_branch().crash().get_branch("x", Prepared).commit("x").expect(&[]);
+    start_with_prepared_branch()
+        .crash()
+        .get_branch("x", BranchState::Unspecified)
+        .expect(&[PreparedBranchLost]);
+    start_with_prepared_branch()
+        .refuse(create_commit("x"), ErrorCode::UnknownXid, BranchState::Unspecified)
+        .expect(&[PreparedBranchLost]);
+    let response = RollbackResponse { state: RolledBack.into(), was_unknown: true, heuristic: false };
+    start_with_prepared_branch()
+        .call(create_rollback("x"), Response::Rollback(response))
+        .expect(&[PreparedBranchLost]);
+}
+
+#[test]
+fn in_doubt_branch_must_be_listed_exactly_once() {
+    start_with_prepared_branch().list_page(["", "p"], &[]).list_page(["p", ""], &["x"]).expect(&[]);
+    start_with_prepared_branch().list(&[]).expect(&[WrongListing]);
+    start_with_prepared_branch()
+        .list_page(["", "p"], &["x"])
+        .list_page(["p", ""], &["x"])
+        .expect(&[WrongListing]);
+}
+
+#[test]
+fn unanswered_decision_excuses_an_omission_unless_the_branch_is_seen_again() {
+    start_with_prepared_branch().send(create_commit("x")).list(&[]).expect(&[]);
+    start_with_prepared_branch().send(create_commit("x")).list(&[]).list(&["x"]).expect(&[WrongListing]);
+}
+
+#[test]
+fn listing_must_return_the_coordinator_context() {
+    let request = ExecuteRequest {
+        xid: create_xid("x"),
+        completion: Completion::Prepare.into(),
+        coordinator_context: b"participants".into(),
+        ..Default::default()
+    };
+    let response = create_execute_response(Vec::new(), Prepared, "");
+    start_script().call(Request::Execute(request), response).list(&["x"]).expect(&[WrongListing]);
+}
+
+#[test]
+fn node_must_not_decide_or_prepare_by_itself() {
+    start_with_prepared_branch().send(create_rollback("x")).get_branch("x", RolledBack).expect(&[]);
+    start_with_prepared_branch().get_branch("x", RolledBack).expect(&[UnrequestedDecision]);
+    start_with_prepared_branch().get_branch("x", Committed).expect(&[UnrequestedDecision]);
+    start_script().list(&["x"]).expect(&[UnrequestedDecision]);
+}
+
+#[test]
+fn active_branch_must_not_continue_after_a_crash() {
+    let start_active = || {
+        let mut script = start_script();
+        script.execute("x", ["", "t1"], put("a", "1"), create_empty_result());
+        script
+    };
+    start_active().vote("x", "t1", Prepared).expect(&[]);
+    start_active().select_node(1).crash().select_node(0).vote("x", "t1", Prepared).expect(&[]);
+    start_active().crash().vote("x", "t1", Prepared).expect(&[ActiveBranchSurvivedRestart]);
+    start_active()
+        .crash()
+        .execute("x", ["t1", "t2"], put("b", "2"), create_empty_result())
+        .expect(&[ActiveBranchSurvivedRestart]);
+    start_active().crash().read(get("a"), create_value("1")).expect(&[RolledBackWriteVisible]);
+    start_active().crash().refuse_read("a", "x").expect(&[SpuriousLockConflict]);
+}
+
+#[test]
+fn rollback_must_remove_every_write() {
+    start_with_prepared_branch().roll_back("x").read(get("a"), create_empty_result()).expect(&[]);
+    start_with_prepared_branch()
+        .roll_back("x")
+        .read(get("a"), create_value("1"))
+        .expect(&[RolledBackWriteVisible]);
+}
+
+#[test]
+fn commit_must_apply_every_write() {
+    let check_scan = |rows, expected| {
+        let operations = vec![put("a", "1"), put("b", "2"), delete("c")];
+        let mut script = start_script();
+        script.write("w", put("c", "0")).prepare("x", operations).crash().commit("x");
+        script.read(scan("", "", 0), create_rows(rows)).expect(expected);
+    };
+    check_scan(&[("a", "1"), ("b", "2")], &[]);
+    check_scan(&[("a", "1")], &[CommittedWriteMissing]);
+    check_scan(&[("a", "1"), ("b", "2"), ("c", "0")], &[CommittedWriteMissing]);
+}
+
+#[test]
+fn read_after_an_acknowledged_commit_must_not_be_stale() {
+    let start_overwrite = || {
+        let mut script = start_script();
+        script.write("w", put("a", "1")).prepare("x", vec![put("a", "2")]);
+        script
+    };
+    start_overwrite().commit("x").read(get("a"), create_value("2")).expect(&[]);
+    start_overwrite().commit("x").read(get("a"), create_value("1")).expect(&[CommittedWriteMissing]);
+}
+
+#[test]
+fn failed_check_must_have_seen_another_value() {
+    let check_failure = |expected_value: &str, expected| {
+        let operations = vec![check("a", Some(expected_value.into()))];
+        let error =
+            Error { operation_index: Some(0), ..create_error(ErrorCode::ConditionFailed, RolledBack) };
+        let request = create_execute("y", "", operations, Completion::Commit);
+        start_with_prepared_branch().commit("x").call(request, Response::Error(error)).expect(expected);
+    };
+    check_failure("0", &[]);
+    check_failure("1", &[CommittedWriteMissing]);
+}
+
+#[test]
+fn in_doubt_write_must_be_invisible_and_locked() {
+    start_with_prepared_branch().refuse_read("a", "x").read(get("b"), create_empty_result()).expect(&[]);
+    start_with_prepared_branch()
+        .read(get("a"), create_value("1"))
+        .commit("x")
+        .expect(&[UndecidedWriteVisible, ConflictingLocks]);
+    start_with_prepared_branch().crash().read(get("a"), create_empty_result()).expect(&[ConflictingLocks]);
+    start_with_prepared_branch().prepare("y", vec![delete("a")]).expect(&[ConflictingLocks]);
+}
+
+#[test]
+fn shared_and_range_locks_must_survive_a_crash() {
+    let check_write = |key: &str, expected| {
+        let limited_scan = OperationResult { resume_key: Some("k5".into()), ..Default::default() };
+        let reads = vec![(get("a"), create_empty_result()), (scan("k1", "k9", 0), limited_scan)];
+        let mut script = start_script();
+        script.prepare_reads("x", reads).crash().read(get("a"), create_empty_result());
+        script.write("y", put(key, "1")).commit("x").expect(expected);
+    };
+    check_write("k5", &[]);
+    check_write("k4", &[ConflictingLocks]);
+    check_write("a", &[ConflictingLocks]);
+}
+
+#[test]
+fn unrelated_or_released_key_must_not_be_refused() {
+    start_with_prepared_branch().refuse_read("b", "x").expect(&[SpuriousLockConflict]);
+    start_with_prepared_branch().commit("x").refuse_read("a", "x").expect(&[SpuriousLockConflict]);
+    start_with_prepared_branch().refuse_read("a", "unknown").expect(&[SpuriousLockConflict]);
+}
+
+#[test]
+fn decision_must_be_idempotent_and_final() {
+    let refuse_after_commit = |request, code, state, expected| {
+        start_with_prepared_branch().commit("x").crash().refuse(request, code, state).expect(expected);
+    };
+    start_with_prepared_branch().commit("x").commit("x").expect(&[]);
+    start_with_prepared_branch().commit("x").roll_back("x").expect(&[OutcomeChanged]);
+    start_with_prepared_branch().commit("x").crash().list(&["x"]).expect(&[OutcomeLost]);
+    refuse_after_commit(create_rollback("x"), ErrorCode::AlreadyDecided, Committed, &[]);
+    refuse_after_commit(create_commit("x"), ErrorCode::AlreadyDecided, Committed, &[WrongDecisionResponse]);
+    refuse_after_commit(create_commit("x"), ErrorCode::UnknownXid, BranchState::Unspecified, &[OutcomeLost]);
+    start_with_prepared_branch()
+        .refuse(create_commit("x"), ErrorCode::Overloaded, Prepared)
+        .expect(&[WrongDecisionResponse]);
+}
+
+#[test]
+fn late_prepare_must_not_revive_a_rolled_back_xid() {
+    start_script().roll_back("x").prepare("x", vec![put("a", "1")]).expect(&[OutcomeLost]);
+}
+
+#[test]
+fn release_must_be_requested_permanent_and_spare_in_doubt_branches() {
+    let (code, state) = (ErrorCode::OutcomeReleased, BranchState::Unspecified);
+    let release_after_commit = |end_id| {
+        let mut script = start_with_prepared_branch();
+        script.commit("x").release("a", end_id);
+        script
+    };
+    release_after_commit("y").refuse(create_commit("x"), code, state).expect(&[]);
+    release_after_commit("x").refuse(create_commit("x"), code, state).expect(&[WrongRelease]);
+    release_after_commit("y").crash().commit("x").expect(&[WrongRelease]);
+    start_with_prepared_branch().release("a", "y").expect(&[WrongRelease]);
+}
+
+#[test]
+fn branches_and_application_must_agree_on_the_outcome() {
+    let commit_first_of_two = || {
+        let mut script = start_with_prepared_branch();
+        script.select_node(1).prepare("x", vec![put("a", "2")]).select_node(0).commit("x").select_node(1);
+        script
+    };
+    commit_first_of_two().commit("x").report_result("x", true, &[0, 1]).expect(&[]);
+    commit_first_of_two().roll_back("x").expect(&[PartialCommit]);
+    commit_first_of_two().commit("x").report_result("x", false, &[0, 1]).expect(&[WrongResultReported]);
+    commit_first_of_two().commit("x").report_result("x", true, &[0, 1, 2]).expect(&[WrongResultReported]);
+}
+
+#[test]
+fn audit_must_list_every_node_read_every_key_and_find_nothing_in_doubt() {
+    let start_audit = || {
+        let mut script = start_with_prepared_branch();
+        script.commit("x").start_audit();
+        script
+    };
+    start_audit().list(&[]).read(scan("", "", 0), create_rows(&[("a", "1")])).expect(&[]);
+    start_audit().list(&[]).expect(&[IncompleteAudit]);
+    start_audit().read(get("a"), create_value("1")).expect(&[IncompleteAudit]);
+    start_script().prepare("x", Vec::new()).start_audit().list(&["x"]).expect(&[UnresolvedBranch]);
+    assert!(!check_history(&History::default()).is_valid());
+}
+
+#[test]
+fn concurrent_one_phase_commits_must_not_overwrite_the_same_version() {
+    let check_second_writer = |expected_value: &str, expected| {
+        let create_swap = |name, old: &str, new| {
+            create_execute(name, "", vec![check("a", Some(old.into())), put("a", new)], Completion::Commit)
+        };
+        let response = create_execute_response(vec![create_empty_result(); 2], Committed, "");
+        let mut script = start_with_prepared_branch();
+        script.commit("x").send(create_swap("z", expected_value, "3")).send(create_swap("y", "1", "2"));
+        script.answer_oldest(response.clone()).answer_oldest(response).expect(expected);
+    };
+    check_second_writer("2", &[]);
+    check_second_writer("1", &[LostUpdate]);
+}
+
+#[test]
+fn increments_must_not_be_lost() {
+    let check_second_sum = |sum: i64, expected| {
+        let create_sum =
+            |sum: i64| OperationResult { value: Some(sum.to_be_bytes().into()), ..Default::default() };
+        let mut script = start_script();
+        script.prepare_reads("x", vec![(add("n", 2, None), create_sum(2))]).commit("x");
+        script.prepare_reads("y", vec![(add("n", 3, None), create_sum(sum))]).commit("y").expect(expected);
+    };
+    check_second_sum(5, &[]);
+    check_second_sum(3, &[CommittedWriteMissing]);
+}
+
+/// Each transaction reads on one node and writes on the other. A coordinator that collects a
+/// read-only vote before the sibling has its locks permits this, although each node is correct.
+#[test]
+fn write_skew_and_phantoms_across_nodes_are_cycles() {
+    for read in [get("k5"), scan("k1", "k9", 0)] {
+        let check_skew = |second_key: &str, expected| {
+            let mut script = start_script();
+            for (name, node) in [("x", 0), ("y", 1)] {
+                script.select_node(node).execute(name, ["", "t"], read.clone(), create_empty_result());
+                script.vote(name, "t", ReadOnly);
+            }
+            script.select_node(1).prepare("x", vec![put("k5", "1")]);
+            script.select_node(0).prepare("y", vec![put(second_key, "2")]).commit("y");
+            script.select_node(1).commit("x").expect(expected);
+        };
+        check_skew("other", &[]);
+        check_skew("k5", &[DependencyCycle]);
+    }
+}
+
+#[test]
+fn value_that_was_read_must_not_disappear_in_a_crash() {
+    let check_second_read = |result, expected| {
+        let mut script = start_with_prepared_branch();
+        script.send(create_commit("x")).read(get("a"), create_value("1")).crash();
+        script.read(get("a"), result).expect(expected);
+    };
+    check_second_read(create_value("1"), &[]);
+    check_second_read(create_empty_result(), &[DependencyCycle]);
+}
+
+#[test]
+fn absent_key_may_be_any_of_its_absent_versions() {
+    let mut script = start_script();
+    script.send(Request::Read(ReadRequest { operations: vec![get("a")], lock_timeout_ms: None }));
+    script.write("x", put("a", "1")).write("y", delete("a")).write("z", put("a", "2"));
+    script.answer_oldest(Response::Read(ReadResponse { results: vec![create_empty_result()] })).expect(&[]);
+}
+
+#[test]
+fn branch_must_read_its_own_write() {
+    let check_read = |result, expected| {
+        let steps = vec![(put("a", "1"), create_empty_result()), (scan("a", "b", 0), result)];
+        start_script().prepare_reads("x", steps).expect(expected);
+    };
+    check_read(create_rows(&[("a", "1")]), &[]);
+    check_read(create_rows(&[]), &[OwnWriteMissing]);
+}
+
+#[test]
+fn value_or_key_that_nobody_wrote_is_reported() {
+    start_with_prepared_branch().commit("x").read(get("a"), create_value("2")).expect(&[UnwrittenValue]);
+    start_script().read(scan("", "", 0), create_rows(&[("z", "1")])).expect(&[UnwrittenValue]);
+}
+
+#[test]
+fn duplicate_execute_must_have_no_effect() {
+    let check_copy = |tokens, expected| {
+        let mut script = start_script();
+        script.execute("x", ["", "t1"], get("a"), create_empty_result());
+        script.execute("x", ["t1", "t2"], put("b", "1"), create_empty_result());
+        script.execute("x", tokens, put("b", "1"), create_empty_result()).expect(expected);
+    };
+    check_copy(["t2", "t3"], &[]);
+    check_copy(["t1", "t3"], &[RequestExecutedTwice]);
+    check_copy(["", "t1"], &[RequestExecutedTwice]);
+}
+
+#[test]
+fn malformed_response_damaged_store_and_process_failure_are_reported() {
+    start_with_prepared_branch()
+        .refuse(
+            create_execute("y", "", Vec::new(), Completion::Commit),
+            ErrorCode::StaleStore,
+            BranchState::Unspecified,
+        )
+        .expect(&[UnexpectedResponse]);
+    start_with_prepared_branch()
+        .commit("x")
+        .read(scan("b", "c", 0), create_rows(&[("a", "1")]))
+        .expect(&[UnexpectedResponse]);
+    start_script().append(EventKind::Failure("node 0 exited".into())).expect(&[ProcessFailure]);
+}

@@ -1,5 +1,6 @@
 //! Local clusters, workloads, benchmarks and fault injection for xalog.
 
+pub mod chaos;
 pub mod cluster;
 pub mod history;
 pub mod memory_limit;

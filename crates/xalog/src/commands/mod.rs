@@ -1,5 +1,6 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
+mod chaos;
 mod completions;
 mod decisions;
 mod recover;
@@ -27,6 +28,8 @@ pub enum Command {
     Rollback(decisions::DecisionArguments),
     Forget(decisions::ForgetArguments),
     Resolve(resolve::Arguments),
+    Chaos(chaos::Arguments),
+    ChaosCoordinator(chaos::CoordinatorArguments),
     Completions(completions::Arguments),
 }
 
@@ -42,6 +45,8 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
+            Self::Chaos(arguments) => chaos::run(arguments),
+            Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

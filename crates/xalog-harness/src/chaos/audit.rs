@@ -1,0 +1,34 @@
+//! Reads everything that a node holds, so that the history has it.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use xalog_client::{Client, ClientOptions, operation::scan};
+use xalog_proto::{GetBranchRequest, ReadRequest, Xid};
+
+use super::direct_load::send_until_answered;
+
+const SCAN_PAGE_ROWS: u32 = 1000;
+const QUERY_CONCURRENCY: usize = 256;
+
+/// Lists the in-doubt branches, scans every key and queries the outcomes of `xids`. Returns the number
+/// of rows and in-doubt branches.
+pub async fn read_node_contents(endpoint: &str, xids: &[Xid]) -> Result<usize> {
+    let client = &Client::new(endpoint, ClientOptions::default())?;
+    let mut item_count = send_until_answered(|| client.recover_all()).await??.branches.len();
+
+    let mut next_key = Some(Vec::new());
+    while let Some(start_key) = next_key.take() {
+        let request =
+            ReadRequest { operations: vec![scan(start_key, "", SCAN_PAGE_ROWS)], lock_timeout_ms: None };
+        for page in send_until_answered(|| client.read(request.clone())).await??.results {
+            item_count += page.rows.len();
+            next_key = page.resume_key;
+        }
+    }
+
+    let queries = stream::iter(xids).map(|xid| {
+        send_until_answered(move || client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }))
+    });
+    queries.buffer_unordered(QUERY_CONCURRENCY).try_for_each(async |result| Ok(result.map(drop)?)).await?;
+    Ok(item_count)
+}

@@ -1,0 +1,160 @@
+//! The kinds of faults. To add one, add a variant and its arms in `get_target` and `inject_fault`.
+
+use std::{fmt, thread::sleep, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use rand::{Rng, rngs::SmallRng};
+use rustix::process::Signal;
+
+use super::{
+    proxy::{Condition, MAX_DELAY},
+    system::{Crash, System},
+};
+
+const MAX_DOWNTIME: Duration = Duration::from_millis(300);
+/// Longer than a client's request timeout.
+const MAX_PAUSE: Duration = Duration::from_millis(1500);
+const MAX_RECOVERY_TIME: Duration = Duration::from_millis(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum FaultKind {
+    /// SIGKILL a node
+    Kill,
+    /// SIGKILL every node at once
+    KillAll,
+    /// SIGKILL a node, and crash it again just after its restart
+    RecoveryCrash,
+    /// SIGTERM a node
+    Stop,
+    /// SIGSTOP a node
+    Pause,
+    /// SIGKILL a node and drop its unsynced writes (needs root)
+    PowerLoss,
+    /// SIGKILL a node and delete its index, which it must rebuild from the log
+    IndexLoss,
+    /// Refuse a node's streams, or drop its requests or its responses
+    Cut,
+    /// Delay and reorder a node's messages
+    Delay,
+    /// Duplicate a node's requests, replay old ones and contradict old decisions
+    Duplicate,
+    /// SIGKILL a coordinator
+    CoordinatorKill,
+    /// SIGSTOP a coordinator
+    CoordinatorPause,
+    /// SIGKILL a coordinator and drop its unsynced writes (needs root)
+    CoordinatorPowerLoss,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Target {
+    Node,
+    Network,
+    Coordinator,
+}
+
+impl FaultKind {
+    pub fn get_target(self) -> Target {
+        match self {
+            Self::Kill | Self::KillAll | Self::RecoveryCrash | Self::Stop | Self::Pause => Target::Node,
+            Self::PowerLoss | Self::IndexLoss => Target::Node,
+            Self::Cut | Self::Delay | Self::Duplicate => Target::Network,
+            Self::CoordinatorKill | Self::CoordinatorPause | Self::CoordinatorPowerLoss => {
+                Target::Coordinator
+            }
+        }
+    }
+
+    pub fn needs_root(self) -> bool {
+        matches!(self, Self::PowerLoss | Self::CoordinatorPowerLoss)
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.to_possible_value().expect("no variant is skipped").get_name())
+    }
+}
+
+/// Injects one fault into target `index` and repairs it. Each target has a lock, so faults overlap
+/// only on different targets; a node and the network in front of it are different targets.
+pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut SmallRng) -> Result<()> {
+    let downtime = random.random_range(Duration::ZERO..MAX_DOWNTIME);
+    let pause = random.random_range(Duration::ZERO..MAX_PAUSE);
+    let hold_condition = |condition: Condition, breaks_streams: bool| {
+        let proxy = system.proxies[index].lock();
+        proxy.set_condition(condition);
+        if condition == Condition::RefuseStreams {
+            proxy.disconnect_streams();
+        }
+        sleep(pause);
+        proxy.set_condition(Condition::Healthy);
+        if breaks_streams {
+            proxy.disconnect_streams();
+        }
+    };
+    match kind {
+        FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Stop | FaultKind::IndexLoss => {
+            let mut node = system.nodes[index].lock();
+            node.crash(match kind {
+                FaultKind::PowerLoss => Crash::PowerLoss,
+                FaultKind::Stop => Crash::Terminate,
+                _ => Crash::Kill,
+            })?;
+            if kind == FaultKind::IndexLoss {
+                node.delete_index()?;
+            }
+            sleep(downtime);
+            node.process.start()?;
+        }
+        FaultKind::KillAll => {
+            let mut nodes: Vec<_> = system.nodes.iter().map(|node| node.lock()).collect();
+            nodes.iter_mut().try_for_each(|node| node.crash(Crash::Kill))?;
+            sleep(downtime);
+            nodes.iter_mut().try_for_each(|node| node.process.start())?;
+        }
+        FaultKind::RecoveryCrash => {
+            // A power loss after a kill shows whether recovery synced the tail that it replayed.
+            let mut node = system.nodes[index].lock();
+            for crash in [Crash::Kill, node.get_hardest_crash()] {
+                node.crash(crash)?;
+                node.process.start()?;
+                sleep(random.random_range(Duration::ZERO..MAX_RECOVERY_TIME));
+            }
+        }
+        FaultKind::Pause => {
+            let mut node = system.nodes[index].lock();
+            node.process.check_process()?;
+            node.process.pause()?;
+            sleep(pause);
+            node.process.resume()?;
+        }
+        FaultKind::Cut => {
+            let conditions = [Condition::RefuseStreams, Condition::DropRequests, Condition::DropResponses];
+            hold_condition(conditions[random.random_range(0..conditions.len())], random.random());
+        }
+        FaultKind::Delay => {
+            hold_condition(Condition::Delay(MAX_DELAY.mul_f64(random.random::<f64>().powi(2))), false)
+        }
+        FaultKind::Duplicate => hold_condition(Condition::Duplicate, false),
+        FaultKind::CoordinatorKill | FaultKind::CoordinatorPowerLoss => {
+            let coordinator = &mut *system.coordinators[index].lock();
+            coordinator.process.send_signal(Signal::STOP)?;
+            let volume = coordinator.volume.as_ref().filter(|_| kind.needs_root());
+            ensure!(volume.is_some() == kind.needs_root(), "coordinator {index} has no power-loss volume");
+            volume.iter().try_for_each(|volume| volume.cut_power())?;
+            coordinator.process.kill()?;
+            volume.iter().try_for_each(|volume| volume.remount())?;
+            sleep(downtime);
+            coordinator.process.start()?;
+        }
+        FaultKind::CoordinatorPause => {
+            let mut coordinator = system.coordinators[index].lock();
+            coordinator.process.send_signal(Signal::STOP)?;
+            sleep(pause);
+            coordinator.process.send_signal(Signal::CONT)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! Runs real nodes and coordinators under load and random faults, and checks the recorded history.
+
+mod audit;
+mod coordinator_load;
+mod coordinator_process;
+mod direct_load;
+mod faults;
+mod maintenance;
+mod operations;
+mod proxy;
+mod run;
+mod system;
+
+use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use serde::Serialize;
+
+pub use coordinator_load::{CoordinatorLoad, run_coordinator_load};
+pub use faults::FaultKind;
+use faults::Target;
+pub use maintenance::MaintenanceActivity;
+pub use run::run_chaos;
+
+use crate::{history::checker::Report, power_loss::PowerLossVolume};
+
+pub const HISTORY_FILE_NAME: &str = "history";
+
+/// A node or a branch that is unavailable for this long fails the run.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(90);
+
+pub enum Nodes {
+    Local {
+        count: usize,
+        serve_arguments: Vec<String>,
+    },
+    /// Empty stores that nothing else uses. Their processes and disks are not under the run's control.
+    Remote {
+        endpoints: Vec<String>,
+    },
+}
+
+pub struct ChaosOptions {
+    /// The `xalog` binary.
+    pub executable: PathBuf,
+    /// Empty or absent. Receives the history, the data directories and the processes' logs.
+    pub directory: PathBuf,
+    pub nodes: Nodes,
+    pub coordinator_count: usize,
+    pub transactions_per_second: f64,
+    pub fault_kinds: Vec<FaultKind>,
+    /// The run lasts until it has reached both `fault_count` and `duration`.
+    pub fault_count: usize,
+    pub duration: Duration,
+    pub concurrent_fault_count: usize,
+    /// Determines the faults and each client's operations, but not their interleaving.
+    pub seed: u64,
+}
+
+#[derive(Serialize)]
+pub struct ChaosReport {
+    pub seed: u64,
+    pub duration_seconds: f64,
+    pub fault_counts: BTreeMap<String, usize>,
+    /// For each local node.
+    pub maintenance: Vec<MaintenanceActivity>,
+    #[serde(flatten)]
+    pub check: Report,
+}
+
+impl Nodes {
+    /// The kinds that apply to these nodes.
+    pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
+        let is_local = matches!(self, Self::Local { .. });
+        FaultKind::value_variants()
+            .iter()
+            .copied()
+            .filter(move |kind| is_local || kind.get_target() != Target::Node)
+    }
+}
+
+impl ChaosOptions {
+    pub fn validate(&self) -> Result<()> {
+        ensure!(!self.fault_kinds.is_empty(), "the list of faults is empty");
+        for kind in &self.fault_kinds {
+            let is_applicable = self.nodes.list_fault_kinds().any(|applicable| applicable == *kind);
+            ensure!(is_applicable, "the fault {kind} cannot be injected into nodes given by their endpoints");
+            let is_permitted = !kind.needs_root() || PowerLossVolume::is_supported();
+            ensure!(is_permitted, "the fault {kind} needs root and /dev/loop-control");
+        }
+        let is_empty = self.directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_empty, "the directory {:?} is not empty", self.directory);
+        Ok(())
+    }
+}
+
+impl fmt::Display for ChaosReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fault_count: usize = self.fault_counts.values().sum();
+        writeln!(
+            formatter,
+            "{fault_count:>10}  faults in {:.0} s with seed {}",
+            self.duration_seconds, self.seed
+        )?;
+        for (kind, count) in &self.fault_counts {
+            writeln!(formatter, "{count:>10}    {kind}")?;
+        }
+        if !self.maintenance.is_empty() {
+            let segment_count: usize = self.maintenance.iter().map(|node| node.removed_segment_count).sum();
+            let checkpoint_count: usize = self.maintenance.iter().map(|node| node.checkpoint_count).sum();
+            writeln!(formatter, "{segment_count:>10}  segments seen removed")?;
+            writeln!(formatter, "{checkpoint_count:>10}  checkpoints seen")?;
+        }
+        self.check.fmt(formatter)
+    }
+}

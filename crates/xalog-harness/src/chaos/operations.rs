@@ -1,0 +1,134 @@
+//! Random operations that meet the preconditions of [`crate::history::checker`].
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use xalog_client::operation::{add, delete, get, get_for_update, put, scan};
+use xalog_proto::Operation;
+
+/// Few and skewed, so that transactions conflict and segments fill with garbage.
+const HOT_KEY_COUNT: u32 = 400;
+/// Rarely rewritten, so that the cleaner has to relocate their values and keep their tombstones.
+const COLD_KEY_COUNT: u32 = 3000;
+const COUNTER_COUNT: u32 = 50;
+const MAX_SCAN_WIDTH: u32 = 10;
+
+/// An abandoned active branch holds its locks for this long.
+pub const BRANCH_TIMEOUT: Duration = Duration::from_secs(2);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct OperationGenerator {
+    pub random: SmallRng,
+    /// Unique in a run.
+    client_id: u32,
+    issued_id_count: u32,
+    hot_key_ratio: f64,
+}
+
+impl OperationGenerator {
+    pub fn new(seed: u64, client_id: u32) -> Self {
+        let random = SmallRng::seed_from_u64(seed.rotate_left(32) ^ u64::from(client_id));
+        Self { random, client_id, issued_id_count: 0, hot_key_ratio: 0.8 }
+    }
+
+    /// For a branch that keeps its locks for a long time and must not stop the rest of the load.
+    pub fn avoid_hot_keys(self) -> Self {
+        Self { hot_key_ratio: 0.0, ..self }
+    }
+
+    /// 16 bytes that are unique in the run.
+    pub fn create_id(&mut self) -> Vec<u8> {
+        self.issued_id_count += 1;
+        format!("{:07}.{:08}", self.client_id, self.issued_id_count).into()
+    }
+
+    pub fn create_value(&mut self) -> Vec<u8> {
+        let mut value = self.create_id();
+        let id_size = value.len();
+        // The large ones exceed a small segment.
+        let max_padding = if self.random.random_ratio(1, 2000) { 400_000 } else { 1000 };
+        value.resize(id_size + self.random.random_range(0..max_padding), 0);
+        self.random.fill(&mut value[id_size..]);
+        value
+    }
+
+    pub fn choose_key(&mut self) -> String {
+        let (prefix, index) = self.choose_key_index();
+        format_key(prefix, index)
+    }
+
+    pub fn choose_lock_timeout(&mut self) -> Duration {
+        Duration::from_millis([0, 5, 20, 50][self.random.random_range(0..4)])
+    }
+
+    pub fn choose_duration(&mut self, max_duration: Duration) -> Duration {
+        self.random.random_range(Duration::ZERO..max_duration)
+    }
+
+    /// Inserts a key that nothing else writes, from which the audit learns the branch's outcome.
+    pub fn create_receipt(&mut self) -> Operation {
+        let id = self.create_id();
+        put([b"receipt/", &id[..]].concat(), id)
+    }
+
+    pub fn create_reads(&mut self) -> Vec<Operation> {
+        (0..self.random.random_range(1..=3)).map(|_| self.create_read()).collect()
+    }
+
+    /// At least one write, mixed with reads.
+    pub fn create_writes(&mut self) -> Vec<Operation> {
+        let mut operations = Vec::new();
+        for _ in 0..self.random.random_range(1..=3) {
+            if self.random.random_ratio(1, 3) {
+                operations.push(self.create_read());
+            }
+            let key = self.choose_key();
+            match self.random.random_range(0..4) {
+                0 => operations.push(get(key.clone())),
+                1 | 2 => operations.push(get_for_update(key.clone())),
+                _ => {}
+            }
+            operations.push(match self.random.random_range(0..20) {
+                0..4 => delete(key.clone()),
+                4..6 if self.hot_key_ratio > 0.0 => {
+                    add(self.choose_counter(), self.random.random_range(1..100), None)
+                }
+                6 => self.create_receipt(),
+                _ => put(key.clone(), self.create_value()),
+            });
+            match self.random.random_range(0..10) {
+                0 => operations.push(get(key)),
+                1 => operations.push(scan(key.clone(), key + "~", 0)),
+                _ => {}
+            }
+        }
+        operations
+    }
+
+    fn create_read(&mut self) -> Operation {
+        let (prefix, index) = self.choose_key_index();
+        let end_key = format_key(prefix, index + self.random.random_range(1..=MAX_SCAN_WIDTH));
+        match self.random.random_range(0..10) {
+            0..2 => scan(format_key(prefix, index), end_key, 0),
+            2 => scan(format_key(prefix, index), end_key, self.random.random_range(1..4)),
+            3 if self.hot_key_ratio > 0.0 => get(self.choose_counter()),
+            _ => get(format_key(prefix, index)),
+        }
+    }
+
+    fn choose_counter(&mut self) -> String {
+        format_key("counter", self.random.random_range(0..COUNTER_COUNT))
+    }
+
+    fn choose_key_index(&mut self) -> (&'static str, u32) {
+        if self.random.random_bool(self.hot_key_ratio) {
+            ("hot", (self.random.random::<f64>().powi(2) * f64::from(HOT_KEY_COUNT)) as u32)
+        } else {
+            ("cold", self.random.random_range(0..COLD_KEY_COUNT))
+        }
+    }
+}
+
+fn format_key(prefix: &str, index: u32) -> String {
+    format!("{prefix}/{index:05}")
+}

@@ -1,0 +1,214 @@
+//! The phases of a run: load with faults, resolution, audit and check.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::sync::CancellationToken;
+use xalog_proto::Xid;
+
+use super::{
+    ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, RESOLUTION_TIMEOUT,
+    audit::read_node_contents,
+    direct_load::{ROLES, run_direct_client},
+    faults::{Target, inject_fault},
+    operations::OperationGenerator,
+    proxy::MAX_DELAY,
+    system::System,
+};
+use crate::history::{EventKind, History, Recorder, checker::check_history};
+
+const WORKER_THREAD_COUNT: usize = 2;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_FAULT_GAP: Duration = Duration::from_millis(1000);
+
+struct Run<'a> {
+    options: &'a ChaosOptions,
+    runtime: &'a Runtime,
+    system: System,
+    schedule: Mutex<FaultSchedule>,
+    maintenance: Mutex<Vec<MaintenanceActivity>>,
+    start_time: Instant,
+}
+
+/// Draws the kinds without replacement, so that even a short run has each of them.
+struct FaultSchedule {
+    random: SmallRng,
+    undrawn_kinds: Vec<FaultKind>,
+    started_count: usize,
+    completed_counts: BTreeMap<String, usize>,
+    has_failed: bool,
+}
+
+/// Blocks. A violation is part of the report; an error means that the run could not take place.
+/// `report_progress` receives the number of faults so far.
+pub fn run_chaos(options: &ChaosOptions, report_progress: &(dyn Fn(usize) + Sync)) -> Result<ChaosReport> {
+    options.validate()?;
+    fs::create_dir_all(&options.directory)
+        .with_context(|| format!("cannot create {:?}", options.directory))?;
+    let history_path = options.directory.join(HISTORY_FILE_NAME);
+    let recorder = Arc::new(Recorder::create(&history_path)?);
+    let runtime = Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let system = runtime.block_on(async { System::start(options, recorder.clone()) })?;
+    for (node, endpoint) in system.endpoints.iter().enumerate() {
+        let item_count =
+            runtime.block_on(read_node_contents(endpoint, &[])).context(format!("node {node}"))?;
+        ensure!(
+            item_count == 0,
+            "node {node} has {item_count} rows and in-doubt branches; the run needs empty stores"
+        );
+    }
+
+    let maintenance =
+        system.nodes.iter().map(|node| MaintenanceActivity::new(&node.lock().process.data_directory));
+    let run = Run {
+        options,
+        runtime: &runtime,
+        maintenance: Mutex::new(maintenance.collect()),
+        system,
+        schedule: Mutex::new(FaultSchedule {
+            random: SmallRng::seed_from_u64(options.seed),
+            undrawn_kinds: Vec::new(),
+            started_count: 0,
+            completed_counts: BTreeMap::new(),
+            has_failed: false,
+        }),
+        start_time: Instant::now(),
+    };
+    if let Err(error) = run.run_load(report_progress).and_then(|xids| run.audit_nodes(&xids)) {
+        recorder.record_event(EventKind::Failure(format!("{error:#}")));
+    }
+    let Run { system, schedule, maintenance, start_time, .. } = run;
+    let duration_seconds = start_time.elapsed().as_secs_f64();
+    system.stop_processes()?;
+    runtime.shutdown_timeout(RESOLUTION_TIMEOUT);
+    recorder.flush()?;
+
+    let check = check_history(&History::load(&history_path)?);
+    if !check.is_valid() {
+        system.save_volumes()?;
+    }
+    let (fault_counts, maintenance) = (schedule.into_inner().completed_counts, maintenance.into_inner());
+    Ok(ChaosReport { seed: options.seed, duration_seconds, fault_counts, maintenance, check })
+}
+
+impl Run<'_> {
+    /// Returns, for each node, the XIDs whose outcomes it has to keep.
+    fn run_load(&self, report_progress: &(dyn Fn(usize) + Sync)) -> Result<Vec<Vec<Xid>>> {
+        let shutdown = CancellationToken::new();
+        let mut clients = Vec::new();
+        for (node, endpoint) in self.system.endpoints.iter().enumerate() {
+            for role in ROLES {
+                let client_id = self.system.next_client_id.fetch_add(1, Ordering::Relaxed);
+                let generator = OperationGenerator::new(self.options.seed, client_id);
+                let client = run_direct_client(endpoint.clone(), role, generator, shutdown.clone());
+                clients.push((node, self.runtime.spawn(client)));
+            }
+        }
+        self.system.coordinators.iter().try_for_each(|coordinator| coordinator.lock().process.start())?;
+
+        thread::scope(|scope| {
+            let injectors: Vec<_> = (0..self.options.concurrent_fault_count)
+                .map(|_| {
+                    scope.spawn(|| {
+                        self.inject_faults().inspect_err(|_| self.schedule.lock().has_failed = true)
+                    })
+                })
+                .collect();
+            while !injectors.iter().all(|injector| injector.is_finished()) {
+                self.maintenance.lock().iter_mut().for_each(|node| drop(node.sample_files()));
+                report_progress(self.schedule.lock().completed_counts.values().sum());
+                thread::sleep(SAMPLE_INTERVAL);
+            }
+            injectors.into_iter().try_for_each(|injector| injector.join().expect("inject_faults panicked"))
+        })?;
+        self.system.nodes.iter().try_for_each(|node| node.lock().process.check_process())?;
+
+        // No delayed prepare may arrive after the coordinators' last recovery.
+        thread::sleep(2 * MAX_DELAY);
+        shutdown.cancel();
+        self.system.coordinators.iter().try_for_each(|coordinator| coordinator.lock().process.finish())?;
+        let mut xids = vec![Vec::new(); self.system.endpoints.len()];
+        for (node, client) in clients {
+            xids[node].extend(self.runtime.block_on(client)?.with_context(|| format!("node {node}"))?);
+        }
+        Ok(xids)
+    }
+
+    fn inject_faults(&self) -> Result<()> {
+        while let Some((kind, mut random)) = self.draw_fault()? {
+            let target_count = match kind.get_target() {
+                Target::Node | Target::Network => self.system.endpoints.len(),
+                Target::Coordinator => self.system.coordinators.len(),
+            };
+            let index = random.random_range(0..target_count);
+            thread::sleep(random.random_range(Duration::ZERO..MAX_FAULT_GAP));
+            self.system.recorder.record_event(EventKind::Note(format!("start of {kind} on {index}")));
+            inject_fault(&self.system, kind, index, &mut random)
+                .with_context(|| format!("{kind} on {index}"))?;
+            self.system.recorder.record_event(EventKind::Note(format!("end of {kind} on {index}")));
+            *self.schedule.lock().completed_counts.entry(kind.to_string()).or_default() += 1;
+        }
+        Ok(())
+    }
+
+    /// The faults go on until every local node has also cleaned its log and written a checkpoint.
+    fn draw_fault(&self) -> Result<Option<(FaultKind, SmallRng)>> {
+        let schedule = &mut *self.schedule.lock();
+        let elapsed = self.start_time.elapsed();
+        let is_complete =
+            schedule.started_count >= self.options.fault_count && elapsed >= self.options.duration;
+        let idle_node = self.maintenance.lock().iter().position(|node| !node.is_observed());
+        if schedule.has_failed || (is_complete && idle_node.is_none()) {
+            return Ok(None);
+        }
+        ensure!(
+            !is_complete || elapsed < RESOLUTION_TIMEOUT,
+            "node {} removed no segment or wrote no checkpoint in {elapsed:.0?}; use smaller segments or a higher rate",
+            idle_node.unwrap_or_default()
+        );
+        if schedule.undrawn_kinds.is_empty() {
+            schedule.undrawn_kinds = self.options.fault_kinds.clone();
+            schedule.undrawn_kinds.shuffle(&mut schedule.random);
+        }
+        schedule.started_count += 1;
+        Ok(schedule.undrawn_kinds.pop().map(|kind| (kind, SmallRng::from_rng(&mut schedule.random))))
+    }
+
+    /// Reads every node as it is, then after a crash, then after a rebuild from its log alone.
+    fn audit_nodes(&self, xids: &[Vec<Xid>]) -> Result<()> {
+        self.system.recorder.record_event(EventKind::AuditStarted(()));
+        let read_nodes = || {
+            let reads = self
+                .system
+                .endpoints
+                .iter()
+                .zip(xids)
+                .map(|(endpoint, xids)| read_node_contents(endpoint, xids));
+            self.runtime.block_on(try_join_all(reads)).context("the audit failed")
+        };
+        read_nodes()?;
+        for should_delete_index in [false, true].into_iter().filter(|_| !self.system.nodes.is_empty()) {
+            for node in &self.system.nodes {
+                let mut node = node.lock();
+                let crash = node.get_hardest_crash();
+                node.crash(crash)?;
+                if should_delete_index {
+                    node.delete_index()?;
+                }
+                node.process.start()?;
+            }
+            read_nodes()?;
+        }
+        Ok(())
+    }
+}

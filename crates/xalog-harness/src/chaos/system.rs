@@ -1,0 +1,200 @@
+//! The processes, volumes and proxies of one run.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::Command,
+    sync::{Arc, atomic::AtomicU32},
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+
+use super::{
+    ChaosOptions, FaultKind, Nodes, coordinator_load::CoordinatorLoad,
+    coordinator_process::CoordinatorProcess, proxy::Proxy,
+};
+use crate::{
+    cluster::{ClusterOptions, LocalCluster, LocalNode},
+    history::{EventKind, Recorder},
+    power_loss::PowerLossVolume,
+    process::run_command,
+};
+
+/// The images are sparse.
+const VOLUME_SIZE: u64 = 4 << 30;
+
+pub struct System {
+    /// Empty if the nodes run elsewhere.
+    pub nodes: Vec<Mutex<Node>>,
+    pub proxies: Vec<Mutex<Proxy>>,
+    pub coordinators: Vec<Mutex<Coordinator>>,
+    /// The proxies' endpoints, through which every client connects.
+    pub endpoints: Vec<String>,
+    pub next_client_id: Arc<AtomicU32>,
+    pub recorder: Arc<Recorder>,
+}
+
+/// The process is declared before its volume, so it ends before the volume is unmounted.
+pub struct Node {
+    pub process: LocalNode,
+    volume: Option<PowerLossVolume>,
+    index: usize,
+    recorder: Arc<Recorder>,
+}
+
+pub struct Coordinator {
+    pub process: CoordinatorProcess,
+    pub volume: Option<PowerLossVolume>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Crash {
+    Terminate,
+    Kill,
+    PowerLoss,
+}
+
+impl System {
+    /// Starts the nodes and the proxies. The coordinators start with the load.
+    pub fn start(options: &ChaosOptions, recorder: Arc<Recorder>) -> Result<Self> {
+        let (nodes, node_endpoints) = match &options.nodes {
+            Nodes::Remote { endpoints } => (Vec::new(), endpoints.clone()),
+            Nodes::Local { count, serve_arguments } => {
+                let nodes = start_nodes(options, *count, serve_arguments, &recorder)?;
+                let endpoints = nodes.iter().map(|node| node.process.get_endpoint()).collect();
+                (nodes, endpoints)
+            }
+        };
+        let proxies: Vec<Proxy> = (node_endpoints.iter().enumerate())
+            .map(|(index, endpoint)| {
+                Proxy::start(index, endpoint, recorder.clone(), options.seed ^ index as u64)
+            })
+            .collect::<Result<_>>()?;
+        let endpoints: Vec<String> = proxies.iter().map(|proxy| proxy.endpoint.clone()).collect();
+        let next_client_id = Arc::new(AtomicU32::new(0));
+
+        let create_coordinator = |index: usize| -> Result<Mutex<Coordinator>> {
+            let name = format!("coordinator-{index}");
+            let (directory, volume) = create_storage(options, &name, FaultKind::CoordinatorPowerLoss)?;
+            let process = CoordinatorProcess {
+                executable: options.executable.clone(),
+                log_path: options.directory.join(name + ".log"),
+                load: CoordinatorLoad {
+                    directory,
+                    endpoints: endpoints.clone(),
+                    seed: options.seed,
+                    first_client_id: 0,
+                    transactions_per_second: options.transactions_per_second
+                        / options.coordinator_count as f64,
+                },
+                next_client_id: next_client_id.clone(),
+                recorder: recorder.clone(),
+                running: None,
+            };
+            Ok(Coordinator { process, volume }.into())
+        };
+        let coordinators = (0..options.coordinator_count).map(create_coordinator).collect::<Result<_>>()?;
+        let (nodes, proxies) = (nodes.into_iter().map(Mutex::new), proxies.into_iter().map(Mutex::new));
+        Ok(Self {
+            nodes: nodes.collect(),
+            proxies: proxies.collect(),
+            coordinators,
+            endpoints,
+            next_client_id,
+            recorder,
+        })
+    }
+
+    pub fn stop_processes(&self) -> Result<()> {
+        self.coordinators.iter().try_for_each(|coordinator| coordinator.lock().process.kill())?;
+        self.nodes.iter().try_for_each(|node| node.lock().process.kill())
+    }
+
+    /// Copies the contents of each volume to `VOLUME.saved`, since the volume ends with the run.
+    pub fn save_volumes(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| node.lock().volume.iter().try_for_each(save_volume))?;
+        self.coordinators
+            .iter()
+            .try_for_each(|process| process.lock().volume.iter().try_for_each(save_volume))
+    }
+}
+
+impl Node {
+    pub fn get_hardest_crash(&self) -> Crash {
+        if self.volume.is_some() { Crash::PowerLoss } else { Crash::Kill }
+    }
+
+    pub fn delete_index(&self) -> Result<()> {
+        let index_directory = self.process.data_directory.join("index");
+        if index_directory.exists() {
+            fs::remove_dir_all(index_directory)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the process. Fails if it had already exited by itself.
+    pub fn crash(&mut self, crash: Crash) -> Result<()> {
+        self.process.check_process()?;
+        match crash {
+            Crash::Terminate => {
+                let status = self.process.stop()?;
+                ensure!(
+                    status.success(),
+                    "SIGTERM ended node {} with {status}:\n{}",
+                    self.index,
+                    self.process.read_log_tail()
+                );
+            }
+            Crash::Kill => self.process.kill()?,
+            Crash::PowerLoss => {
+                let volume = self.volume.as_ref().context("the node has no power-loss volume")?;
+                // A machine without power does not see its disk fail.
+                self.process.pause()?;
+                volume.cut_power()?;
+                self.process.kill()?;
+                volume.remount()?;
+            }
+        }
+        self.recorder.record_node_event(self.index, EventKind::NodeStopped(()));
+        Ok(())
+    }
+}
+
+fn start_nodes(
+    options: &ChaosOptions,
+    count: usize,
+    serve_arguments: &[String],
+    recorder: &Arc<Recorder>,
+) -> Result<Vec<Node>> {
+    let storages =
+        (0..count).map(|index| create_storage(options, &format!("node-{index}"), FaultKind::PowerLoss));
+    let (data_directories, volumes): (Vec<_>, Vec<_>) = storages.collect::<Result<_>>()?;
+    let cluster = LocalCluster::start(&ClusterOptions {
+        data_directories,
+        serve_arguments: serve_arguments.to_vec(),
+        ..ClusterOptions::new(&options.executable, &options.directory, count)
+    })?;
+    let nodes = cluster.nodes.into_iter().zip(volumes).enumerate();
+    Ok(nodes
+        .map(|(index, (process, volume))| Node { process, volume, index, recorder: recorder.clone() })
+        .collect())
+}
+
+/// Returns a data directory, which is on a volume of its own if the run includes `power_loss_kind`.
+fn create_storage(
+    options: &ChaosOptions,
+    name: &str,
+    power_loss_kind: FaultKind,
+) -> Result<(PathBuf, Option<PowerLossVolume>)> {
+    let directory = options.directory.join(name);
+    let needs_volume = options.fault_kinds.contains(&power_loss_kind);
+    let volume = needs_volume.then(|| PowerLossVolume::create(&directory, VOLUME_SIZE)).transpose()?;
+    Ok((directory.join("data"), volume))
+}
+
+fn save_volume(volume: &PowerLossVolume) -> Result<()> {
+    let directory = volume.get_directory();
+    run_command(Command::new("cp").arg("-a").arg(directory).arg(directory.with_added_extension("saved")))
+        .map(drop)
+}

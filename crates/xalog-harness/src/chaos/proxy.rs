@@ -169,20 +169,22 @@ impl Link {
     fn forward_request(&self, request_id: u64, request: Request, sender: &UnboundedSender<Outgoing>) {
         let state = &mut *self.state.lock();
         let mut delay = Duration::ZERO;
+        // Valid only as the first request of its stream.
+        let is_handshake = matches!(&request, Request::GetStoreInfo(request) if request.session.is_some());
         match state.condition {
             Condition::DropRequests => return,
             Condition::Delay(max_delay) => delay = state.random.random_range(Duration::ZERO..=max_delay),
-            Condition::Duplicate => {
+            Condition::Duplicate if !is_handshake => {
                 let old_index = state.random.random_range(0..=2 * state.replayable_requests.len());
                 let copy = state.replayable_requests.get(old_index).unwrap_or(&request).clone();
                 // Most copies race with the original; the others arrive after its successors.
                 let copy_delay = MAX_DELAY.mul_f64(state.random.random_range(-1.0..1.0f64).max(0.0).powi(3));
                 send_after(copy_delay, sender, (None, copy));
             }
-            Condition::Healthy | Condition::RefuseStreams | Condition::DropResponses => {}
+            _ => {}
         }
         // An old page token need not be valid any more.
-        if !matches!(request, Request::Recover(_)) {
+        if !is_handshake && !matches!(request, Request::Recover(_)) {
             state.keep_for_replay(request.clone());
         }
         send_after(delay, sender, (Some(request_id), request));

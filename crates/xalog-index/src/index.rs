@@ -1,0 +1,363 @@
+//! Point operations, flushes and the lifetime of table files.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+    },
+};
+
+use arc_swap::ArcSwap;
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use xalog_log::file_system::{FileSystem, ReadMode};
+
+use crate::{
+    Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState, compaction,
+    key::{get_key_space, hash_key},
+    memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
+    storage::Storage,
+    table::{Table, TableFile, writer::RunWriter},
+    tree::{Role, Run, Snapshot, split_by_key_space},
+};
+
+/// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(u64);
+
+#[derive(Clone, Debug, Default)]
+pub struct IndexStatistics {
+    pub table_count: usize,
+    pub run_count: usize,
+    /// Entries in current tables, including overwritten ones and tombstones.
+    pub entry_count: u64,
+    pub tombstone_count: u64,
+    /// Bytes of current tables.
+    pub disk_bytes: u64,
+    /// Bytes of replaced tables that are pinned, being read or not yet deleted.
+    pub obsolete_bytes: u64,
+    /// Bytes written by flushes and compactions since the index was opened.
+    pub written_bytes: u64,
+    /// Successful reads from table files, whether the page cache or the device served them.
+    pub block_read_count: u64,
+    pub cache_bytes: usize,
+    pub memtable_bytes: usize,
+}
+
+/// Its lock serializes changes of the snapshot and is never held during I/O.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    /// Every complete table file that is not yet deleted.
+    files: BTreeMap<u64, Arc<TableFile>>,
+    next_run_id: u64,
+    /// The output run IDs of the merges that a thread is working on.
+    pub claimed_merges: BTreeSet<u64>,
+    /// The number of the table that was last checked for obsolete outcomes.
+    pub last_sampled_number: u64,
+}
+
+impl Catalog {
+    pub fn register_tables<'a>(&mut self, tables: impl IntoIterator<Item = &'a Table>) {
+        self.files
+            .extend(tables.into_iter().map(|table| (table.file.metadata.number, Arc::clone(&table.file))));
+    }
+
+    pub fn allocate_run_id(&mut self) -> u64 {
+        self.next_run_id += 1;
+        self.next_run_id
+    }
+}
+
+/// An ordered map from [`Key`] to [`Entry`]. Lock order: `flush_lock`, `catalog`, shards by index.
+pub struct Index {
+    pub(crate) shards: [CachePadded<Mutex<Shard>>; SHARD_COUNT],
+    pub(crate) snapshot: ArcSwap<Snapshot>,
+    /// The generation of the active memtable. It changes only while all shards are locked.
+    generation: AtomicU64,
+    is_behind: AtomicBool,
+    pub(crate) is_stopped: AtomicBool,
+    memtable_bytes: CachePadded<AtomicUsize>,
+    pub(crate) catalog: CachePadded<Mutex<Catalog>>,
+    pub(crate) storage: CachePadded<Storage>,
+    flush_lock: Mutex<()>,
+}
+
+impl Index {
+    /// Opens the index that `state` describes and deletes the other table files in `directory`.
+    /// Reads no table, so damage inside one is reported by the first call that reads it.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        options: IndexOptions,
+        state: IndexState,
+    ) -> Result<Self, IndexError> {
+        let storage = Storage::new(file_system, directory, options);
+        let snapshot = Snapshot { frozen_memtables: Vec::new(), trees: state.into_trees(&storage)? };
+        let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
+        catalog.register_tables(snapshot.list_tables());
+
+        let numbers = storage.list_tables()?;
+        if let Some(number) = catalog.files.keys().find(|number| numbers.binary_search(number).is_err()) {
+            return Err(storage.report_damage(*number, 0, "the file is missing"));
+        }
+        for number in numbers.iter().filter(|number| !catalog.files.contains_key(number)) {
+            storage.remove_table(*number)?;
+        }
+        let last_number = catalog.files.keys().next_back().copied().unwrap_or(0);
+        storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
+
+        Ok(Self {
+            shards: Default::default(),
+            is_behind: compaction::is_behind(&snapshot).into(),
+            snapshot: ArcSwap::from_pointee(snapshot),
+            generation: 1.into(),
+            is_stopped: false.into(),
+            memtable_bytes: CachePadded::default(),
+            catalog: Mutex::new(catalog).into(),
+            storage: storage.into(),
+            flush_lock: Mutex::default(),
+        })
+    }
+
+    /// The latest insert of a key wins, whatever its version. Performs no I/O.
+    pub fn insert(&self, key: Key, entry: Entry) {
+        let hash = hash_key(&key);
+        self.insert_into_shard(&mut self.shards[get_shard_index(hash)].lock(), &key, hash, entry);
+    }
+
+    fn insert_into_shard(&self, shard: &mut Shard, key: &[u8], hash: u64, entry: Entry) {
+        let previous_bytes = shard.get_memory_bytes();
+        shard.insert(key, hash, entry);
+        // Capacities grow geometrically, so the shared counter is rarely written.
+        let added_bytes = shard.get_memory_bytes() - previous_bytes;
+        if added_bytes > 0 {
+            self.memtable_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the current entry, which may be a tombstone.
+    pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Entry>, IndexError> {
+        self.get_since(key, Generation(0), mode)
+    }
+
+    pub fn get_generation(&self) -> Generation {
+        Generation(self.generation.load(Ordering::Acquire))
+    }
+
+    /// Like [`Self::get`], but skips memtables and runs that hold only inserts made before `since` was
+    /// taken. `None` means that `key` was not inserted since then, or that the insert was dropped.
+    pub fn get_since(
+        &self,
+        key: &[u8],
+        since: Generation,
+        mode: ReadMode,
+    ) -> Result<Option<Entry>, IndexError> {
+        let hash = hash_key(key);
+        // The shard comes first: an entry that has left it is in every later snapshot.
+        if let Some(entry) = self.shards[get_shard_index(hash)].lock().get(key, hash) {
+            return Ok(Some(entry));
+        }
+        self.search_snapshot(&self.snapshot.load(), key, hash, since, mode)
+    }
+
+    fn search_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        key: &[u8],
+        hash: u64,
+        Generation(since): Generation,
+        mode: ReadMode,
+    ) -> Result<Option<Entry>, IndexError> {
+        for memtable in snapshot.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
+            if let Some(entry) = memtable.shards[get_shard_index(hash)].get(key, hash) {
+                return Ok(Some(entry));
+            }
+        }
+        let Some(tree) = snapshot.trees.get(&get_key_space(key)) else { return Ok(None) };
+        let guard = crossbeam_epoch::pin();
+        for run in tree.runs.iter().take_while(|run| run.generation >= since) {
+            if let Some(table) = run.find_overlap(key, key)
+                && let Some(entry) = table.file.get(&self.storage, key, hash, mode, &guard)?
+            {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Atomically inserts `new` if the current entry is `expected`, and returns whether it did.
+    /// [`Self::get`] must have returned `expected` after `observed` was taken. May wait for reads.
+    pub fn replace_if_equal(
+        &self,
+        key: &[u8],
+        expected: Entry,
+        new: Entry,
+        mut observed: Generation,
+    ) -> Result<bool, IndexError> {
+        let hash = hash_key(key);
+        loop {
+            let generation = self.get_generation();
+            let snapshot = self.snapshot.load();
+            // If a later insert may have been dropped, its absence from the newer runs proves nothing.
+            let is_complete = snapshot
+                .trees
+                .get(&get_key_space(key))
+                .is_none_or(|tree| tree.filtered_generation < observed.0);
+            let since = if is_complete { observed } else { Generation(0) };
+            let older_entry = self
+                .search_snapshot(&snapshot, key, hash, since, ReadMode::Blocking)?
+                .or(is_complete.then_some(expected));
+
+            let mut shard = self.shards[get_shard_index(hash)].lock();
+            if self.get_generation() == generation {
+                let is_equal = shard.get(key, hash).or(older_entry) == Some(expected);
+                if is_equal {
+                    self.insert_into_shard(&mut shard, key, hash, new);
+                }
+                return Ok(is_equal);
+            }
+            // A freeze intervened. The retry needs to search only what it added.
+            if older_entry == Some(expected) {
+                observed = generation;
+            }
+        }
+    }
+
+    /// Makes the active memtable immutable and starts a new one. Performs no I/O.
+    pub fn freeze(&self) {
+        let mut catalog = self.catalog.lock();
+        let mut shards: Vec<_> = self.shards.iter().map(|shard| shard.lock()).collect();
+        if shards.iter().all(|shard| shard.is_empty()) {
+            return;
+        }
+        let generation = self.get_generation().0;
+        let memtable = FrozenMemtable {
+            generation,
+            shards: shards.iter_mut().map(|shard| mem::take(&mut **shard)).collect(),
+        };
+        self.update_snapshot(&mut catalog, |_, snapshot| {
+            snapshot.frozen_memtables.insert(0, Arc::new(memtable))
+        });
+        // After the snapshot, so that a thread that reads the new generation also sees the memtable.
+        self.generation.store(generation + 1, Ordering::Release);
+    }
+
+    pub(crate) fn update_snapshot(
+        &self,
+        catalog: &mut Catalog,
+        update: impl FnOnce(&mut Catalog, &mut Snapshot),
+    ) {
+        let mut snapshot = Snapshot::clone(&self.snapshot.load());
+        update(catalog, &mut snapshot);
+        self.is_behind.store(compaction::is_behind(&snapshot), Ordering::Relaxed);
+        self.snapshot.store(Arc::new(snapshot));
+    }
+
+    /// Writes and syncs the frozen memtables. After an error nothing is lost, and the call can be repeated.
+    ///
+    /// A compaction may drop a flushed tombstone at once, and its version with it. A caller that must
+    /// not reveal an undurable deletion makes the frozen entries durable in its own log first.
+    pub fn flush(&self, is_obsolete: &ObsoleteFilter) -> Result<(), IndexError> {
+        let _flush_guard = self.flush_lock.lock();
+        let mut memtables = self.snapshot.load().frozen_memtables.clone();
+        while let Some(memtable) = memtables.pop() {
+            let mut filtered_spaces = [false; 256];
+            let mut writer = RunWriter::new(&self.storage);
+            let keep = |key: &[u8], entry: &Entry| {
+                let is_dropped = is_obsolete(key, entry);
+                filtered_spaces[usize::from(get_key_space(key))] |= is_dropped;
+                !is_dropped
+            };
+            for (key, entry) in memtable::sort_entries(&memtable.shards, keep) {
+                writer.add(key, &entry)?;
+            }
+            let tables = writer.finish()?;
+            self.warm_tables(&tables);
+
+            let generation = memtable.generation;
+            self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
+                catalog.register_tables(&tables);
+                snapshot.frozen_memtables.pop();
+                for (key_space, tables) in split_by_key_space(&tables) {
+                    let run = Run {
+                        id: catalog.allocate_run_id(),
+                        generation,
+                        role: Role::Idle,
+                        tables: tables.into(),
+                    };
+                    snapshot.trees.entry(key_space).or_default().runs.insert(0, run);
+                }
+                for key_space in (0..=u8::MAX).filter(|key_space| filtered_spaces[usize::from(*key_space)]) {
+                    snapshot.trees.entry(key_space).or_default().filtered_generation = generation;
+                }
+            });
+            self.memtable_bytes
+                .fetch_sub(memtable.shards.iter().map(Shard::get_memory_bytes).sum(), Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Opens new tables, so that `CachedOnly` reads can reach their pages in the page cache.
+    pub(crate) fn warm_tables(&self, tables: &[Table]) {
+        for table in tables {
+            // A read that needs the table reports the error.
+            let _ = table.file.get_root(&self.storage, ReadMode::Blocking);
+        }
+    }
+
+    /// Pins the current tables, all of which are synced. It does not include memtables.
+    ///
+    /// Tables that compactions replace stay on disk until their pins are dropped, so the owner should
+    /// replace its pin when [`IndexStatistics::obsolete_bytes`] grows, even without new inserts.
+    pub fn pin_state(&self) -> PinnedState {
+        PinnedState::new(&self.snapshot.load())
+    }
+
+    /// Deletes the table files that are not current, pinned or being read.
+    pub fn delete_obsolete_tables(&self) -> Result<(), IndexError> {
+        let files: Vec<(u64, Arc<TableFile>)> =
+            self.catalog.lock().files.extract_if(.., |_, file| Arc::strong_count(file) == 1).collect();
+        let mut result = Ok(());
+        for (number, file) in files {
+            if let Err(error) = self.storage.remove_table(number) {
+                self.catalog.lock().files.insert(number, file);
+                result = result.and(Err(error));
+            }
+        }
+        result
+    }
+
+    /// Returns the allocated bytes of the active and frozen memtables.
+    pub fn get_memtable_bytes(&self) -> usize {
+        self.memtable_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Whether so many runs await a merge that inserts should be slowed. If so, [`Self::compact`] has work.
+    pub fn is_compaction_behind(&self) -> bool {
+        self.is_behind.load(Ordering::Relaxed)
+    }
+
+    pub fn get_statistics(&self) -> IndexStatistics {
+        let catalog = self.catalog.lock();
+        let snapshot = self.snapshot.load();
+        let total_bytes: u64 = catalog.files.values().map(|file| file.metadata.get_size()).sum();
+        drop(catalog);
+        let list_files = || snapshot.list_tables().map(|table| &table.file.metadata);
+        let disk_bytes: u64 = list_files().map(|file| file.get_size()).sum();
+        IndexStatistics {
+            table_count: list_files().count(),
+            run_count: snapshot.list_runs().filter(|run| !run.tables.is_empty()).count(),
+            entry_count: list_files().map(|file| u64::from(file.entry_count)).sum(),
+            tombstone_count: list_files().map(|file| u64::from(file.tombstone_count)).sum(),
+            disk_bytes,
+            obsolete_bytes: total_bytes - disk_bytes,
+            written_bytes: self.storage.written_bytes.load(Ordering::Relaxed),
+            block_read_count: self.storage.block_read_count.load(Ordering::Relaxed),
+            cache_bytes: self.storage.cache.get_size(),
+            memtable_bytes: self.get_memtable_bytes(),
+        }
+    }
+}

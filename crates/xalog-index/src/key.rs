@@ -1,0 +1,145 @@
+//! Keys, and the byte-string operations on them.
+
+use std::{
+    borrow::Borrow,
+    cmp::Ordering,
+    fmt,
+    hash::{Hash, Hasher},
+    ops::Deref,
+};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+/// A byte string that is stored inline up to 40 bytes. It compares and hashes as its slice.
+#[derive(Default, PartialEq, Eq)]
+pub struct Key(SmallVec<[u8; 40]>);
+
+impl Key {
+    pub fn from_parts(parts: &[&[u8]]) -> Self {
+        let mut bytes = SmallVec::with_capacity(parts.iter().map(|part| part.len()).sum());
+        for part in parts {
+            bytes.extend_from_slice(part);
+        }
+        Self(bytes)
+    }
+}
+
+impl Clone for Key {
+    // The derived implementation would copy byte by byte.
+    #[inline]
+    fn clone(&self) -> Self {
+        Self::from(&**self)
+    }
+}
+
+impl From<&[u8]> for Key {
+    #[inline]
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Borrow<[u8]> for Key {
+    #[inline]
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "\"{}\"", self.escape_ascii())
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        serde_bytes::ByteBuf::deserialize(deserializer).map(|bytes| Self::from(bytes.as_slice()))
+    }
+}
+
+/// Part of the table format, because filters are built from it.
+pub(crate) fn hash_key(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
+/// The empty key sorts first, so it belongs to key space 0.
+pub(crate) fn get_key_space(key: &[u8]) -> u8 {
+    key.first().copied().unwrap_or(0)
+}
+
+pub(crate) fn get_common_prefix_length(left: &[u8], right: &[u8]) -> usize {
+    let mut length = 0;
+    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
+        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
+        if difference != 0 {
+            return length + difference.trailing_zeros() as usize / 8;
+        }
+        length += 8;
+    }
+    length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
+}
+
+/// Returns the first 8 bytes, zero-padded, as an integer. Unequal results order as the strings do.
+pub(crate) fn abbreviate_key(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk::<8>() {
+        Some(word) => u64::from_be_bytes(*word),
+        None => bytes
+            .iter()
+            .enumerate()
+            .fold(0, |word, (index, byte)| word | u64::from(*byte) << (56 - 8 * index)),
+    }
+}
+
+/// Returns the first index in `low..high` for which `is_before` is false, or `high`.
+pub(crate) fn find_partition_point(
+    mut low: usize,
+    mut high: usize,
+    is_before: impl Fn(usize) -> bool,
+) -> usize {
+    while low < high {
+        let middle = low + (high - low) / 2;
+        if is_before(middle) {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    low
+}

@@ -1,0 +1,60 @@
+//! A log-structured merge index without a log or threads of its own. `docs/index.md` describes it.
+//!
+//! The first byte of a key is its key space. Each key space is a separate tree of sorted runs.
+
+mod builder;
+mod cache;
+mod compaction;
+mod cursor;
+mod entry;
+mod index;
+mod key;
+mod memtable;
+mod scan;
+mod state;
+mod storage;
+mod table;
+mod tree;
+
+use std::{io, path::PathBuf};
+
+pub use builder::IndexBuilder;
+pub use entry::{Entry, Value};
+pub use index::{Generation, Index, IndexStatistics};
+pub use key::Key;
+pub use scan::ScanPage;
+pub use state::{IndexState, PinnedState};
+
+/// Marks entries that may be dropped without a tombstone, which can expose an older entry of the key.
+pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;
+
+#[derive(Debug, thiserror::Error)]
+pub enum IndexError {
+    /// Only in `ReadMode::CachedOnly`. Repeat the call in `ReadMode::Blocking`.
+    #[error("the index read would block")]
+    WouldBlock,
+    /// A table is missing, short, unreadable or not the listed one. The index must be rebuilt.
+    #[error("index file {} is damaged at offset {offset}: {reason}", path.display())]
+    Damaged { path: PathBuf, offset: u64, reason: String },
+    /// A write, sync or removal failed, or a resource is exhausted. The index is intact.
+    #[error("index I/O on {} failed: {source}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+}
+
+#[derive(Clone, Debug)]
+pub struct IndexOptions {
+    /// Bytes of cached filters, block indexes and data blocks.
+    pub cache_size: usize,
+    /// Target bytes per table file, which also bounds one compaction step.
+    pub table_size: u64,
+    /// Target bytes per data block.
+    pub block_size: usize,
+    /// Limit on cached file handles.
+    pub max_open_files: usize,
+}
+
+impl Default for IndexOptions {
+    fn default() -> Self {
+        Self { cache_size: 256 << 20, table_size: 64 << 20, block_size: 2048, max_open_files: 256 }
+    }
+}

@@ -1,0 +1,193 @@
+//! Memtables: hash tables that are sorted only when a scan or a flush needs their order.
+
+use hashbrown::HashTable;
+use parking_lot::Mutex;
+
+use crate::{
+    Entry, Key,
+    key::{abbreviate_key, get_common_prefix_length},
+};
+
+pub(crate) const SHARD_COUNT: usize = 32;
+const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
+/// Up to this many new keys are added to the sorted order by insertion rather than by a merge.
+const MAX_INSERTION_SORT_COUNT: usize = 64;
+
+pub(crate) fn get_shard_index(hash: u64) -> usize {
+    (hash >> 32) as usize % SHARD_COUNT
+}
+
+#[derive(Clone, Copy)]
+struct Bucket {
+    offset: u32,
+    /// Kept so that a resize reads no key.
+    hash: u32,
+}
+
+/// `HashTable` takes its bucket index from the low bits and its tag from the high bits.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+/// The offsets of the records in `arena[..arena_length]`, in key order.
+#[derive(Default)]
+struct SortedOrder {
+    offsets: Vec<u32>,
+    arena_length: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Shard {
+    buckets: HashTable<Bucket>,
+    /// One record per key: fixed-length entry, key length, key.
+    arena: Vec<u8>,
+    order: Mutex<SortedOrder>,
+}
+
+impl Shard {
+    pub fn is_empty(&self) -> bool {
+        self.arena.is_empty()
+    }
+
+    /// Includes room for the sorted order, so that only `insert` changes the result.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.arena.capacity() + self.buckets.allocation_size() + self.buckets.capacity() * size_of::<u32>()
+    }
+
+    fn get_key(&self, offset: usize) -> &[u8] {
+        let (length, rest) =
+            self.arena[offset + Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
+        &rest[..u32::from_le_bytes(*length) as usize]
+    }
+
+    fn get_entry(&self, offset: usize) -> Entry {
+        Entry::decode_fixed(self.arena[offset..].first_chunk().expect("a record has a header"))
+    }
+
+    fn find_record(&self, key: &[u8], hash: u64) -> Option<usize> {
+        let is_match =
+            |bucket: &Bucket| bucket.hash == hash as u32 && self.get_key(bucket.offset as usize) == key;
+        self.buckets.find(widen_hash(hash as u32), is_match).map(|bucket| bucket.offset as usize)
+    }
+
+    pub fn get(&self, key: &[u8], hash: u64) -> Option<Entry> {
+        self.find_record(key, hash).map(|offset| self.get_entry(offset))
+    }
+
+    pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) {
+        if let Some(offset) = self.find_record(key, hash) {
+            self.arena[offset..offset + Entry::FIXED_SIZE].copy_from_slice(&entry.encode_fixed());
+            return;
+        }
+        let offset = u32::try_from(self.arena.len()).expect("a memtable shard exceeds 4 GiB");
+        self.arena.reserve(HEADER_SIZE + key.len());
+        self.arena.extend_from_slice(&entry.encode_fixed());
+        self.arena.extend_from_slice(&(key.len() as u32).to_le_bytes());
+        self.arena.extend_from_slice(key);
+        let bucket = Bucket { offset, hash: hash as u32 };
+        self.buckets.insert_unique(widen_hash(bucket.hash), bucket, |bucket| widen_hash(bucket.hash));
+    }
+
+    fn list_offsets(&self, mut offset: usize) -> impl Iterator<Item = usize> {
+        std::iter::from_fn(move || {
+            let current = Some(offset).filter(|offset| *offset < self.arena.len())?;
+            offset += HEADER_SIZE + self.get_key(current).len();
+            Some(current)
+        })
+    }
+
+    /// Appends up to `limit` entries of `start..end`. Returns the next key of that range, if any.
+    pub fn copy_range(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        limit: usize,
+        output: &mut Vec<(Key, Entry)>,
+    ) -> Option<Key> {
+        let mut order = self.order.lock();
+        let SortedOrder { offsets, arena_length } = &mut *order;
+        let get_key = |offset: &u32| self.get_key(*offset as usize);
+        let new_offsets = self.list_offsets(*arena_length).map(|offset| offset as u32);
+        if self.buckets.len() - offsets.len() <= MAX_INSERTION_SORT_COUNT {
+            for offset in new_offsets {
+                offsets.insert(offsets.partition_point(|other| get_key(other) < get_key(&offset)), offset);
+            }
+        } else {
+            offsets.extend(new_offsets);
+            offsets.sort_by_key(get_key);
+        }
+        *arena_length = self.arena.len();
+
+        let first_index = offsets.partition_point(|offset| get_key(offset) < start);
+        let mut range = offsets[first_index..].iter().take_while(|offset| get_key(offset) < end);
+        output.extend(
+            range
+                .by_ref()
+                .take(limit)
+                .map(|offset| (get_key(offset).into(), self.get_entry(*offset as usize))),
+        );
+        range.next().map(|offset| get_key(offset).into())
+    }
+}
+
+/// An immutable memtable that awaits its flush.
+pub(crate) struct FrozenMemtable {
+    pub generation: u64,
+    pub shards: Vec<Shard>,
+}
+
+#[derive(Clone, Copy)]
+struct SortItem {
+    digit: u64,
+    shard_index: u32,
+    offset: u32,
+}
+
+/// Returns the entries of `shards` for which `keep` is true, in key order. Keys must be distinct.
+pub(crate) fn sort_entries(
+    shards: &[Shard],
+    mut keep: impl FnMut(&[u8], &Entry) -> bool,
+) -> impl Iterator<Item = (&[u8], Entry)> {
+    let mut items = Vec::with_capacity(shards.iter().map(|shard| shard.buckets.len()).sum());
+    for (shard_index, shard) in shards.iter().enumerate() {
+        let offsets =
+            shard.list_offsets(0).filter(|offset| keep(shard.get_key(*offset), &shard.get_entry(*offset)));
+        items.extend(offsets.map(|offset| SortItem {
+            digit: 0,
+            shard_index: shard_index as u32,
+            offset: offset as u32,
+        }));
+    }
+    let get_key = |item: &SortItem| shards[item.shard_index as usize].get_key(item.offset as usize);
+
+    // A most-significant-digit sort with 7-byte digits, so that comparisons read no key.
+    let mut groups = vec![(0..items.len(), 0)];
+    while let Some((range, depth)) = groups.pop() {
+        let mut start = range.start;
+        let group = &mut items[range];
+        let Some(first_item) = group.first() else { continue };
+        let mut prefix = &get_key(first_item)[depth..];
+        for item in group.iter() {
+            prefix = &prefix[..get_common_prefix_length(prefix, &get_key(item)[depth..])];
+            if prefix.is_empty() {
+                break;
+            }
+        }
+        let depth = depth + prefix.len();
+        for item in group.iter_mut() {
+            let suffix = &get_key(item)[depth..];
+            // The length orders a key before its zero-padded extensions.
+            item.digit = abbreviate_key(suffix) & !0xff | suffix.len().min(8) as u64;
+        }
+        group.sort_unstable_by_key(|item| item.digit);
+        for ties in group.chunk_by(|left, right| left.digit == right.digit) {
+            if ties.len() > 1 {
+                groups.push((start..start + ties.len(), depth + 7));
+            }
+            start += ties.len();
+        }
+    }
+    items
+        .into_iter()
+        .map(move |item| (get_key(&item), shards[item.shard_index as usize].get_entry(item.offset as usize)))
+}

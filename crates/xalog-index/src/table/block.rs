@@ -1,0 +1,143 @@
+//! Data blocks: prefix-compressed records, then the offsets of the restart records, then their count.
+
+use crate::{
+    Entry,
+    cache::Cacheable,
+    entry::{read_varint, write_varint},
+    key::{find_partition_point, get_common_prefix_length},
+};
+
+/// Every this many records, a key is stored whole.
+const RESTART_INTERVAL: usize = 16;
+
+#[derive(Debug)]
+pub(crate) struct MalformedBlock;
+
+#[derive(Default)]
+pub(crate) struct BlockBuilder {
+    bytes: Vec<u8>,
+    restarts: Vec<u32>,
+    record_count: usize,
+    first_key_length: usize,
+}
+
+impl BlockBuilder {
+    pub fn is_empty(&self) -> bool {
+        self.record_count == 0
+    }
+
+    /// Excludes the first key, so that long keys with a common prefix share a block.
+    pub fn get_size(&self) -> usize {
+        self.bytes.len() - self.first_key_length
+    }
+
+    /// `shared_length` is the length of the longest common prefix of `key` and its predecessor.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], mut shared_length: usize, entry: &Entry) {
+        if self.record_count.is_multiple_of(RESTART_INTERVAL) {
+            if self.is_empty() {
+                self.first_key_length = key.len();
+            }
+            self.restarts.push(self.bytes.len() as u32);
+            shared_length = 0;
+        }
+        self.record_count += 1;
+        write_varint(&mut self.bytes, shared_length as u64);
+        write_varint(&mut self.bytes, (key.len() - shared_length) as u64);
+        self.bytes.extend_from_slice(&key[shared_length..]);
+        entry.encode(&mut self.bytes);
+    }
+
+    /// Appends the block to `output` and resets the builder.
+    pub fn finish(&mut self, output: &mut Vec<u8>) {
+        output.append(&mut self.bytes);
+        self.restarts.push(self.restarts.len() as u32);
+        output.extend(self.restarts.drain(..).flat_map(u32::to_le_bytes));
+        self.record_count = 0;
+        self.first_key_length = 0;
+    }
+}
+
+struct Record<'a> {
+    shared_length: usize,
+    suffix: &'a [u8],
+    encoded_entry: &'a [u8],
+}
+
+#[inline]
+fn read_record<'a>(input: &mut &'a [u8]) -> Option<Record<'a>> {
+    let shared_length = read_varint(input)? as usize;
+    let suffix_length = read_varint(input)? as usize;
+    let suffix = input.split_off(..suffix_length)?;
+    Some(Record { shared_length, suffix, encoded_entry: Entry::split_encoded(input)? })
+}
+
+pub(crate) struct Block {
+    bytes: Box<[u8]>,
+    records_length: usize,
+}
+
+impl Cacheable for Block {
+    fn get_memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+impl Block {
+    pub fn decode(bytes: Vec<u8>) -> Option<Self> {
+        let (rest, restart_count) = bytes.split_last_chunk()?;
+        let records_length = rest.len().checked_sub(u32::from_le_bytes(*restart_count) as usize * 4)?;
+        Some(Self { bytes: bytes.into(), records_length })
+    }
+
+    /// Returns the offset of the last restart record whose key is at most `key`, or 0.
+    pub fn find_restart(&self, key: &[u8]) -> usize {
+        let (records, restarts) = self.bytes[..self.bytes.len() - 4].split_at(self.records_length);
+        let restarts = restarts.as_chunks().0;
+        let get_offset = |index: usize| u32::from_le_bytes(restarts[index]) as usize;
+        let index = find_partition_point(1, restarts.len(), |index| {
+            let record = records.get(get_offset(index)..).and_then(|mut input| read_record(&mut input));
+            record.is_some_and(|record| record.suffix <= key)
+        });
+        if index == 1 { 0 } else { get_offset(index - 1) }
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Entry>, MalformedBlock> {
+        let mut input = &self.bytes[self.find_restart(key)..self.records_length];
+        // The length of the common prefix of `key` and the previous record, which is less than `key`.
+        let mut matched_length = 0;
+        while !input.is_empty() {
+            let record = read_record(&mut input).ok_or(MalformedBlock)?;
+            if record.shared_length > matched_length {
+                continue;
+            }
+            if record.shared_length < matched_length {
+                break;
+            }
+            let rest = &key[matched_length..];
+            let length = get_common_prefix_length(record.suffix, rest);
+            match (record.suffix.get(length), rest.get(length)) {
+                (None, None) => return Entry::decode(record.encoded_entry).map(Some).ok_or(MalformedBlock),
+                (record_byte, key_byte) if record_byte > key_byte => break,
+                _ => matched_length += length,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Decodes the record at `offset` and advances it. `key` holds the previous key and receives this one.
+    #[inline]
+    pub fn read_next(&self, offset: &mut usize, key: &mut Vec<u8>) -> Result<Option<Entry>, MalformedBlock> {
+        let mut input = &self.bytes[*offset..self.records_length];
+        if input.is_empty() {
+            return Ok(None);
+        }
+        let record = read_record(&mut input)
+            .filter(|record| record.shared_length <= key.len())
+            .ok_or(MalformedBlock)?;
+        key.truncate(record.shared_length);
+        key.extend_from_slice(record.suffix);
+        *offset = self.records_length - input.len();
+        Entry::decode(record.encoded_entry).map(Some).ok_or(MalformedBlock)
+    }
+}

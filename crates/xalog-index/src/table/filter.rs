@@ -1,0 +1,51 @@
+//! A blocked Bloom filter: each key sets one bit in each 64-bit word of one cache line.
+
+const BITS_PER_KEY: usize = 12;
+const LINE_SIZE: usize = 64;
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Line([u64; 8]);
+
+/// Has at least one line.
+pub(crate) struct Filter(Box<[Line]>);
+
+fn get_line_index(hash: u64, line_count: usize) -> usize {
+    (((hash >> 32) * line_count as u64) >> 32) as usize
+}
+
+fn get_masks(hash: u64) -> [u64; 8] {
+    let bits = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
+    std::array::from_fn(|index| 1 << ((bits >> (6 * index)) & 63))
+}
+
+impl Filter {
+    pub fn encode(hashes: &[u64]) -> Vec<u8> {
+        let line_count = (hashes.len() * BITS_PER_KEY).div_ceil(LINE_SIZE * 8).max(1);
+        let mut lines = vec![Line::default(); line_count];
+        for hash in hashes {
+            for (word, mask) in lines[get_line_index(*hash, line_count)].0.iter_mut().zip(get_masks(*hash)) {
+                *word |= mask;
+            }
+        }
+        lines.iter().flat_map(|line| line.0).flat_map(u64::to_le_bytes).collect()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (lines @ [_, ..], []) = bytes.as_chunks::<LINE_SIZE>() else { return None };
+        let decode_line = |line: &[u8; LINE_SIZE]| {
+            Line(std::array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index])))
+        };
+        Some(Self(lines.iter().map(decode_line).collect()))
+    }
+
+    #[inline]
+    pub fn may_contain(&self, hash: u64) -> bool {
+        let line = &self.0[get_line_index(hash, self.0.len())];
+        line.0.iter().zip(get_masks(hash)).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&*self.0)
+    }
+}

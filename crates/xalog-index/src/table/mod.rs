@@ -1,0 +1,255 @@
+//! Table files. A table is a static tree of three levels: one root, partitions that each hold a
+//! filter, and data blocks.
+
+pub(crate) mod block;
+pub(crate) mod fences;
+mod filter;
+pub(crate) mod writer;
+
+use std::sync::Arc;
+
+use crossbeam_epoch::Guard;
+use serde::{Deserialize, Serialize};
+use xalog_log::file_system::ReadMode;
+
+use self::{
+    block::Block,
+    fences::{Extent, Fences},
+    filter::Filter,
+};
+use crate::{
+    Entry, IndexError, Key, ObsoleteFilter,
+    cache::{Cacheable, Slots},
+    storage::Storage,
+};
+
+/// Starts the root. The last byte is the format version.
+const ROOT_MAGIC: [u8; 8] = *b"xalogix\x01";
+/// Bounds the allocation that a malformed extent can cause.
+const MAX_READ_LENGTH: u64 = 1 << 28;
+
+#[derive(Serialize, Deserialize)]
+struct StoredRoot {
+    magic: [u8; 8],
+    fences: Fences,
+    /// Evenly spaced outcomes, which estimate the obsolete share of the table.
+    samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPartition<'a> {
+    fences: Fences,
+    #[serde(with = "serde_bytes")]
+    filter: &'a [u8],
+}
+
+pub(crate) struct Root {
+    pub fences: Fences,
+    pub partitions: Slots<Partition>,
+    samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
+}
+
+impl Root {
+    fn decode(bytes: Vec<u8>) -> Option<Self> {
+        let StoredRoot { magic: ROOT_MAGIC, fences, samples } = postcard::from_bytes(&bytes).ok()? else {
+            return None;
+        };
+        Some(Self { partitions: Slots::new(fences.extents.len()), fences: fences.validate()?, samples })
+    }
+}
+
+impl Cacheable for Root {
+    fn get_memory_bytes(&self) -> usize {
+        let sample_bytes: usize =
+            self.samples.iter().map(|sample| size_of_val(sample) + sample.0.len()).sum();
+        self.fences.get_memory_bytes() + self.partitions.get_memory_bytes() + sample_bytes
+    }
+}
+
+pub(crate) struct Partition {
+    filter: Filter,
+    pub fences: Fences,
+    pub blocks: Slots<Block>,
+}
+
+impl Partition {
+    fn decode(bytes: Vec<u8>) -> Option<Self> {
+        let StoredPartition { fences, filter } = postcard::from_bytes(&bytes).ok()?;
+        Some(Self {
+            filter: Filter::decode(filter)?,
+            blocks: Slots::new(fences.extents.len()),
+            fences: fences.validate()?,
+        })
+    }
+}
+
+impl Cacheable for Partition {
+    fn get_memory_bytes(&self) -> usize {
+        self.filter.get_memory_bytes() + self.fences.get_memory_bytes() + self.blocks.get_memory_bytes()
+    }
+}
+
+/// What the index state records of a table file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct FileMetadata {
+    pub number: u64,
+    /// The root ends the file.
+    pub root: Extent,
+    pub entry_count: u32,
+    pub tombstone_count: u32,
+    pub outcome_count: u32,
+}
+
+impl FileMetadata {
+    pub fn get_size(&self) -> u64 {
+        self.root.offset.saturating_add(self.root.length.into())
+    }
+}
+
+/// The file is not deleted while an `Arc` of this exists outside the index's catalog.
+pub(crate) struct TableFile {
+    pub metadata: FileMetadata,
+    root: Slots<Root>,
+}
+
+impl TableFile {
+    pub fn new(metadata: FileMetadata) -> Arc<Self> {
+        Arc::new(Self { metadata, root: Slots::new(1) })
+    }
+
+    pub fn report_malformed_block(&self, storage: &Storage, extent: Extent) -> IndexError {
+        storage.report_damage(
+            self.metadata.number,
+            extent.offset,
+            "malformed block or unsupported format version",
+        )
+    }
+
+    pub fn read_bytes(
+        &self,
+        storage: &Storage,
+        offset: u64,
+        length: u64,
+        mode: ReadMode,
+    ) -> Result<Vec<u8>, IndexError> {
+        if length > MAX_READ_LENGTH || offset.saturating_add(length) > self.metadata.get_size() {
+            return Err(storage.report_damage(
+                self.metadata.number,
+                offset,
+                format!("invalid block length {length}"),
+            ));
+        }
+        storage.read_bytes(self.metadata.number, offset, length as usize, mode)
+    }
+
+    pub fn decode_block<T>(
+        &self,
+        storage: &Storage,
+        extent: Extent,
+        bytes: Vec<u8>,
+        decode: fn(Vec<u8>) -> Option<T>,
+    ) -> Result<T, IndexError> {
+        let checksum = crc32c::crc32c(&bytes);
+        if checksum != extent.checksum {
+            let reason = format!("checksum is {checksum:08x}, expected {:08x}", extent.checksum);
+            return Err(storage.report_damage(self.metadata.number, extent.offset, reason));
+        }
+        decode(bytes).ok_or_else(|| self.report_malformed_block(storage, extent))
+    }
+
+    #[cold]
+    fn read_extent<T>(
+        &self,
+        storage: &Storage,
+        extent: Extent,
+        mode: ReadMode,
+        decode: fn(Vec<u8>) -> Option<T>,
+    ) -> Result<T, IndexError> {
+        self.decode_block(
+            storage,
+            extent,
+            self.read_bytes(storage, extent.offset, extent.length.into(), mode)?,
+            decode,
+        )
+    }
+
+    fn read_root(&self, storage: &Storage, mode: ReadMode) -> Result<Root, IndexError> {
+        self.read_extent(storage, self.metadata.root, mode, Root::decode)
+    }
+
+    pub fn read_partition(
+        &self,
+        storage: &Storage,
+        extent: Extent,
+        mode: ReadMode,
+    ) -> Result<Partition, IndexError> {
+        self.read_extent(storage, extent, mode, Partition::decode)
+    }
+
+    pub fn read_block(&self, storage: &Storage, extent: Extent, mode: ReadMode) -> Result<Block, IndexError> {
+        self.read_extent(storage, extent, mode, Block::decode)
+    }
+
+    pub fn get_root(&self, storage: &Storage, mode: ReadMode) -> Result<Arc<Root>, IndexError> {
+        storage.cache.get_or_load_shared(&self.root, 0, || self.read_root(storage, mode))
+    }
+
+    pub fn get(
+        &self,
+        storage: &Storage,
+        key: &[u8],
+        hash: u64,
+        mode: ReadMode,
+        guard: &Guard,
+    ) -> Result<Option<Entry>, IndexError> {
+        let cache = &storage.cache;
+        let root = cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, mode))?;
+        let index = root.fences.find_child(key);
+        let partition = cache.get_or_load(&root.partitions, index, guard, || {
+            self.read_partition(storage, root.fences.extents[index], mode)
+        })?;
+        if !partition.filter.may_contain(hash) {
+            return Ok(None);
+        }
+        let index = partition.fences.find_child(key);
+        let block = cache.get_or_load(&partition.blocks, index, guard, || {
+            self.read_block(storage, partition.fences.extents[index], mode)
+        })?;
+        block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))
+    }
+
+    /// Returns false only if a cached filter excludes `key`. Reads nothing.
+    pub fn may_contain(&self, key: &[u8], hash: u64, guard: &Guard) -> bool {
+        let root = self.root.get(0, guard);
+        let partition = root.and_then(|root| root.partitions.get(root.fences.find_child(key), guard));
+        partition.is_none_or(|partition| partition.filter.may_contain(hash))
+    }
+
+    /// Estimates whether a third of the entries are obsolete outcomes.
+    pub fn is_worth_filtering(
+        &self,
+        storage: &Storage,
+        is_obsolete: &ObsoleteFilter,
+    ) -> Result<bool, IndexError> {
+        let FileMetadata { entry_count, outcome_count, .. } = self.metadata;
+        if u64::from(outcome_count) * 3 < u64::from(entry_count) {
+            return Ok(false);
+        }
+        let samples = &self.get_root(storage, ReadMode::Blocking)?.samples;
+        let obsolete_count =
+            samples.iter().filter(|(key, entry)| is_obsolete(key, &Entry::decode_fixed(entry))).count();
+        Ok(obsolete_count > 0
+            && obsolete_count * outcome_count as usize * 3 >= samples.len() * entry_count as usize)
+    }
+}
+
+/// The keys of a table file that belong to a run.
+#[derive(Clone)]
+pub(crate) struct Table {
+    pub file: Arc<TableFile>,
+    /// Entries below this bound were already merged into another run.
+    pub first_key: Key,
+    pub last_key: Key,
+    /// Whether the file has entries below `first_key`.
+    pub is_trimmed: bool,
+}

@@ -1,0 +1,254 @@
+//! Writes sorted entries as a sequence of table files.
+
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering},
+};
+
+use xalog_log::file_system::File;
+
+use super::{
+    FileMetadata, ROOT_MAGIC, StoredPartition, StoredRoot, Table, TableFile,
+    block::BlockBuilder,
+    fences::{Extent, Fences},
+    filter::Filter,
+};
+use crate::{
+    Entry, IndexError, Key, Value,
+    key::{get_common_prefix_length, get_key_space, hash_key},
+    storage::Storage,
+};
+
+const BLOCKS_PER_PARTITION: usize = 32;
+/// Bounds the root's size and the entry counts whatever `table_size` is.
+const MAX_PARTITION_COUNT: usize = 8192;
+const MAX_SAMPLE_COUNT: usize = 32;
+const WRITE_SIZE: usize = 512 << 10;
+
+struct TableWriter {
+    number: u64,
+    file: Arc<dyn File>,
+    /// The bytes that follow the first `written_length`.
+    buffer: Vec<u8>,
+    written_length: u64,
+    first_key: Key,
+    last_key: Vec<u8>,
+    block: BlockBuilder,
+    block_fence: Key,
+    blocks: Vec<(Key, Extent)>,
+    hashes: Vec<u64>,
+    partitions: Vec<(Key, Extent)>,
+    samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
+    /// A power of two.
+    sample_interval: u32,
+    entry_count: u32,
+    tombstone_count: u32,
+    outcome_count: u32,
+}
+
+impl TableWriter {
+    fn create(storage: &Storage, number: u64, first_key: &[u8]) -> Result<Self, IndexError> {
+        let file = storage.file_system.create_file(&storage.get_path(number));
+        Ok(Self {
+            number,
+            file: file.map_err(|error| storage.report_io_error(number, error))?,
+            buffer: Vec::new(),
+            written_length: 0,
+            first_key: first_key.into(),
+            last_key: first_key.into(),
+            block: BlockBuilder::default(),
+            block_fence: Key::default(),
+            blocks: Vec::new(),
+            hashes: Vec::new(),
+            partitions: Vec::new(),
+            samples: Vec::new(),
+            sample_interval: 1,
+            entry_count: 0,
+            tombstone_count: 0,
+            outcome_count: 0,
+        })
+    }
+
+    fn is_full(&self, storage: &Storage) -> bool {
+        self.written_length + (self.buffer.len() + self.block.get_size()) as u64 >= storage.options.table_size
+            || self.partitions.len() >= MAX_PARTITION_COUNT
+    }
+
+    #[inline]
+    fn add(&mut self, storage: &Storage, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
+        let shared_length = get_common_prefix_length(&self.last_key, key);
+        assert!(
+            self.entry_count == 0 || key.get(shared_length) > self.last_key.get(shared_length),
+            "table keys must ascend"
+        );
+        if self.block.is_empty() {
+            // The shortest key that is greater than the previous block's keys.
+            self.block_fence = key[..key.len().min(shared_length + 1)].into();
+        }
+        self.block.add(key, shared_length, entry);
+        self.last_key.truncate(shared_length);
+        self.last_key.extend_from_slice(&key[shared_length..]);
+        self.hashes.push(hash_key(key));
+        self.entry_count += 1;
+        match entry.value {
+            Value::Tombstone => self.tombstone_count += 1,
+            Value::Outcome { .. } => self.sample_outcome(key, entry),
+            Value::Location { .. } => {}
+        }
+        if self.block.get_size() >= storage.options.block_size {
+            self.finish_block();
+            if self.blocks.len() == BLOCKS_PER_PARTITION {
+                self.finish_partition();
+            }
+            if self.buffer.len() >= WRITE_SIZE {
+                self.write_buffer(storage)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn sample_outcome(&mut self, key: &[u8], entry: &Entry) {
+        if self.outcome_count & (self.sample_interval - 1) == 0 {
+            if self.samples.len() == MAX_SAMPLE_COUNT {
+                self.samples = mem::take(&mut self.samples).into_iter().step_by(2).collect();
+                self.sample_interval *= 2;
+            }
+            self.samples.push((key.into(), entry.encode_fixed()));
+        }
+        self.outcome_count += 1;
+    }
+
+    /// Describes the buffered bytes from `start` on.
+    fn get_extent(&self, start: usize) -> Extent {
+        let bytes = &self.buffer[start..];
+        Extent {
+            offset: self.written_length + start as u64,
+            length: bytes.len() as u32,
+            checksum: crc32c::crc32c(bytes),
+        }
+    }
+
+    fn append_serialized(&mut self, value: &impl serde::Serialize) -> Extent {
+        let start = self.buffer.len();
+        postcard::to_io(value, &mut self.buffer).expect("serializing to memory cannot fail");
+        self.get_extent(start)
+    }
+
+    fn finish_block(&mut self) {
+        let start = self.buffer.len();
+        self.block.finish(&mut self.buffer);
+        let extent = self.get_extent(start);
+        self.blocks.push((mem::take(&mut self.block_fence), extent));
+    }
+
+    fn finish_partition(&mut self) {
+        let filter = Filter::encode(&self.hashes);
+        let extent =
+            self.append_serialized(&StoredPartition { fences: Fences::new(&self.blocks), filter: &filter });
+        self.partitions.push((self.blocks[0].0.clone(), extent));
+        self.blocks.clear();
+        self.hashes.clear();
+    }
+
+    fn write_buffer(&mut self, storage: &Storage) -> Result<(), IndexError> {
+        self.file
+            .write_at(&self.buffer, self.written_length)
+            .map_err(|error| storage.report_io_error(self.number, error))?;
+        storage.written_bytes.fetch_add(self.buffer.len() as u64, Ordering::Relaxed);
+        self.written_length += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+
+    fn finish(mut self, storage: &Storage) -> Result<Table, IndexError> {
+        if !self.block.is_empty() {
+            self.finish_block();
+        }
+        if !self.blocks.is_empty() {
+            self.finish_partition();
+        }
+        let samples = mem::take(&mut self.samples);
+        let root = self.append_serialized(&StoredRoot {
+            magic: ROOT_MAGIC,
+            fences: Fences::new(&self.partitions),
+            samples,
+        });
+        self.write_buffer(storage)?;
+        self.file.sync().map_err(|error| storage.report_io_error(self.number, error))?;
+        let Self { number, entry_count, tombstone_count, outcome_count, .. } = self;
+        Ok(Table {
+            file: TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count }),
+            first_key: self.first_key,
+            last_key: self.last_key.as_slice().into(),
+            is_trimmed: false,
+        })
+    }
+}
+
+/// Starts a new table at each key space and after `table_size` bytes. Removes its files when it is
+/// dropped before `finish` succeeds.
+pub(crate) struct RunWriter<'a> {
+    storage: &'a Storage,
+    current: Option<TableWriter>,
+    tables: Vec<Table>,
+    created_numbers: Vec<u64>,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(storage: &'a Storage) -> Self {
+        Self { storage, current: None, tables: Vec::new(), created_numbers: Vec::new() }
+    }
+
+    /// Whether the next entry would start another table.
+    pub fn is_table_full(&self) -> bool {
+        self.current.as_ref().is_some_and(|table| table.is_full(self.storage))
+    }
+
+    /// Keys must ascend.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
+        match &mut self.current {
+            Some(table)
+                if !table.is_full(self.storage) && get_key_space(key) == get_key_space(&table.last_key) =>
+            {
+                table.add(self.storage, key, entry)
+            }
+            _ => self.start_table(key, entry),
+        }
+    }
+
+    #[cold]
+    fn start_table(&mut self, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
+        self.finish_table()?;
+        let number = self.storage.next_table_number.fetch_add(1, Ordering::Relaxed);
+        self.created_numbers.push(number);
+        self.current.insert(TableWriter::create(self.storage, number, key)?).add(self.storage, key, entry)
+    }
+
+    fn finish_table(&mut self) -> Result<(), IndexError> {
+        if let Some(table) = self.current.take() {
+            self.tables.push(table.finish(self.storage)?);
+        }
+        Ok(())
+    }
+
+    /// Returns the tables once they and their directory entries are durable.
+    pub fn finish(mut self) -> Result<Vec<Table>, IndexError> {
+        self.finish_table()?;
+        if !self.tables.is_empty() {
+            self.storage.sync_directory()?;
+        }
+        self.created_numbers.clear();
+        Ok(mem::take(&mut self.tables))
+    }
+}
+
+impl Drop for RunWriter<'_> {
+    fn drop(&mut self) {
+        self.current = None;
+        for number in &self.created_numbers {
+            // The caller reports the original error. The next open deletes a file that remains.
+            let _ = self.storage.remove_table(*number);
+        }
+    }
+}

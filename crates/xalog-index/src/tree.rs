@@ -1,0 +1,79 @@
+//! Immutable snapshots of everything but the active memtable.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{key::get_key_space, memtable::FrozenMemtable, table::Table};
+
+/// A merge in progress is one `Output` run followed by its `Input` runs. The output holds the keys
+/// below the merge's position, and the inputs hold the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Idle,
+    Output,
+    Input,
+}
+
+/// Tables with disjoint key ranges, in key order.
+#[derive(Clone)]
+pub(crate) struct Run {
+    /// Unique within the process.
+    pub id: u64,
+    /// The newest memtable generation whose entries the run may hold.
+    pub generation: u64,
+    pub role: Role,
+    pub tables: Arc<[Table]>,
+}
+
+impl Run {
+    /// Returns the first table whose range intersects `first_key..=last_key`.
+    #[inline]
+    pub fn find_overlap(&self, first_key: &[u8], last_key: &[u8]) -> Option<&Table> {
+        // Monotonic keys lie beyond the last table.
+        let (last_table, others) =
+            self.tables.split_last().filter(|(table, _)| first_key <= &*table.last_key)?;
+        let table =
+            others.get(others.partition_point(|table| &*table.last_key < first_key)).unwrap_or(last_table);
+        (&*table.first_key <= last_key).then_some(table)
+    }
+
+    pub fn count_entries(&self) -> u64 {
+        self.tables.iter().map(|table| u64::from(table.file.metadata.entry_count)).sum()
+    }
+}
+
+/// The runs of one key space.
+#[derive(Clone, Default)]
+pub(crate) struct Tree {
+    /// Newest first. For each key, the first run that holds it has its current entry.
+    pub runs: Vec<Run>,
+    /// The newest generation that may have lost an entry to a filter.
+    pub filtered_generation: u64,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Snapshot {
+    /// Newest first.
+    pub frozen_memtables: Vec<Arc<FrozenMemtable>>,
+    /// By key space.
+    pub trees: BTreeMap<u8, Tree>,
+}
+
+impl Snapshot {
+    pub fn list_runs(&self) -> impl Iterator<Item = &Run> {
+        self.trees.values().flat_map(|tree| &tree.runs)
+    }
+
+    pub fn list_tables(&self) -> impl Iterator<Item = &Table> {
+        self.list_runs().flat_map(|run| run.tables.iter())
+    }
+}
+
+/// Splits sorted tables into the runs of their key spaces.
+pub(crate) fn split_by_key_space(tables: &[Table]) -> impl Iterator<Item = (u8, &[Table])> {
+    let get_space = |table: &Table| get_key_space(&table.first_key);
+    tables
+        .chunk_by(move |left, right| get_space(left) == get_space(right))
+        .map(move |run| (get_space(&run[0]), run))
+}

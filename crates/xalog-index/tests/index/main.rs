@@ -1,0 +1,4 @@
+//! Tests of the public API on a simulated disk.
+
+mod model;
+mod support;

@@ -1,0 +1,327 @@
+//! Seeded random operations, checked against a `BTreeMap`.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use xalog_index::{Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, PinnedState, Value};
+use xalog_log::{
+    file_system::ReadMode,
+    simulated_disk::{Fault, IoKind, SimulatedDisk},
+};
+
+use crate::support::*;
+
+const OUTCOME_SPACE: u8 = 2;
+
+struct Observation {
+    key: Key,
+    entry: Entry,
+    generation: Generation,
+}
+
+struct Simulation {
+    random: SmallRng,
+    disk: SimulatedDisk,
+    options: IndexOptions,
+    index: Index,
+    key_count: u64,
+    delete_probability: f64,
+    version: u64,
+    /// Outcomes with a lower version are obsolete.
+    released_version: u64,
+    model: Model,
+    frozen_model: Model,
+    flushed_model: Model,
+    /// The first is the published checkpoint.
+    pins: Vec<(PinnedState, Model)>,
+    observations: Vec<Observation>,
+    /// Each with the version at which it was taken.
+    generations: Vec<(Generation, u64)>,
+}
+
+fn is_released(entry: &Entry, released_version: u64) -> bool {
+    matches!(entry.value, Value::Outcome { .. }) && entry.version < released_version
+}
+
+fn read_in_any_mode<T>(read: impl Fn(ReadMode) -> Result<T, IndexError>) -> T {
+    match read(ReadMode::CachedOnly) {
+        Err(IndexError::WouldBlock) => read(ReadMode::Blocking).unwrap(),
+        result => result.unwrap(),
+    }
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let disk = SimulatedDisk::new(seed);
+        disk.set_cache_miss_probability(0.2);
+        let options = IndexOptions {
+            cache_size: [0, 4 << 10, 1 << 20][random.random_range(0..3)],
+            table_size: [1, 300, 2000, 1 << 20][random.random_range(0..4)],
+            block_size: [1, 40, 500][random.random_range(0..3)],
+            max_open_files: [1, 8, 256][random.random_range(0..3)],
+        };
+        let index = try_open_index(&disk, &options, &IndexState::default()).unwrap();
+        Self {
+            key_count: [10, 200, 3000][random.random_range(0..3)],
+            delete_probability: [0.0, 0.05, 0.5][random.random_range(0..3)],
+            pins: vec![(index.pin_state(), Model::new())],
+            random,
+            disk,
+            options,
+            index,
+            version: 0,
+            released_version: 0,
+            model: Model::new(),
+            frozen_model: Model::new(),
+            flushed_model: Model::new(),
+            observations: Vec::new(),
+            generations: Vec::new(),
+        }
+    }
+
+    fn generate_key(&mut self) -> Key {
+        let number = self.random.random_range(0..self.key_count);
+        let recent_number = self.version.saturating_sub(number % 50).to_be_bytes();
+        match self.random.random_range(0..16) {
+            // Short keys that are prefixes and zero-padded extensions of each other, and the empty key.
+            0 => (0..number % 12).map(|bit| (number >> bit) as u8 & 1).collect::<Vec<_>>()[..].into(),
+            1 => Key::from_parts(&[
+                &[1],
+                &vec![b'x'; [9, 30, 4200][number as usize % 3]],
+                &[number as u8 % 16],
+            ]),
+            2..5 => Key::from_parts(&[&[OUTCOME_SPACE], &recent_number]),
+            5..8 => Key::from_parts(&[&[3], &recent_number]),
+            _ => Key::from_parts(&[&[1], number.to_string().as_bytes()]),
+        }
+    }
+
+    fn is_visible(&self, entry: &Entry) -> bool {
+        is_live(entry) && !is_released(entry, self.released_version)
+    }
+
+    fn get_visible_entries(&self, model: &Model) -> Model {
+        model
+            .iter()
+            .filter(|(_, entry)| self.is_visible(entry))
+            .map(|(key, entry)| (key.clone(), *entry))
+            .collect()
+    }
+
+    fn insert_entry(&mut self) {
+        self.version += 1;
+        let key = self.generate_key();
+        let entry = if key.first() == Some(&OUTCOME_SPACE) {
+            create_outcome(self.version)
+        } else if self.random.random_bool(self.delete_probability) {
+            create_tombstone(self.version)
+        } else {
+            create_location(self.version)
+        };
+        self.model.insert(key.clone(), entry);
+        self.index.insert(key, entry);
+    }
+
+    fn check_get(&mut self) {
+        let key = self.generate_key();
+        let generation = self.index.get_generation();
+        let expected = self.model.get(&key).copied();
+        let actual = read_in_any_mode(|mode| self.index.get(&key, mode));
+        assert_eq!(
+            actual.filter(|entry| self.is_visible(entry)),
+            expected.filter(|entry| self.is_visible(entry)),
+            "{key:?}"
+        );
+        if let Some(entry @ Entry { value: Value::Location { .. }, .. }) = actual {
+            self.observations.push(Observation { key: key.clone(), entry, generation });
+        }
+
+        self.generations.push((generation, self.version));
+        let (since, since_version) = self.generations[self.random.random_range(0..self.generations.len())];
+        match read_in_any_mode(|mode| self.index.get_since(&key, since, mode)) {
+            Some(entry) => assert_eq!(Some(entry), actual, "{key:?}"),
+            None => assert!(
+                !expected.is_some_and(|entry| self.is_visible(&entry) && entry.version > since_version),
+                "{key:?}"
+            ),
+        }
+    }
+
+    fn check_replace(&mut self) {
+        if self.observations.is_empty() {
+            return;
+        }
+        let Observation { key, entry, generation } =
+            self.observations.swap_remove(self.random.random_range(0..self.observations.len()));
+        let value = Value::Location { segment: self.random.random(), offset: u32::MAX, length: u32::MAX };
+        let is_replaced =
+            self.index.replace_if_equal(&key, entry, Entry { value, ..entry }, generation).unwrap();
+        assert_eq!(is_replaced, self.model[&key] == entry, "{key:?}");
+        if is_replaced {
+            self.model.insert(key, Entry { value, ..entry });
+        }
+    }
+
+    fn check_scan(&mut self) {
+        // Repeated starts exercise what a scan remembers of earlier ones.
+        let start = if self.random.random() {
+            self.generate_key()
+        } else {
+            Key::from(&[self.random.random_range(0..4)][..])
+        };
+        let end = if self.random.random() { self.generate_key() } else { END_KEY.into() };
+        let limit = [0, 1, 2, 20, 500][self.random.random_range(0..5)];
+        let page = read_in_any_mode(|mode| self.index.scan(&start, &end, limit, mode));
+        assert!(page.entries.len() <= limit && page.entries.is_sorted_by(|left, right| left.0 < right.0));
+        assert!(page.entries.iter().all(|(_, entry)| is_live(entry) && entry.version <= page.max_version));
+        let is_covered = |key: &Key| {
+            *key < end
+                && (page.entries.len() < limit || page.entries.last().is_some_and(|last| *key <= last.0))
+        };
+        let covered: Model = self
+            .model
+            .range(start..)
+            .take_while(|(key, _)| is_covered(key))
+            .map(|(key, entry)| (key.clone(), *entry))
+            .collect();
+        // Only a flushed tombstone may be gone.
+        for (key, entry) in covered.iter().filter(|(_, entry)| !is_live(entry)) {
+            assert!(
+                entry.version <= page.max_version || self.frozen_model.get(key) == Some(entry),
+                "{key:?}"
+            );
+        }
+        assert_eq!(
+            self.get_visible_entries(&page.entries.iter().cloned().collect()),
+            self.get_visible_entries(&covered)
+        );
+    }
+
+    /// Sometimes makes a write fail. Returns whether `operation` succeeded.
+    fn run_with_fault(
+        &mut self,
+        operation: impl Fn(&Index, &xalog_index::ObsoleteFilter) -> Result<(), IndexError>,
+    ) -> bool {
+        if self.random.random_bool(0.1) {
+            let kind = [IoKind::Write, IoKind::Sync, IoKind::Create, IoKind::SyncDirectory]
+                [self.random.random_range(0..4)];
+            let skip_count = self.random.random_range(0..3);
+            self.disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(kind, "") });
+        }
+        let released_version = self.released_version;
+        let result = operation(&self.index, &|_, entry| is_released(entry, released_version));
+        self.disk.cancel_faults();
+        let has_failed = !self.disk.take_injected_faults().is_empty();
+        assert_eq!(matches!(result, Err(IndexError::Io { .. })), has_failed, "{result:?}");
+        assert_eq!(result.is_ok(), !has_failed, "{result:?}");
+        result.is_ok()
+    }
+
+    fn flush_and_pin(&mut self) {
+        if self.run_with_fault(|index, is_obsolete| index.flush(is_obsolete)) {
+            self.flushed_model = self.frozen_model.clone();
+            self.pin_state();
+        }
+    }
+
+    fn pin_state(&mut self) {
+        self.pins.insert(0, (self.index.pin_state(), self.flushed_model.clone()));
+        if self.pins.len() > 3 {
+            self.pins.remove(self.random.random_range(1..self.pins.len()));
+        }
+    }
+
+    fn reopen_after_power_loss(&mut self) {
+        let (pin, model) = self.pins.swap_remove(self.random.random_range(0..self.pins.len()));
+        self.disk.lose_power();
+        self.index = try_open_index(&self.disk, &self.options, &pin.get_state()).unwrap();
+        assert_eq!(
+            self.get_visible_entries(&scan_all(&self.index).unwrap()),
+            self.get_visible_entries(&model)
+        );
+        assert_eq!(self.disk.list_files(DIRECTORY).len(), pin.list_file_names().len());
+        self.pins = vec![(self.index.pin_state(), model.clone())];
+        (self.frozen_model, self.flushed_model, self.model) = (model.clone(), model.clone(), model);
+        self.observations.clear();
+        self.generations.clear();
+    }
+
+    fn run_operations(&mut self, operation_count: usize) {
+        for _ in 0..operation_count {
+            match self.random.random_range(0..1000) {
+                0..500 => self.insert_entry(),
+                500..780 => self.check_get(),
+                780..830 => self.check_replace(),
+                830..870 => self.check_scan(),
+                870..890 => {
+                    self.index.freeze();
+                    self.frozen_model = self.model.clone();
+                }
+                890..905 => self.flush_and_pin(),
+                905..980 => {
+                    let is_behind = self.index.is_compaction_behind();
+                    self.run_with_fault(|index, is_obsolete| {
+                        index.compact(is_obsolete).map(|has_worked| assert!(has_worked || !is_behind))
+                    });
+                }
+                980..985 => {
+                    self.released_version = self.random.random_range(self.released_version..=self.version)
+                }
+                985..999 => self.index.delete_obsolete_tables().unwrap(),
+                _ => {
+                    self.index.freeze();
+                    self.frozen_model = self.model.clone();
+                    while !self.run_with_fault(|index, is_obsolete| index.flush(is_obsolete)) {}
+                    self.flushed_model = self.model.clone();
+                    self.run_with_fault(|index, is_obsolete| index.compact(is_obsolete).map(drop));
+                    self.pin_state();
+                    self.reopen_after_power_loss();
+                }
+            }
+        }
+    }
+
+    fn finish(mut self) -> (Vec<u8>, u64) {
+        let released_version = self.released_version;
+        self.index.freeze();
+        self.index.flush(&|_, entry| is_released(entry, released_version)).unwrap();
+        while self.index.compact(&|_, entry| is_released(entry, released_version)).unwrap() {}
+        assert_eq!(
+            self.get_visible_entries(&scan_all(&self.index).unwrap()),
+            self.get_visible_entries(&self.model)
+        );
+
+        self.pins.clear();
+        self.index.delete_obsolete_tables().unwrap();
+        let statistics = self.index.get_statistics();
+        assert_eq!(self.disk.list_files(DIRECTORY).len(), statistics.table_count);
+        assert_eq!((statistics.obsolete_bytes, statistics.memtable_bytes), (0, 0));
+        assert!(statistics.cache_bytes <= self.options.cache_size && !self.index.is_compaction_behind());
+        (
+            postcard::to_stdvec(&self.index.pin_state().get_state()).unwrap(),
+            self.disk.get_operation_count(None),
+        )
+    }
+}
+
+fn run_simulation(seed: u64) -> (Vec<u8>, u64) {
+    println!("seed {seed}");
+    let mut simulation = Simulation::new(seed);
+    simulation.run_operations(4000);
+    simulation.finish()
+}
+
+/// `XALOG_INDEX_SEED_COUNT` runs more seeds.
+#[test]
+fn random_operations_match_the_model() {
+    let seed_count = std::env::var("XALOG_INDEX_SEED_COUNT").map_or(60, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        run_simulation(seed);
+    }
+}
+
+#[test]
+fn equal_seeds_give_equal_tables_and_io_counts() {
+    for seed in 1000..1008 {
+        assert_eq!(run_simulation(seed), run_simulation(seed));
+    }
+}

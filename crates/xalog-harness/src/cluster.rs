@@ -100,6 +100,16 @@ impl LocalCluster {
         self.nodes.iter_mut().try_for_each(LocalNode::check_process)
     }
 
+    /// Returns when [`check_nodes`](Self::check_nodes) fails.
+    pub async fn wait_for_failure(&mut self) -> anyhow::Error {
+        loop {
+            if let Err(error) = self.check_nodes() {
+                return error;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    }
+
     /// Sends SIGTERM to every node, then waits for them all.
     pub fn stop(&mut self) -> Result<()> {
         for node in self.nodes.iter().filter(|node| node.child.is_some()) {
@@ -171,6 +181,8 @@ impl LocalNode {
         let mut command = self.build_command("serve");
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+        // Ctrl-C then reaches only this process, which can still use its nodes while it shuts down.
+        command.process_group(0);
         if let Some(cpu_list) = self.cpu_list {
             // SAFETY: the closure makes one system call and does not allocate.
             unsafe { command.pre_exec(move || cpu_list.apply_to_current_thread()) };

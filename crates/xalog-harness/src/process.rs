@@ -94,7 +94,7 @@ impl FromStr for CpuList {
 }
 
 /// Cumulative counters and current memory of one process, from `/proc`.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct ProcessUsage {
     /// User and system time of all threads.
     pub cpu_time: Duration,
@@ -139,17 +139,22 @@ impl ProcessUsage {
 
     /// The sum over `process_ids`.
     pub fn measure_total(process_ids: &[u32]) -> Result<Self> {
-        process_ids.iter().try_fold(Self::default(), |total, process_id| {
-            let usage = Self::measure(*process_id)?;
-            Ok(Self {
-                cpu_time: total.cpu_time + usage.cpu_time,
-                disk_read_bytes: total.disk_read_bytes + usage.disk_read_bytes,
-                disk_written_bytes: total.disk_written_bytes + usage.disk_written_bytes,
-                read_call_count: total.read_call_count + usage.read_call_count,
-                resident_bytes: total.resident_bytes + usage.resident_bytes,
-                peak_resident_bytes: total.peak_resident_bytes + usage.peak_resident_bytes,
-            })
-        })
+        let mut total = Self::default();
+        for process_id in process_ids {
+            total += Self::measure(*process_id)?;
+        }
+        Ok(total)
+    }
+}
+
+impl std::ops::AddAssign for ProcessUsage {
+    fn add_assign(&mut self, other: Self) {
+        self.cpu_time += other.cpu_time;
+        self.disk_read_bytes += other.disk_read_bytes;
+        self.disk_written_bytes += other.disk_written_bytes;
+        self.read_call_count += other.read_call_count;
+        self.resident_bytes += other.resident_bytes;
+        self.peak_resident_bytes += other.peak_resident_bytes;
     }
 }
 

@@ -1,8 +1,13 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
+mod bench;
+mod bench_storage;
 mod chaos;
+mod cluster;
 mod completions;
 mod decisions;
+mod demo;
+mod local_nodes;
 mod recover;
 mod resolve;
 mod rows;
@@ -30,6 +35,10 @@ pub enum Command {
     Resolve(resolve::Arguments),
     Chaos(chaos::Arguments),
     ChaosCoordinator(chaos::CoordinatorArguments),
+    Cluster(cluster::Arguments),
+    Demo(demo::Arguments),
+    Bench(Box<bench::Arguments>),
+    BenchStorage(bench_storage::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -47,6 +56,10 @@ impl Command {
             Self::Resolve(arguments) => resolve::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),
+            Self::Cluster(arguments) => cluster::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments),
+            Self::Bench(arguments) => bench::run(*arguments),
+            Self::BenchStorage(arguments) => bench_storage::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

@@ -1,0 +1,210 @@
+//! The load generator. Each of its threads owns a runtime, a coordinator and that coordinator's
+//! streams, so a booking never crosses threads except for the decision log's sync.
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use tokio::sync::oneshot;
+
+use super::{booking_runner::Mode, load_thread::LoadThread, statistics::LoadStatistics};
+use crate::workload::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pace {
+    /// Open loop: bookings a second.
+    Rate(f64),
+    /// Closed loop: bookings in flight.
+    Concurrency(usize),
+}
+
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    pub mode: Mode,
+    pub pace: Pace,
+    pub warm_up: Duration,
+    pub duration: Duration,
+    /// The resolution of the time series.
+    pub interval: Duration,
+    /// Each runs on its own thread. The default depends on `pace`.
+    pub coordinator_count: Option<usize>,
+    /// Open loop: further bookings queue, and their latency keeps running. The default is the rate.
+    pub max_in_flight: Option<usize>,
+    /// Each coordinator keeps one transaction of its own prepared on the first node for the whole run.
+    pub has_stalled_transaction: bool,
+}
+
+impl LoadOptions {
+    pub fn new(pace: Pace, duration: Duration) -> Self {
+        Self {
+            mode: Mode::OneShot,
+            pace,
+            warm_up: Duration::ZERO,
+            duration,
+            interval: Duration::from_secs(1),
+            coordinator_count: None,
+            max_in_flight: None,
+            has_stalled_transaction: false,
+        }
+    }
+
+    /// Fewer coordinators batch better, so the default is the fewest that leave each thread slack.
+    pub fn get_coordinator_count(&self, workload: &Workload) -> usize {
+        const BRANCH_RATE_PER_THREAD: f64 = 25_000.0;
+        const BRANCHES_IN_FLIGHT_PER_THREAD: f64 = 192.0;
+        let branch_count = (workload.nodes_per_booking.min + workload.nodes_per_booking.max) as f64 / 2.0;
+        let peak_factor = if workload.load.has_bursts() { workload.load.burst_factor.max(1.0) } else { 1.0 };
+        let thread_demand = match self.pace {
+            Pace::Rate(rate) => rate / BRANCH_RATE_PER_THREAD,
+            Pace::Concurrency(concurrency) => concurrency as f64 / BRANCHES_IN_FLIGHT_PER_THREAD,
+        };
+        let max_count = thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(12);
+        let default_count =
+            ((thread_demand * branch_count * peak_factor).ceil() as usize).clamp(1, max_count);
+        self.coordinator_count.unwrap_or(default_count)
+    }
+}
+
+/// Shared by the threads of one run. Times are relative to the start of the warm-up.
+pub struct LoadControl {
+    start_time: Instant,
+    end_nanoseconds: AtomicU64,
+    /// Bookings so far, warm-up included, for progress reports.
+    pub committed_count: AtomicU64,
+    pub failed_count: AtomicU64,
+}
+
+impl LoadControl {
+    pub fn get_start_time(&self) -> Instant {
+        self.start_time
+    }
+
+    pub fn get_elapsed(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    pub fn get_end(&self) -> Duration {
+        Duration::from_nanos(self.end_nanoseconds.load(Relaxed))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.get_elapsed() >= self.get_end()
+    }
+
+    /// Ends the run now. Bookings in flight still finish.
+    pub fn request_stop(&self) {
+        self.end_nanoseconds.fetch_min(self.get_elapsed().as_nanos() as u64, Relaxed);
+    }
+
+    /// Returns at `time`, or at the end of the run if that is earlier.
+    pub async fn sleep_until(&self, time: Duration) {
+        while let Some(remaining) = time.min(self.get_end()).checked_sub(self.get_elapsed()) {
+            tokio::time::sleep(remaining.min(Duration::from_millis(50))).await;
+        }
+    }
+}
+
+pub(super) struct StartSignal {
+    pub control: Arc<LoadControl>,
+    pub stream_number: u64,
+}
+
+/// Dropping it stops the load and waits for the bookings in flight, so that none is left in doubt.
+pub struct LoadGenerator {
+    run_length: Duration,
+    start_senders: Vec<oneshot::Sender<StartSignal>>,
+    control: Option<Arc<LoadControl>>,
+    result_receivers: Vec<oneshot::Receiver<Result<LoadStatistics>>>,
+    threads: Vec<thread::JoinHandle<()>>,
+}
+
+impl LoadGenerator {
+    /// Opens the coordinators under `directory`, which resolves what their earlier runs left in doubt.
+    pub async fn open(
+        workload: &Workload,
+        endpoints: &[String],
+        directory: PathBuf,
+        options: &LoadOptions,
+    ) -> Result<Self> {
+        let mut generator = Self {
+            run_length: options.warm_up.saturating_add(options.duration),
+            start_senders: Vec::new(),
+            control: None,
+            result_receivers: Vec::new(),
+            threads: Vec::new(),
+        };
+        let thread_count = options.get_coordinator_count(workload);
+        let mut ready_receivers = Vec::new();
+        for thread_index in 0..thread_count {
+            let (ready_sender, ready_receiver) = oneshot::channel();
+            let (start_sender, start_receiver) = oneshot::channel();
+            let (result_sender, result_receiver) = oneshot::channel();
+            let load_thread = LoadThread {
+                workload: workload.clone(),
+                endpoints: endpoints.to_vec(),
+                directory: directory.join(format!("coordinator-{thread_index}")),
+                options: options.clone(),
+                thread_index,
+                thread_count,
+            };
+            let run_thread =
+                move || drop(result_sender.send(load_thread.run_load(ready_sender, start_receiver)));
+            generator
+                .threads
+                .push(thread::Builder::new().name(format!("load-{thread_index}")).spawn(run_thread)?);
+            generator.start_senders.push(start_sender);
+            generator.result_receivers.push(result_receiver);
+            ready_receivers.push(ready_receiver);
+        }
+        for (ready_receiver, result_receiver) in
+            ready_receivers.into_iter().zip(&mut generator.result_receivers)
+        {
+            if ready_receiver.await.is_err() {
+                result_receiver.await?.context("cannot open a coordinator")?;
+            }
+        }
+        Ok(generator)
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.threads.len()
+    }
+
+    /// The threads take consecutive stream numbers, which no inserted row may have yet.
+    pub fn start_load(&mut self, first_stream_number: u64) -> Arc<LoadControl> {
+        let control = Arc::new(LoadControl {
+            start_time: Instant::now(),
+            end_nanoseconds: AtomicU64::new(self.run_length.as_nanos().try_into().unwrap_or(u64::MAX)),
+            committed_count: AtomicU64::new(0),
+            failed_count: AtomicU64::new(0),
+        });
+        for (sender, stream_number) in self.start_senders.drain(..).zip(first_stream_number..) {
+            let _ = sender.send(StartSignal { control: control.clone(), stream_number });
+        }
+        self.control.insert(control).clone()
+    }
+
+    /// Waits for the end of the run and for every decision to be delivered.
+    pub async fn finish_load(mut self) -> Result<LoadStatistics> {
+        let mut total = LoadStatistics::default();
+        for receiver in &mut self.result_receivers {
+            total += receiver.await??;
+        }
+        Ok(total)
+    }
+}
+
+impl Drop for LoadGenerator {
+    fn drop(&mut self) {
+        self.start_senders.clear();
+        self.control.iter().for_each(|control| control.request_stop());
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

@@ -1,0 +1,17 @@
+//! `xalog bench`: load the rows, run bookings, then audit every row.
+
+pub mod booking_runner;
+pub mod dataset;
+pub mod group;
+pub mod ledger;
+pub mod load;
+mod load_thread;
+pub mod node;
+pub mod pacing;
+pub mod progress;
+pub mod report;
+mod run;
+pub mod stalled;
+pub mod statistics;
+
+pub use run::{Bench, BenchOptions};

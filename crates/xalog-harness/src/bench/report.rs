@@ -1,0 +1,216 @@
+//! The figures of one run, as JSON and as text.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    booking_runner::Mode,
+    load::{LoadOptions, Pace},
+    statistics::{LatencySummary, LoadStatistics},
+};
+use crate::{machine::Machine, process::ProcessUsage, workload::Workload};
+
+/// `docs/workloads.md` defines each field.
+#[derive(Debug, Serialize)]
+pub struct BenchReport {
+    pub bookings_per_second: f64,
+    pub latency_ms: LatencySummary,
+    pub retry_count: u64,
+    pub failed_count: u64,
+    pub audit_passed: bool,
+    pub mode: Mode,
+    pub rate: Option<f64>,
+    pub concurrency: Option<usize>,
+    pub duration_seconds: f64,
+    pub node_count: usize,
+    pub process_count: usize,
+    pub coordinator_count: usize,
+    pub committed_count: u64,
+    pub rolled_back_count: u64,
+    pub unstarted_count: u64,
+    pub first_failure: Option<String>,
+    pub branches_per_second: f64,
+    pub hottest_key_updates_per_second: Option<f64>,
+    pub cold_key_latency_ms: Option<LatencySummary>,
+    pub nodes: Option<UsageReport>,
+    pub generator: UsageReport,
+    pub setup_seconds: f64,
+    pub audit: AuditReport,
+    pub machine: Machine,
+    pub per_second: TimeSeries,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AuditReport {
+    pub row_count: u64,
+    pub stalled_branch_count: u64,
+    pub seconds: f64,
+    pub errors: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct UsageReport {
+    pub cpu_us_per_booking: f64,
+    pub cpu_cores: f64,
+    pub disk_written_bytes: u64,
+    pub disk_written_bytes_per_booking: f64,
+    pub disk_read_bytes_per_booking: f64,
+    pub peak_resident_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct TimeSeries {
+    pub committed_count: Vec<u64>,
+    pub p99_ms: Vec<f64>,
+}
+
+/// What the members of a run measured, added up.
+pub(super) struct Measurements {
+    pub statistics: LoadStatistics,
+    pub duration: Duration,
+    pub process_count: usize,
+    pub coordinator_count: usize,
+    pub node_usage: Option<ProcessUsage>,
+    pub generator_usage: ProcessUsage,
+    pub setup_time: Duration,
+    pub audit: AuditReport,
+    pub machine: Machine,
+}
+
+/// Rounds to three decimal places. A division by zero gives 0.
+pub fn divide_rounded(dividend: f64, divisor: f64) -> f64 {
+    if divisor > 0.0 { (dividend / divisor * 1e3).round() / 1e3 } else { 0.0 }
+}
+
+impl UsageReport {
+    pub fn new(usage: ProcessUsage, booking_count: u64, duration: Duration) -> Self {
+        let divide_by_bookings = |total: f64| divide_rounded(total, booking_count as f64);
+        Self {
+            cpu_us_per_booking: divide_by_bookings(usage.cpu_time.as_secs_f64() * 1e6),
+            cpu_cores: divide_rounded(usage.cpu_time.as_secs_f64(), duration.as_secs_f64()),
+            disk_written_bytes: usage.disk_written_bytes,
+            disk_written_bytes_per_booking: divide_by_bookings(usage.disk_written_bytes as f64),
+            disk_read_bytes_per_booking: divide_by_bookings(usage.disk_read_bytes as f64),
+            peak_resident_bytes: usage.peak_resident_bytes,
+        }
+    }
+}
+
+impl BenchReport {
+    pub(super) fn new(workload: &Workload, options: &LoadOptions, measurements: Measurements) -> Self {
+        let Measurements { mut statistics, duration, process_count, audit, .. } = measurements;
+        let total = statistics.sum_intervals();
+        let get_rate = |count: u64| divide_rounded(count as f64, duration.as_secs_f64());
+        let report_usage = |usage| UsageReport::new(usage, total.committed_count, duration);
+        let is_skewed = workload.key_zipf_theta > 0.0;
+        let hottest_key_update_count = statistics.hottest_key_update_counts.iter().copied().max();
+        let has_cold_bookings = is_skewed && statistics.cold_key_latency.get_count() > 0;
+        statistics
+            .intervals
+            .resize_with(duration.div_duration_f64(options.interval).ceil() as usize, Default::default);
+        let (rate, concurrency) = match options.pace {
+            Pace::Rate(rate) => (Some(rate), None),
+            Pace::Concurrency(concurrency) => (None, Some(concurrency)),
+        };
+        Self {
+            bookings_per_second: get_rate(total.committed_count),
+            latency_ms: total.latency.summarize_latency(),
+            retry_count: statistics.retry_count,
+            failed_count: statistics.failed_count,
+            audit_passed: audit.errors.is_empty(),
+            mode: options.mode,
+            rate,
+            concurrency,
+            duration_seconds: duration.as_secs_f64(),
+            node_count: workload.node_count,
+            process_count,
+            coordinator_count: measurements.coordinator_count,
+            committed_count: total.committed_count,
+            rolled_back_count: statistics.rolled_back_count,
+            unstarted_count: statistics.unstarted_count,
+            first_failure: statistics.first_failure,
+            branches_per_second: get_rate(statistics.committed_branch_count),
+            hottest_key_updates_per_second: hottest_key_update_count.filter(|_| is_skewed).map(get_rate),
+            cold_key_latency_ms: has_cold_bookings.then(|| statistics.cold_key_latency.summarize_latency()),
+            nodes: measurements.node_usage.map(report_usage),
+            generator: report_usage(measurements.generator_usage),
+            setup_seconds: divide_rounded(measurements.setup_time.as_secs_f64(), 1.0),
+            audit,
+            machine: measurements.machine,
+            per_second: TimeSeries {
+                committed_count: statistics
+                    .intervals
+                    .iter()
+                    .map(|interval| interval.committed_count)
+                    .collect(),
+                p99_ms: statistics
+                    .intervals
+                    .iter()
+                    .map(|interval| interval.latency.summarize_latency().p99)
+                    .collect(),
+            },
+        }
+    }
+}
+
+impl fmt::Display for LatencySummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { p50, p99, p999, max } = self;
+        write!(formatter, "p50 {p50:.2} ms, p99 {p99:.2} ms, p99.9 {p999:.2} ms, max {max:.2} ms")
+    }
+}
+
+impl fmt::Display for UsageReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{:.1} cores; a booking costs {:.1} µs of CPU and writes {:.0} bytes",
+            self.cpu_cores, self.cpu_us_per_booking, self.disk_written_bytes_per_booking
+        )
+    }
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut write_line = |label: &str, text: fmt::Arguments<'_>| writeln!(formatter, "{label:<13}{text}");
+        let Self {
+            bookings_per_second, branches_per_second, committed_count, rolled_back_count, audit, ..
+        } = self;
+        write_line(
+            "Throughput",
+            format_args!("{bookings_per_second:.0} bookings/s, {branches_per_second:.0} branches/s"),
+        )?;
+        write_line("Latency", format_args!("{}", self.latency_ms))?;
+        if let Some(latency) = self.cold_key_latency_ms {
+            write_line("No hot key", format_args!("{latency}"))?;
+        }
+        if let Some(rate) = self.hottest_key_updates_per_second {
+            write_line("Hottest key", format_args!("{rate:.0} updates/s"))?;
+        }
+        write_line(
+            "Bookings",
+            format_args!(
+                "{committed_count} committed, {rolled_back_count} rolled back as planned, {} retries, {} failed",
+                self.retry_count, self.failed_count
+            ),
+        )?;
+        if let Some(failure) = &self.first_failure {
+            write_line("Failure", format_args!("{}", failure.escape_debug()))?;
+        }
+        if let Some(usage) = &self.nodes {
+            write_line("Nodes", format_args!("{usage}"))?;
+        }
+        write_line("Generator", format_args!("{}", self.generator))?;
+        write_line("Machine", format_args!("{}", self.machine))?;
+        let verdict = if self.audit_passed { "passed" } else { "FAILED" };
+        write_line(
+            "Audit",
+            format_args!(
+                "{verdict}: {} rows, {} stalled branches",
+                audit.row_count, audit.stalled_branch_count
+            ),
+        )?;
+        audit.errors.iter().try_for_each(|error| write_line("", format_args!("{}", error.escape_debug())))
+    }
+}

@@ -1,0 +1,147 @@
+//! Counts and latency histograms that add up over threads and processes.
+
+use std::{ops::AddAssign, time::Duration};
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::NodeLedger;
+
+/// Microseconds, to two significant digits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct LatencyHistogram(Histogram<u64>);
+
+/// Milliseconds. Each is the upper bound of its histogram bucket, at most 1% too high.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LatencySummary {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+impl LatencyHistogram {
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.0.record(latency.as_micros() as u64).expect("the histogram resizes");
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn summarize_latency(&self) -> LatencySummary {
+        let get_quantile = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        LatencySummary {
+            p50: get_quantile(0.5),
+            p99: get_quantile(0.99),
+            p999: get_quantile(0.999),
+            max: get_quantile(1.0),
+        }
+    }
+}
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(Histogram::new(2).expect("2 digits are supported"))
+    }
+}
+
+impl AddAssign for LatencyHistogram {
+    fn add_assign(&mut self, other: Self) {
+        self.0.add(other.0).expect("the histogram resizes");
+    }
+}
+
+impl From<LatencyHistogram> for Vec<(u64, u64)> {
+    fn from(histogram: LatencyHistogram) -> Self {
+        histogram
+            .0
+            .iter_recorded()
+            .map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value()))
+            .collect()
+    }
+}
+
+impl From<Vec<(u64, u64)>> for LatencyHistogram {
+    fn from(buckets: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        for (value, count) in buckets {
+            histogram.0.record_n(value, count).expect("the histogram resizes");
+        }
+        histogram
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct IntervalStatistics {
+    /// Bookings whose commit was acknowledged in the interval.
+    pub committed_count: u64,
+    /// Of the bookings whose intended start lies in the interval.
+    pub latency: LatencyHistogram,
+}
+
+impl AddAssign for IntervalStatistics {
+    fn add_assign(&mut self, other: Self) {
+        self.committed_count += other.committed_count;
+        self.latency += other.latency;
+    }
+}
+
+/// Only `ledgers`, `failed_count` and the messages include the warm-up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LoadStatistics {
+    pub intervals: Vec<IntervalStatistics>,
+    pub cold_key_latency: LatencyHistogram,
+    pub committed_branch_count: u64,
+    pub rolled_back_count: u64,
+    pub retry_count: u64,
+    /// Includes `unstarted_count`.
+    pub failed_count: u64,
+    /// Bookings of an open-loop run that were still queued behind the in-flight limit at its end.
+    pub unstarted_count: u64,
+    /// For each node.
+    pub hottest_key_update_counts: Vec<u64>,
+    pub ledgers: Vec<NodeLedger>,
+    /// Why the first failed booking failed.
+    pub first_failure: Option<String>,
+    /// A wrong answer or an error that no retry can fix. It ends the run.
+    pub fatal_error: Option<String>,
+}
+
+impl LoadStatistics {
+    pub fn get_interval(&mut self, index: usize) -> &mut IntervalStatistics {
+        if index >= self.intervals.len() {
+            self.intervals.resize_with(index + 1, Default::default);
+        }
+        &mut self.intervals[index]
+    }
+
+    pub fn sum_intervals(&self) -> IntervalStatistics {
+        let mut total = IntervalStatistics::default();
+        self.intervals.iter().for_each(|interval| total += interval.clone());
+        total
+    }
+}
+
+impl AddAssign for LoadStatistics {
+    fn add_assign(&mut self, other: Self) {
+        add_elements(&mut self.intervals, other.intervals);
+        self.cold_key_latency += other.cold_key_latency;
+        self.committed_branch_count += other.committed_branch_count;
+        self.rolled_back_count += other.rolled_back_count;
+        self.retry_count += other.retry_count;
+        self.failed_count += other.failed_count;
+        self.unstarted_count += other.unstarted_count;
+        add_elements(&mut self.hottest_key_update_counts, other.hottest_key_update_counts);
+        add_elements(&mut self.ledgers, other.ledgers);
+        self.first_failure = self.first_failure.take().or(other.first_failure);
+        self.fatal_error = self.fatal_error.take().or(other.fatal_error);
+    }
+}
+
+/// Adds element by element. Missing elements count as zero.
+fn add_elements<T: AddAssign + Default>(totals: &mut Vec<T>, addends: Vec<T>) {
+    totals.resize_with(totals.len().max(addends.len()), T::default);
+    totals.iter_mut().zip(addends).for_each(|(total, addend)| *total += addend);
+}

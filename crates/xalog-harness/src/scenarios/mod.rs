@@ -1,0 +1,13 @@
+//! Benchmarks of one node. Each checks every answer, and fails instead of reporting a wrong run.
+
+mod direct_load;
+pub mod figures;
+mod fixture;
+pub mod memory;
+pub mod operations;
+pub mod outcomes;
+pub mod restart;
+pub mod space;
+mod store_files;
+
+pub use fixture::ScenarioContext;

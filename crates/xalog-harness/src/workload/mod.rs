@@ -1,0 +1,11 @@
+//! Workload files, the rows that they describe, and the bookings that they generate.
+
+mod booking;
+mod branch;
+mod rows;
+mod schema;
+
+pub use booking::{Booking, BookingGenerator};
+pub use branch::{BranchPlan, Step};
+pub use rows::{KEY_PREFIX, RowCodec, RowKind, SEQUENCE_BITS, mix_bits};
+pub use schema::{Bounds, BranchMix, LoadShape, Workload};

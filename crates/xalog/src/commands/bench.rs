@@ -1,0 +1,168 @@
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, builder::RangedU64ValueParser};
+use xalog_harness::{
+    bench::{
+        Bench, BenchOptions,
+        booking_runner::Mode,
+        group::GroupOptions,
+        load::{LoadOptions, Pace},
+        report::BenchReport,
+    },
+    cluster::LocalCluster,
+    process::CpuList,
+    workload::Workload,
+};
+
+use super::local_nodes::{NodeArguments, create_temporary_directory, run_until_signal};
+use crate::{arguments::parse_duration, exit_status::ExitStatus};
+
+const REMOTE_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A local node's exit is noticed at once, so this only has to cover its recovery.
+const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Load a workload's rows, run its bookings, and audit every row
+#[derive(Args)]
+pub struct Arguments {
+    /// The workload file; docs/workloads.md describes its fields
+    #[arg(long, value_name = "FILE")]
+    workload: PathBuf,
+    /// How long to measure, after the warm-up
+    #[arg(long, default_value = "30s", value_parser = parse_positive_duration)]
+    duration: Duration,
+    /// How long to run before measuring
+    #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
+    warm_up: Duration,
+    /// Open loop: start this many bookings a second
+    #[arg(long, conflicts_with = "concurrency", value_parser = parse_rate)]
+    rate: Option<f64>,
+    /// Closed loop: keep this many bookings in flight
+    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = create_count_parser(1 << 20))]
+    concurrency: usize,
+    #[arg(long, value_enum, default_value_t = Mode::OneShot)]
+    mode: Mode,
+    /// Keep all files here, and reuse the rows of an earlier run [default: a temporary directory]
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// Use these nodes instead of starting any; writes keys that start with "xb/"
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "NodeArguments")]
+    endpoints: Vec<String>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+    /// The number of coordinators, each with its own log, thread and streams [default: by load]
+    #[arg(long, value_name = "COUNT", value_parser = create_count_parser(256))]
+    coordinators: Option<usize>,
+    /// With --rate: further bookings queue while their latency runs [default: the rate, 256 to 65536]
+    #[arg(long, value_name = "COUNT", requires = "rate", value_parser = create_count_parser(1 << 20))]
+    max_in_flight: Option<usize>,
+    /// Run the load generator on these CPUs, such as 8-23
+    #[arg(long, value_name = "LIST")]
+    generator_cpus: Option<CpuList>,
+    /// Join the other processes that use this new name and the same endpoints, as one run
+    #[arg(long, value_name = "NAME", requires_all = ["group_size", "endpoints"])]
+    group: Option<String>,
+    /// The number of processes in the group
+    #[arg(long, value_name = "COUNT", requires = "group", value_parser = create_count_parser(1000))]
+    group_size: Option<usize>,
+    #[command(flatten)]
+    node_arguments: NodeArguments,
+}
+
+pub fn create_count_parser(max_count: u64) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=max_count)
+}
+
+pub fn parse_rate(text: &str) -> Result<f64> {
+    text.parse()
+        .ok()
+        .filter(|rate| (0.001..=1e8).contains(rate))
+        .context("expected a number from 0.001 to 100000000")
+}
+
+pub fn parse_positive_duration(text: &str) -> Result<Duration> {
+    Some(parse_duration(text)?)
+        .filter(|duration| !duration.is_zero())
+        .context("expected a duration above zero")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let workload = Workload::read_file(&arguments.workload)
+        .map_err(|error| ExitStatus::InvalidArgument.with_message(format!("{error:#}")))?;
+    let temporary_directory;
+    let directory = if let Some(directory) = &arguments.directory {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create --directory {directory:?}"))?;
+        directory
+    } else {
+        temporary_directory = create_temporary_directory(None)?;
+        temporary_directory.path()
+    };
+    let cluster_options = arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
+    let cluster =
+        arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
+    // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
+    if let Some(cpu_list) = arguments.generator_cpus {
+        cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")?;
+    }
+    let options = arguments.build_bench_options(workload, directory, cluster.as_ref());
+    let report = run_bench(options, cluster)?;
+    if arguments.json {
+        writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
+    } else {
+        write!(io::stdout(), "\n{report}")?;
+    }
+    ensure!(report.audit_passed, "the audit failed: {}", report.audit.errors[0].escape_debug());
+    Ok(())
+}
+
+#[tokio::main]
+async fn run_bench(options: BenchOptions, cluster: Option<LocalCluster>) -> Result<BenchReport> {
+    if let Some(mut cluster) = cluster {
+        return tokio::select! {
+            error = cluster.wait_for_failure() => Err(error),
+            result = run_until_signal(async { Bench::connect(options).await?.run_phases().await }) => result,
+        };
+    }
+    let bench = Bench::connect(options).await?;
+    let result = run_until_signal(bench.run_phases()).await;
+    if result.is_err()
+        && let Err(error) = run_until_signal(bench.roll_back_stalled_branches()).await
+    {
+        eprintln!("the stalled branches stay in doubt until the next run: {error:#}");
+    }
+    result
+}
+
+impl Arguments {
+    fn build_bench_options(
+        &self,
+        workload: Workload,
+        directory: &Path,
+        cluster: Option<&LocalCluster>,
+    ) -> BenchOptions {
+        let pace = self.rate.map_or(Pace::Concurrency(self.concurrency), Pace::Rate);
+        let load = LoadOptions {
+            mode: self.mode,
+            warm_up: self.warm_up,
+            coordinator_count: self.coordinators,
+            max_in_flight: self.max_in_flight,
+            ..LoadOptions::new(pace, self.duration)
+        };
+        let remote_endpoints = || self.endpoints.iter().map(|endpoint| endpoint.trim().to_owned()).collect();
+        BenchOptions {
+            workload,
+            endpoints: cluster.map_or_else(remote_endpoints, LocalCluster::get_endpoints),
+            directory: directory.to_owned(),
+            load,
+            node_process_ids: cluster.map(LocalCluster::get_process_ids).unwrap_or_default(),
+            connect_timeout: if cluster.is_some() { LOCAL_CONNECT_TIMEOUT } else { REMOTE_CONNECT_TIMEOUT },
+            group: self.group.clone().zip(self.group_size).map(|(name, size)| GroupOptions { name, size }),
+        }
+    }
+}

@@ -1,0 +1,266 @@
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::{Args, Subcommand, ValueEnum};
+use xalog_harness::{
+    machine::Machine,
+    scenarios::{
+        ScenarioContext,
+        figures::Figures,
+        memory::{MemoryOptions, measure_memory},
+        operations::{OperationCase, OperationOptions, measure_operation},
+        outcomes::{XidStyle, measure_outcomes},
+        restart::{RestartOptions, measure_restart},
+        space::{self, StalledOptions},
+    },
+};
+
+use super::{
+    bench::{create_count_parser, parse_positive_duration, parse_rate},
+    local_nodes::{NodeArguments, create_temporary_directory, run_until_signal},
+};
+use crate::arguments::parse_size;
+
+/// Measure one node's restart time, memory, disk use, cleaning, or other kinds of request
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    scenario: Scenario,
+    /// Where to create the temporary directory [default: $TMPDIR]
+    #[arg(long, global = true)]
+    directory: Option<PathBuf>,
+    /// Print each result as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    node_arguments: NodeArguments,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    /// Restart time after a crash under load, late in the checkpoint cycle
+    Restart {
+        #[arg(long, value_name = "SIZE", default_value = "400MB", value_parser = parse_size)]
+        data_size: u64,
+        #[command(flatten)]
+        crash: CrashArguments,
+    },
+    /// Restart time as the data grows
+    Growth {
+        #[arg(long, value_name = "SIZE,...", default_value = "200MB,2GB,20GB", value_delimiter = ',', value_parser = parse_size)]
+        data_sizes: Vec<u64>,
+        #[command(flatten)]
+        crash: CrashArguments,
+    },
+    /// Restart time with as many files as a store of 2 TB has, made small
+    ManyFiles {
+        #[arg(long, value_name = "COUNT", default_value_t = 12_000, value_parser = create_count_parser(1 << 20))]
+        segment_count: usize,
+        #[command(flatten)]
+        crash: CrashArguments,
+    },
+    /// Memory and disk reads of larger-than-memory.toml, at several sizes
+    Memory {
+        #[arg(long, value_name = "COUNT,...", default_value = "4000000,40000000", value_delimiter = ',')]
+        row_counts: Vec<u64>,
+        /// Branches that stay prepared
+        #[arg(long, value_name = "COUNT", default_value_t = 5000)]
+        prepared: u64,
+        #[arg(long, value_name = "COUNT", default_value_t = 256, value_parser = create_count_parser(1 << 20))]
+        concurrency: usize,
+        /// Of the warm-up, and of the measurement
+        #[arg(long, default_value = "15s", value_parser = parse_positive_duration)]
+        duration: Duration,
+    },
+    /// Log space and write amplification in the steady state
+    Space {
+        #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_size)]
+        live_size: u64,
+        #[arg(long, value_name = "SIZE", default_value = "12GB", value_parser = parse_written_size)]
+        written_size: u64,
+        /// One run for each skew of the key choice
+        #[arg(long, value_name = "THETA,...", default_value = "0,0.7", value_delimiter = ',')]
+        key_zipf_thetas: Vec<f64>,
+    },
+    /// Disk use and restart time with and without branches that stay in doubt
+    Stalled {
+        #[arg(long, value_name = "SIZE", default_value = "400MB", value_parser = parse_size)]
+        live_size: u64,
+        #[arg(long, value_name = "SIZE", default_value = "75GB", value_parser = parse_written_size)]
+        written_size: u64,
+        /// Of the rewritten rows; larger values write the same volume sooner
+        #[arg(long, value_name = "SIZE", default_value = "4KiB", value_parser = parse_size)]
+        value_size: u64,
+        /// Branches that stay prepared
+        #[arg(long, value_name = "COUNT", default_value_t = 5000)]
+        prepared: u64,
+        /// Crash the node under the log traffic of this many ordinary branches a second
+        #[arg(long, default_value = "22500", value_parser = parse_rate)]
+        rate: f64,
+        #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = create_count_parser(1000))]
+        crashes: usize,
+    },
+    /// Disk use under traffic that deletes what it inserts
+    Deletes {
+        #[arg(long, value_name = "SIZE", default_value = "4GB", value_parser = parse_written_size)]
+        written_size: u64,
+    },
+    /// Space, memory and throughput with outcomes that are never released
+    Outcomes {
+        #[arg(long, default_value_t = 100_000_000, value_parser = create_count_parser(1 << 30))]
+        count: usize,
+        #[arg(
+            long,
+            value_enum,
+            value_name = "STYLE,...",
+            default_value = "narayana,random",
+            value_delimiter = ','
+        )]
+        xid_styles: Vec<XidStyle>,
+        /// Of each throughput measurement
+        #[arg(long, default_value = "10s", value_parser = parse_positive_duration)]
+        duration: Duration,
+    },
+    /// Disk use while the coordinator releases outcomes around a stalled transaction
+    ReleasedOutcomes {
+        #[arg(long, default_value_t = 20_000_000, value_parser = create_count_parser(1 << 40))]
+        count: usize,
+    },
+    /// Latency at a fixed rate, before and while the cleaner runs
+    Cleaning {
+        #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_written_size)]
+        live_size: u64,
+        /// Branches a second
+        #[arg(long, default_value = "22500", value_parser = parse_rate)]
+        rate: f64,
+        #[arg(long, default_value = "120s", value_parser = parse_positive_duration)]
+        duration: Duration,
+    },
+    /// Throughput and latency of each kind of request
+    Operations {
+        /// The cases to run [default: all]
+        #[arg(value_enum)]
+        cases: Vec<OperationCase>,
+        #[arg(long, value_name = "SIZE", default_value = "424MB", value_parser = parse_size)]
+        data_size: u64,
+        /// Of each case
+        #[arg(long, default_value = "5s", value_parser = parse_positive_duration)]
+        duration: Duration,
+        #[arg(long, value_name = "COUNT", default_value_t = 512, value_parser = create_count_parser(1 << 16))]
+        concurrency: usize,
+        /// Prepared branches for the case recover, and range locks for the case range-locks
+        #[arg(long, value_name = "COUNT", default_value_t = 100_000)]
+        prepared: u64,
+    },
+}
+
+#[derive(Args)]
+struct CrashArguments {
+    /// Branches a second
+    #[arg(long, default_value = "22500", value_parser = parse_rate)]
+    rate: f64,
+    /// Saturate the node instead
+    #[arg(long, conflicts_with = "rate")]
+    saturate: bool,
+    /// Branches that stay prepared
+    #[arg(long, value_name = "COUNT", default_value_t = 5000)]
+    prepared: u64,
+    #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = create_count_parser(1000))]
+    crashes: usize,
+    /// Crash with SIGKILL and evict the page cache. A power loss, the default, needs root
+    #[arg(long)]
+    no_power_loss: bool,
+}
+
+impl CrashArguments {
+    fn build_options(&self, data_bytes: u64) -> RestartOptions {
+        RestartOptions {
+            data_bytes,
+            prepared_count: self.prepared,
+            rate: (!self.saturate).then_some(self.rate),
+            crash_count: self.crashes,
+            is_power_loss: !self.no_power_loss,
+        }
+    }
+}
+
+fn parse_written_size(text: &str) -> Result<u64, String> {
+    Some(parse_size(text)?).filter(|size| *size > 0).ok_or_else(|| "expected a size above zero".into())
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let directory = create_temporary_directory(arguments.directory.as_deref())?;
+    let cluster_options = arguments.node_arguments.build_cluster_options(directory.path(), 1)?;
+    let context = ScenarioContext { cluster_options, is_json: arguments.json };
+    context.report_figures(
+        Figures::new("machine").add_value("machine", Machine::measure(directory.path())?.to_string()),
+    )?;
+    run_until_signal(run_scenario(context, arguments.scenario)).await
+}
+
+async fn run_scenario(mut context: ScenarioContext, scenario: Scenario) -> Result<()> {
+    match scenario {
+        Scenario::Restart { data_size, crash } => {
+            measure_restart(&context, "restart", &crash.build_options(data_size)).await?
+        }
+        Scenario::Growth { data_sizes, crash } => {
+            for data_size in data_sizes {
+                measure_restart(&context, "growth", &crash.build_options(data_size)).await?;
+            }
+        }
+        Scenario::ManyFiles { segment_count, crash } => {
+            const SEGMENT_BYTES: u64 = 256 << 10;
+            context.cluster_options.serve_arguments.push(format!("--segment-size={SEGMENT_BYTES}"));
+            measure_restart(
+                &context,
+                "many files",
+                &crash.build_options(segment_count as u64 * SEGMENT_BYTES),
+            )
+            .await?;
+        }
+        Scenario::Memory { row_counts, prepared, concurrency, duration } => {
+            measure_memory(
+                &context,
+                &MemoryOptions { row_counts, prepared_count: prepared, concurrency, duration },
+            )
+            .await?;
+        }
+        Scenario::Space { live_size, written_size, key_zipf_thetas } => {
+            for theta in key_zipf_thetas {
+                space::measure_space(&context, live_size, written_size, theta).await?;
+            }
+        }
+        Scenario::Stalled { live_size, written_size, value_size, prepared, rate, crashes } => {
+            let options = StalledOptions {
+                live_bytes: live_size,
+                written_bytes: written_size,
+                value_bytes: value_size as usize,
+                stalled_count: prepared,
+                rate,
+                crash_count: crashes,
+            };
+            space::measure_stalled_branches(&context, &options).await?;
+        }
+        Scenario::Deletes { written_size } => space::measure_deletes(&context, written_size).await?,
+        Scenario::Outcomes { count, xid_styles, duration } => {
+            for style in xid_styles {
+                measure_outcomes(&context, style, count as u64, duration).await?;
+            }
+        }
+        Scenario::ReleasedOutcomes { count } => {
+            space::measure_released_outcomes(&context, count as u64).await?
+        }
+        Scenario::Cleaning { live_size, rate, duration } => {
+            space::measure_cleaning(&context, live_size, rate, duration).await?
+        }
+        Scenario::Operations { cases, data_size, duration, concurrency, prepared } => {
+            let options =
+                OperationOptions { data_bytes: data_size, duration, concurrency, prepared_count: prepared };
+            for case in if cases.is_empty() { OperationCase::value_variants() } else { &cases } {
+                measure_operation(&context, *case, &options).await?;
+            }
+        }
+    }
+    Ok(())
+}

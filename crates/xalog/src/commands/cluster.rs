@@ -1,0 +1,79 @@
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use clap::{Args, value_parser};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+
+use super::local_nodes::{NodeArguments, register_stop_signals};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Start several nodes on this machine and stay up until Ctrl-C
+#[derive(Args)]
+pub struct Arguments {
+    /// The number of node processes
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=1000))]
+    nodes: u16,
+    /// Node I keeps its data in DIRECTORY/node-I and its messages in DIRECTORY/node-I.log
+    #[arg(long)]
+    directory: PathBuf,
+    /// Node I listens on loopback port PORT + I [default: free ports]
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    first_port: Option<u16>,
+    /// Print the nodes as one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    node_arguments: NodeArguments,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options =
+        arguments.node_arguments.build_cluster_options(&arguments.directory, arguments.nodes.into())?;
+    super::block_on(async {
+        let stop_signal = register_stop_signals()?;
+        let mut cluster =
+            LocalCluster::start(&ClusterOptions { first_port: arguments.first_port, ..options })?;
+        print_nodes(&cluster, arguments.json)?;
+        tokio::select! {
+            () = stop_signal => cluster.stop(),
+            result = report_exits(&mut cluster) => result,
+        }
+    })
+}
+
+fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
+    let (endpoints, process_ids) = (cluster.get_endpoints(), cluster.get_process_ids());
+    let mut output = io::stdout();
+    if is_json {
+        return writeln!(
+            output,
+            "{}",
+            serde_json::json!({ "endpoints": endpoints, "process_ids": process_ids })
+        );
+    }
+    for (index, (node, process_id)) in cluster.nodes.iter().zip(process_ids).enumerate() {
+        writeln!(
+            output,
+            "node {index:<3} {}  process {process_id}  {:?}",
+            node.get_endpoint(),
+            node.data_directory
+        )?;
+    }
+    writeln!(output, "endpoints: {}", endpoints.join(","))
+}
+
+/// A node that exits stays down, so that a user can kill one and start it again by hand.
+async fn report_exits(cluster: &mut LocalCluster) -> Result<()> {
+    loop {
+        for error in cluster.nodes.iter_mut().filter_map(|node| node.check_process().err()) {
+            eprintln!("{error:#}");
+        }
+        ensure!(!cluster.get_process_ids().is_empty(), "every node has exited");
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

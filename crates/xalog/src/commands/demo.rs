@@ -1,0 +1,19 @@
+use std::{env, path::PathBuf};
+
+use clap::Args;
+use xalog_harness::demo::run_demo;
+
+use super::local_nodes::{create_temporary_directory, run_until_signal};
+
+/// Run bookings on three nodes, kill one between the two phases, and check its recovery
+#[derive(Args)]
+pub struct Arguments {
+    /// Where to create the temporary directory [default: $TMPDIR]
+    #[arg(long)]
+    directory: Option<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let directory = create_temporary_directory(arguments.directory.as_deref())?;
+    super::block_on(run_until_signal(run_demo(&env::current_exe()?, directory.path())))
+}

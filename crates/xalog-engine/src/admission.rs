@@ -1,0 +1,177 @@
+//! Admission of new work: memory, the prepared count, disk space, and throttling while background
+//! work is behind. Nothing here applies to the decision of a prepared branch.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use tokio::{sync::Notify, time::timeout};
+use xalog_proto::ErrorCode;
+
+use crate::{engine::Node, options::Limits, records::Vote, refusal::Refusal};
+
+/// Estimated bytes of table entries and futures for one branch or read, and for one lock.
+pub const BRANCH_OVERHEAD: usize = 512;
+pub const LOCK_OVERHEAD: usize = 256;
+/// The shared counter is updated in steps of at least this size.
+const RESERVATION_STEP: usize = 4096;
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+const MAX_THROTTLE_WAIT: Duration = Duration::from_secs(10);
+
+/// One workspace's share of the memory limit.
+#[derive(Default)]
+pub struct MemoryCharge {
+    used_bytes: usize,
+    reserved_bytes: usize,
+}
+
+impl MemoryCharge {
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    /// The bytes stay reserved up to one step, for the next request.
+    pub fn subtract_bytes(&mut self, byte_count: usize, admission: &Admission) {
+        self.used_bytes = self.used_bytes.saturating_sub(byte_count);
+        let excess_bytes = (self.reserved_bytes - self.used_bytes).saturating_sub(2 * RESERVATION_STEP);
+        self.reserved_bytes -= excess_bytes;
+        admission.release_memory(excess_bytes);
+    }
+
+    pub fn add_bytes(
+        &mut self,
+        byte_count: usize,
+        admission: &Admission,
+        limits: &Limits,
+    ) -> Result<(), Refusal> {
+        let missing_bytes = (self.used_bytes + byte_count).saturating_sub(self.reserved_bytes);
+        if missing_bytes > 0 {
+            let step = missing_bytes + RESERVATION_STEP;
+            let total = admission.memory_bytes.fetch_add(step, Ordering::Relaxed) + step;
+            let limit = limits.max_branch_memory_bytes;
+            if total > limit {
+                admission.release_memory(step);
+                let message =
+                    format!("branch memory would be {total} bytes, which exceeds the limit of {limit}");
+                return Err(Refusal::new(ErrorCode::Overloaded, message));
+            }
+            self.reserved_bytes += step;
+        }
+        self.used_bytes += byte_count;
+        Ok(())
+    }
+}
+
+fn estimate_vote_memory(vote: &Vote) -> usize {
+    let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
+    let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
+    let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
+    BRANCH_OVERHEAD + vote.coordinator_context.len() + lock_bytes
+}
+
+#[derive(Default)]
+pub struct Admission {
+    pub memory_bytes: AtomicUsize,
+    pub prepared_count: AtomicUsize,
+    /// Free space on the volume at the monitor's last check.
+    pub available_bytes: AtomicU64,
+    /// What new values may still take on the volume. The monitor renews it.
+    pub writable_bytes: AtomicI64,
+    /// Only the reserve is left.
+    pub is_storage_full: AtomicBool,
+    /// Checkpoints, index compaction or the cleaner are behind.
+    pub is_throttled: AtomicBool,
+    pub throttle_ended: Notify,
+}
+
+impl Admission {
+    pub fn release_memory(&self, byte_count: usize) {
+        if byte_count > 0 {
+            self.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        }
+    }
+
+    /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
+    pub fn add_prepared(&self, vote: &Vote, reserved_bytes: usize, max_count: usize) -> Result<(), Refusal> {
+        let count = self.prepared_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if count > max_count {
+            self.prepared_count.fetch_sub(1, Ordering::Relaxed);
+            let message =
+                format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
+            return Err(Refusal::new(ErrorCode::Overloaded, message));
+        }
+        self.memory_bytes
+            .fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn remove_prepared(&self, vote: &Vote) {
+        self.prepared_count.fetch_sub(1, Ordering::Relaxed);
+        self.release_memory(estimate_vote_memory(vote));
+    }
+}
+
+fn refuse_storage_full() -> Refusal {
+    Refusal::new(
+        ErrorCode::StorageFull,
+        "only the reserve is left on the volume; free some space or delete rows",
+    )
+}
+
+impl Node {
+    /// Work that stores no value may use the reserve, but not the log's last spare segments. Those
+    /// are for the branches that have already started.
+    pub fn check_storage(&self, stores_values: bool) -> Result<(), Refusal> {
+        if self.log.is_out_of_space()
+            || (stores_values && self.admission.is_storage_full.load(Ordering::Relaxed))
+        {
+            return Err(refuse_storage_full());
+        }
+        Ok(())
+    }
+
+    /// Admits a record of about `byte_count` bytes.
+    pub fn reserve_storage(&self, stores_values: bool, byte_count: usize) -> Result<(), Refusal> {
+        self.check_storage(stores_values)?;
+        let byte_count = byte_count as i64;
+        if stores_values
+            && self.admission.writable_bytes.fetch_sub(byte_count, Ordering::Relaxed) < byte_count
+        {
+            self.admission.writable_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            return Err(refuse_storage_full());
+        }
+        Ok(())
+    }
+
+    pub fn is_throttled(&self) -> bool {
+        self.admission.is_throttled.load(Ordering::Relaxed)
+            || self.log.get_pending_bytes() > MAX_UNSYNCED_BYTES
+    }
+
+    /// Returns whether throttling ended within [`MAX_THROTTLE_WAIT`].
+    pub async fn wait_until_unthrottled(&self) -> bool {
+        let wait = async {
+            loop {
+                let throttle_ended = self.admission.throttle_ended.notified();
+                if self.admission.is_throttled.load(Ordering::Relaxed) && !self.is_stopped() {
+                    throttle_ended.await;
+                } else if self.log.get_pending_bytes() <= MAX_UNSYNCED_BYTES
+                    || self.log.wait_until_durable(self.log.get_durable_sequence() + 1).await.is_err()
+                {
+                    return;
+                }
+            }
+        };
+        timeout(MAX_THROTTLE_WAIT, wait).await.is_ok()
+    }
+
+    pub async fn admit_branch(&self) -> Result<(), Refusal> {
+        if self.is_throttled() && !Box::pin(self.wait_until_unthrottled()).await {
+            let message =
+                format!("the log, checkpoints or cleaning have been behind for {MAX_THROTTLE_WAIT:?}");
+            return Err(Refusal::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! The compact form of an XID.
+
+use std::{cmp::Ordering, fmt, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use xalog_proto::Xid;
+
+use crate::{keys::OUTCOME_SPACE, refusal::Refusal};
+
+const MAX_PART_LENGTH: usize = 64;
+/// The key space and the format ID.
+const PREFIX_LENGTH: usize = 5;
+
+/// An XID, held as the index key of its outcome: the key space, the format ID (big-endian), the
+/// global transaction ID, the branch qualifier, and the length of the global transaction ID.
+#[derive(Clone, PartialEq, Eq)]
+pub struct BranchId(Arc<[u8]>);
+
+impl BranchId {
+    pub(crate) fn from_parts(format_id: i32, global_transaction_id: &[u8], branch_qualifier: &[u8]) -> Self {
+        let length = [global_transaction_id.len() as u8];
+        let parts = [
+            &[OUTCOME_SPACE][..],
+            &format_id.to_be_bytes(),
+            global_transaction_id,
+            branch_qualifier,
+            &length,
+        ];
+        let mut bytes = smallvec::SmallVec::<[u8; 160]>::new();
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        Self(bytes[..].into())
+    }
+
+    pub(crate) fn from_request(xid: Option<&Xid>) -> Result<Self, Refusal> {
+        let xid = xid.ok_or_else(|| Refusal::from_invalid_argument("xid is missing"))?;
+        if xid.format_id == -1 {
+            return Err(Refusal::from_invalid_argument("format_id is -1, which is the null XID"));
+        }
+        if xid.global_transaction_id.is_empty() {
+            return Err(Refusal::from_invalid_argument(
+                "global_transaction_id is empty; it needs 1 to 64 bytes",
+            ));
+        }
+        Refusal::check_limit(
+            "global_transaction_id length",
+            xid.global_transaction_id.len(),
+            MAX_PART_LENGTH,
+        )?;
+        Refusal::check_limit("branch_qualifier length", xid.branch_qualifier.len(), MAX_PART_LENGTH)?;
+        Ok(Self::from_parts(xid.format_id, &xid.global_transaction_id, &xid.branch_qualifier))
+    }
+
+    /// The lock owner of a read outside any branch. No request can name it: it is a null XID.
+    pub(crate) fn from_read_number(number: u64) -> Self {
+        Self::from_parts(-1, &number.to_be_bytes(), &[])
+    }
+
+    pub(crate) fn is_branch(&self) -> bool {
+        self.0[1..PREFIX_LENGTH] != (-1i32).to_be_bytes()
+    }
+
+    /// Returns `None` unless `key` is the result of [`Self::as_key`].
+    pub(crate) fn from_key(key: &[u8]) -> Option<Self> {
+        get_transaction_key(key).map(|_| Self(key.into()))
+    }
+
+    pub(crate) fn as_key(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// The prefix that all branches of one global transaction share. Its byte order is the order of
+    /// `ReleaseOutcomes` ranges.
+    pub(crate) fn get_transaction_key(&self) -> &[u8] {
+        &self.0[..PREFIX_LENGTH + usize::from(self.0[self.0.len() - 1])]
+    }
+
+    pub fn to_xid(&self) -> Xid {
+        let transaction_key = self.get_transaction_key();
+        Xid {
+            format_id: i32::from_be_bytes(
+                self.0[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"),
+            ),
+            global_transaction_id: transaction_key[PREFIX_LENGTH..].to_vec(),
+            branch_qualifier: self.0[transaction_key.len()..self.0.len() - 1].to_vec(),
+        }
+    }
+}
+
+/// [`BranchId::get_transaction_key`] for any index key. Returns `None` outside the outcome space.
+pub(crate) fn get_transaction_key(key: &[u8]) -> Option<&[u8]> {
+    let (length, content) = key.split_last().filter(|_| key[0] == OUTCOME_SPACE)?;
+    content.get(..PREFIX_LENGTH + usize::from(*length))
+}
+
+/// By format ID, then global transaction ID, then branch qualifier.
+impl Ord for BranchId {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_transaction_key().cmp(other.get_transaction_key()).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for BranchId {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for BranchId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_xid().fmt(formatter)
+    }
+}
+
+impl fmt::Debug for BranchId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Serialize for BranchId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for BranchId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_key(<&[u8]>::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("malformed XID"))
+    }
+}

@@ -1,0 +1,175 @@
+//! The branch table, sharded by XID.
+//!
+//! A record is appended and applied under the mutex of its branch's shard. So with every shard
+//! locked, the state in memory reflects exactly the records that have been appended.
+
+use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
+
+use foldhash::fast::FixedState;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use xalog_index::Key;
+use xalog_log::Location;
+use xalog_proto::{BranchState, HeuristicBranch, InDoubtBranch};
+
+use crate::{
+    branch_id::BranchId,
+    keys::HEURISTIC_SPACE,
+    records::{HeuristicDetails, Outcome, Vote},
+    segments::UsageChanges,
+    workspace::Workspace,
+};
+
+const SHARD_COUNT: usize = 64;
+
+pub struct ActiveBranch {
+    pub id: BranchId,
+    pub client: Arc<str>,
+    pub start_time: Instant,
+    pub deadline: Instant,
+    pub workspace: Mutex<Workspace>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PreparedBranch {
+    pub vote: Arc<Vote>,
+    pub sequence: u64,
+    /// The current copy of the prepare record. The cleaner moves it.
+    pub location: Location,
+    pub payload_offset: u32,
+    pub record_length: u32,
+    /// Unknown after a restart.
+    #[serde(skip)]
+    pub client: Option<Arc<str>>,
+}
+
+impl PreparedBranch {
+    pub fn from_record(vote: Arc<Vote>, record: &xalog_log::Record<'_>) -> Self {
+        Self {
+            vote,
+            sequence: record.sequence,
+            location: record.location,
+            payload_offset: record.get_payload_offset(),
+            record_length: record.get_length(),
+            client: None,
+        }
+    }
+
+    pub fn get_payload_location(&self) -> Location {
+        self.location.advance_by(self.payload_offset)
+    }
+
+    pub fn to_message(&self) -> InDoubtBranch {
+        InDoubtBranch {
+            xid: Some(self.vote.id.to_xid()),
+            prepare_time_unix_ms: self.vote.time_unix_ms,
+            coordinator_context: self.vote.coordinator_context.clone(),
+        }
+    }
+}
+
+/// An operator's decision that the transaction manager has not acknowledged.
+pub struct Heuristic {
+    pub outcome: Outcome,
+    pub sequence: u64,
+    pub details: HeuristicDetails,
+}
+
+impl Heuristic {
+    /// The key holds the outcome, so that damage to the row's value loses only the details.
+    pub fn to_row_key(id: &BranchId, outcome: Outcome) -> Key {
+        Key::from_parts(&[&[HEURISTIC_SPACE, outcome as u8], id.as_key()])
+    }
+
+    pub fn parse_row_key(key: &[u8]) -> Option<(BranchId, Outcome)> {
+        let [HEURISTIC_SPACE, kind, id @ ..] = key else { return None };
+        BranchId::from_key(id).zip(Outcome::from_kind(*kind))
+    }
+
+    pub fn to_message(&self, id: &BranchId) -> HeuristicBranch {
+        HeuristicBranch {
+            xid: Some(id.to_xid()),
+            state: self.outcome.to_state().into(),
+            reason: self.details.reason.clone(),
+            decision_time_unix_ms: self.details.time_unix_ms,
+            coordinator_context: self.details.coordinator_context.clone(),
+        }
+    }
+}
+
+/// What the node knows of one XID.
+pub enum Known {
+    Unknown,
+    Active(Arc<ActiveBranch>),
+    Prepared { sequence: u64 },
+    Decided { outcome: Outcome, sequence: u64, is_heuristic: bool },
+    Released,
+}
+
+impl Known {
+    pub fn get_state(&self) -> BranchState {
+        match self {
+            Self::Unknown | Self::Released => BranchState::Unspecified,
+            Self::Active(_) => BranchState::Active,
+            Self::Prepared { .. } => BranchState::Prepared,
+            Self::Decided { outcome, .. } => outcome.to_state(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct BranchShard {
+    pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
+    pub prepared: BTreeMap<BranchId, PreparedBranch>,
+    pub heuristics: BTreeMap<BranchId, Heuristic>,
+    /// Kept here so that a request takes no global mutex for them.
+    pub usage_changes: UsageChanges,
+    pub token_count: u64,
+    /// Decisions since the start, indexed by [`Outcome`].
+    pub outcome_counts: [u64; 4],
+}
+
+impl BranchShard {
+    /// Returns `None` for an XID that is not held in memory.
+    pub fn find_branch(&self, id: &BranchId) -> Option<Known> {
+        if let Some(prepared) = self.prepared.get(id) {
+            return Some(Known::Prepared { sequence: prepared.sequence });
+        }
+        if let Some(active) = self.active.get(id) {
+            return Some(Known::Active(active.clone()));
+        }
+        let heuristic = self.heuristics.get(id)?;
+        Some(Known::Decided { outcome: heuristic.outcome, sequence: heuristic.sequence, is_heuristic: true })
+    }
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct PaddedShard(Mutex<BranchShard>);
+
+pub type AllShards<'a> = Vec<MutexGuard<'a, BranchShard>>;
+
+pub struct BranchTable(Vec<PaddedShard>);
+
+impl Default for BranchTable {
+    fn default() -> Self {
+        Self((0..SHARD_COUNT).map(|_| PaddedShard::default()).collect())
+    }
+}
+
+impl BranchTable {
+    pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
+        self.0[FixedState::default().hash_one(id.as_key()) as usize % SHARD_COUNT].0.lock()
+    }
+
+    /// Locks each shard as the iterator reaches it.
+    pub fn lock_each_shard(&self) -> impl Iterator<Item = MutexGuard<'_, BranchShard>> {
+        self.0.iter().map(|shard| shard.0.lock())
+    }
+
+    /// Holds off every append.
+    pub fn lock_all_shards(&self) -> AllShards<'_> {
+        self.lock_each_shard().collect()
+    }
+}

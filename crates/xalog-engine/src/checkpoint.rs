@@ -1,0 +1,227 @@
+//! Checkpoints, and the compaction of the index that they flush.
+//!
+//! A checkpoint is one atomically replaced file. It names the index tables, and holds everything
+//! else that a restart needs, so that no old segment is read.
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use xalog_index::{IndexState, PinnedState};
+use xalog_log::{IoContext, LogError, LogPosition, StoreId, file_system::FileSystem, metadata_file};
+
+use crate::{
+    branches::PreparedBranch,
+    engine::Node,
+    error::StoreError,
+    released::{OutcomeFilter, ReleasedRanges},
+    segments::SegmentTable,
+    trigger::{Trigger, answer_requests},
+};
+
+pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const COMPACTION_THREAD_COUNT: usize = 2;
+/// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
+const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
+const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
+pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// New branches are throttled once a restart would replay this many checkpoint intervals.
+const MAX_BACKLOG_FACTOR: u64 = 5;
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub store_id: StoreId,
+    /// With `position`, a point that the log's history must contain.
+    pub incarnation: u64,
+    pub position: LogPosition,
+    pub index: IndexState,
+    pub segments: SegmentTable,
+    pub released: Arc<ReleasedRanges>,
+    pub prepared: Vec<PreparedBranch>,
+}
+
+/// What the node remembers of the checkpoint that a restart would use.
+pub struct PublishedCheckpoint {
+    /// `None` after a rebuild, until the first checkpoint.
+    pub position: Option<LogPosition>,
+    /// The value of [`Node::get_log_bytes`] at the cut.
+    pub log_bytes: u64,
+    pub file_length: u64,
+    pub time: Instant,
+    /// Only releases that are durable may discard outcomes from the index.
+    pub released: Arc<ReleasedRanges>,
+    /// Keeps the checkpoint's tables on disk.
+    pub _index_pin: PinnedState,
+}
+
+pub struct Checkpointer {
+    pub trigger: Trigger,
+    compaction_trigger: Trigger,
+    published: Mutex<Arc<PublishedCheckpoint>>,
+}
+
+impl Checkpointer {
+    pub fn new(published: PublishedCheckpoint) -> Self {
+        Self {
+            trigger: Trigger::default(),
+            compaction_trigger: Trigger::default(),
+            published: Mutex::new(Arc::new(published)),
+        }
+    }
+
+    pub fn get_published(&self) -> Arc<PublishedCheckpoint> {
+        self.published.lock().clone()
+    }
+}
+
+pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -> Result<(), LogError> {
+    let path = index_directory.join(CHECKPOINT_FILE_NAME);
+    match file_system.remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        result => result.with_path("delete", &path)?,
+    }
+    file_system.sync_directory(index_directory).with_path("sync", index_directory)
+}
+
+impl Node {
+    pub fn start_checkpointer(self: &Arc<Self>) {
+        self.spawn_worker("checkpoint", |node| Box::pin(node.run_checkpointer()));
+        for _ in 0..COMPACTION_THREAD_COUNT {
+            self.spawn_worker("compaction", |node| Box::pin(node.run_compaction()));
+        }
+    }
+
+    /// Bytes of head segments, counted from the checkpoint at which this process started.
+    pub fn get_log_bytes(&self) -> u64 {
+        self.recovery_report.replayed_bytes + self.log.get_statistics().written_bytes
+    }
+
+    /// The bytes that a restart would replay now.
+    pub fn get_replay_bytes(&self) -> u64 {
+        let log_bytes_at_cut = self.checkpointer.get_published().log_bytes;
+        self.get_log_bytes() - log_bytes_at_cut
+    }
+
+    /// The cost of a restart now, in whole checkpoint intervals.
+    fn get_backlog_factor(&self) -> u64 {
+        let memtable_factor =
+            self.state.index.get_memtable_bytes() / self.options.checkpoint_memtable_bytes.max(1);
+        (self.get_replay_bytes() / self.options.get_checkpoint_log_bytes().max(1)).max(memtable_factor as u64)
+    }
+
+    pub fn is_checkpoint_behind(&self) -> bool {
+        self.get_backlog_factor() >= MAX_BACKLOG_FACTOR
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        let published = self.checkpointer.get_published();
+        let Some(position) = published.position else { return true };
+        let is_storage_full = self.admission.is_storage_full.load(Ordering::Relaxed);
+        let has_waited = |delay| is_storage_full || published.time.elapsed() >= delay;
+        let has_removable_files = || {
+            !self.state.segments.lock().retired.is_empty()
+                || self.state.index.get_statistics().obsolete_bytes > 0
+        };
+        self.get_backlog_factor() >= 1
+            || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
+            || (has_waited(MAX_CLEANING_DELAY)
+                && self.log.get_end_position().batch.segment != position.batch.segment)
+    }
+
+    async fn run_checkpointer(&self) {
+        loop {
+            let requests = self.checkpointer.trigger.take_requests();
+            if !requests.is_empty() || self.is_checkpoint_due() {
+                let result = self.write_checkpoint().await;
+                answer_requests(requests, &result);
+                if let Err(error) = result {
+                    self.report_background_error(error);
+                    sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                }
+            }
+            self.checkpointer.trigger.wait_for_wake().await;
+        }
+    }
+
+    async fn write_checkpoint(&self) -> Result<(), StoreError> {
+        let state = &self.state;
+        self.environment.yield_at("checkpoint.before_cut").await;
+        let (position, log_bytes, segments, released, prepared) = {
+            let mut shards = state.branches.lock_all_shards();
+            // Held across the freeze. So every swap of a retired victim is in the frozen memtable,
+            // and every segment that the frozen memtable points at is in the table.
+            let mut segments = state.segments.lock();
+            segments.collect_changes(&mut shards);
+            state.index.freeze();
+            let prepared = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
+            let (position, released) = (self.log.get_end_position(), state.released.read().clone());
+            drop(shards);
+            (position, self.get_log_bytes(), segments.clone(), released, prepared)
+        };
+        self.environment.yield_at("checkpoint.after_cut").await;
+        self.log.wait_until_durable(position.sequence).await?;
+        let filter = OutcomeFilter { released: released.clone(), expiry_unix_s: self.get_outcome_expiry() };
+        state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
+        self.checkpointer.compaction_trigger.wake_workers();
+        self.environment.yield_at("checkpoint.after_flush").await;
+
+        self.log.persist_incarnations()?;
+        let index_pin = state.index.pin_state();
+        let checkpoint = Checkpoint {
+            store_id: self.log.get_store_id(),
+            incarnation: self.log.get_incarnation(),
+            position,
+            index: index_pin.get_state(),
+            segments,
+            released: released.clone(),
+            prepared,
+        };
+        let bytes = metadata_file::encode(&checkpoint);
+        metadata_file::replace(
+            &*self.environment.file_system,
+            &self.index_directory.join(CHECKPOINT_FILE_NAME),
+            &bytes,
+        )?;
+        *self.checkpointer.published.lock() = Arc::new(PublishedCheckpoint {
+            position: Some(position),
+            log_bytes,
+            file_length: bytes.len() as u64,
+            time: Instant::now(),
+            released,
+            _index_pin: index_pin,
+        });
+        self.counters.add_checkpoint(bytes.len());
+        self.cleaner.trigger.wake_workers();
+        self.environment.yield_at("checkpoint.after_publish").await;
+
+        state.index.delete_obsolete_tables()?;
+        let retired = checkpoint.segments.retired;
+        self.log.remove_segments(&retired)?;
+        state.segments.lock().retired.retain(|segment| !retired.contains(segment));
+        Ok(())
+    }
+
+    async fn run_compaction(&self) {
+        while !self.is_stopped() {
+            self.environment.yield_at("compaction.before_step").await;
+            let filter = OutcomeFilter {
+                released: self.checkpointer.get_published().released.clone(),
+                expiry_unix_s: self.get_outcome_expiry(),
+            };
+            match self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry)) {
+                Ok(true) => {}
+                Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake().await,
+                Err(error) => {
+                    self.report_background_error(error.into());
+                    sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Decides, record by record, what survives a victim.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::future::join_all;
+use xalog_index::{Entry, IndexError, Key, Value};
+use xalog_log::{Batch, Location, LogError, Record, SegmentId, file_system::ReadMode};
+
+use super::{output::Output, policy::Plan};
+use crate::{
+    engine::Node,
+    error::StoreError,
+    keys::KeyRange,
+    records::{
+        Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
+        list_row_entries, list_writes, unpack_decisions,
+    },
+};
+
+/// Lookups that need the disk run this many at a time.
+const COLD_LOOKUP_PARALLELISM: usize = 16;
+
+pub enum CopyError {
+    DamagedVictim(SegmentId, LogError),
+    Store(StoreError),
+}
+
+impl<E: Into<StoreError>> From<E> for CopyError {
+    fn from(error: E) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+/// A value or a tombstone in a victim, which the index will say is live or dead.
+struct Row<'a> {
+    key: Key,
+    /// For a tombstone, its version is the one that a copy gets.
+    entry: Entry,
+    /// The checksum and the value. They are copied unverified, so damage stays detectable.
+    stored: &'a [u8],
+}
+
+pub struct Copier<'a> {
+    node: &'a Arc<Node>,
+    plan: &'a Plan,
+    pub output: Output<'a>,
+    /// The victims that are copied or being copied. Only they are certain to go with this pass.
+    copied_count: usize,
+    min_horizon: u64,
+    released_ranges: BTreeSet<KeyRange>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(node: &'a Arc<Node>, plan: &'a Plan) -> Self {
+        let output = Output::new(node.log.get_directory(), plan.horizon);
+        Self { node, plan, output, copied_count: 0, min_horizon: 0, released_ranges: BTreeSet::new() }
+    }
+
+    /// Victims must come in the order of the plan.
+    pub async fn copy_victim(&mut self, victim: SegmentId) -> Result<(), CopyError> {
+        self.copied_count += 1;
+        self.min_horizon = self.plan.get_min_horizon(self.copied_count);
+        let damaged = |error| CopyError::DamagedVictim(victim, error);
+        let mut reader = self.node.log.open_reader(victim).map_err(damaged)?;
+        loop {
+            if self.node.is_stopped() {
+                return Err(LogError::Closed.into());
+            }
+            let Some(batch) = reader.read_next_batch().map_err(damaged)? else { return Ok(()) };
+            self.copy_batch(&batch).await?;
+        }
+    }
+
+    /// Returns the victims that were copied.
+    pub fn finish(mut self) -> Result<(Vec<SegmentId>, Output<'a>), LogError> {
+        self.released_ranges.into_iter().try_for_each(|range| self.output.add_release(range))?;
+        Ok((self.plan.victims[..self.copied_count].to_vec(), self.output))
+    }
+
+    async fn copy_batch(&mut self, batch: &Batch<'_>) -> Result<(), CopyError> {
+        let damaged = |error| CopyError::DamagedVictim(batch.location.segment, error);
+        let mut rows = Vec::new();
+        for record in batch.parse_records() {
+            let record = record.map_err(damaged)?;
+            match decode_record(&record).map_err(damaged)? {
+                LogRecord::Prepare(vote) => {
+                    let in_doubt_location = {
+                        let shard = self.node.state.branches.lock_shard(&vote.id);
+                        shard
+                            .prepared
+                            .get(&vote.id)
+                            .filter(|branch| branch.sequence == record.sequence)
+                            .map(|branch| branch.location)
+                    };
+                    match in_doubt_location {
+                        Some(location) if location == record.location => {
+                            self.output.add_prepare(vote, &record)?
+                        }
+                        // A crash left two copies, and the branch uses the other.
+                        Some(_) => {}
+                        // The outcome may be released, so it is not known when or whether a delete
+                        // took effect. If the key is absent now, a tombstone dated now is right.
+                        None => self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1),
+                    }
+                }
+                LogRecord::Update { decision, writes } => {
+                    self.add_writes(&mut rows, &record, &writes, record.sequence);
+                    decision.map_or(Ok(()), |decision| self.copy_decision(record.sequence, decision))?;
+                }
+                LogRecord::Release(range) => {
+                    // One merged range replaces every record that it covers.
+                    let merged = self.plan.filter.released.find_range(&range.start);
+                    self.released_ranges.insert(
+                        merged.map_or(range, |(start, end)| KeyRange {
+                            start: start.clone(),
+                            end: end.clone(),
+                        }),
+                    );
+                }
+                LogRecord::Rows(relocated) => {
+                    for (key, entry) in list_row_entries(&relocated, get_payload_location(&record)) {
+                        self.add_row(&mut rows, &record, key, entry);
+                    }
+                }
+                LogRecord::Decisions(packed) => {
+                    for (sequence, decision) in unpack_decisions(&packed, &record).map_err(damaged)? {
+                        self.copy_decision(sequence, decision)?;
+                    }
+                }
+                LogRecord::Summary(_) => {}
+            }
+        }
+        self.node.environment.yield_at("cleaner.before_lookups").await;
+        let current_entries = self.look_up_rows(&rows).await?;
+        for (Row { key, entry, stored }, current) in rows.into_iter().zip(current_entries) {
+            let current = current.filter(|current| current.value != Value::Tombstone);
+            match (entry.value, current) {
+                (Value::Tombstone, None) => self.output.add_tombstone(key, entry.version)?,
+                (Value::Location { segment, offset, .. }, Some(current)) if current.value == entry.value => {
+                    self.output.add_value(
+                        key,
+                        current.version,
+                        stored,
+                        Location { segment: SegmentId(segment), offset },
+                    )?;
+                }
+                // A newer value or tombstone hides this one, and whatever this one hid.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn add_writes<'b>(&self, rows: &mut Vec<Row<'b>>, record: &Record<'b>, keys: &[LockedKey], version: u64) {
+        for write in list_writes(keys, get_payload_location(record)) {
+            self.add_row(rows, record, write.key, Entry { version, value: write.value });
+        }
+    }
+
+    fn add_row<'b>(&self, rows: &mut Vec<Row<'b>>, record: &Record<'b>, key: &Key, entry: Entry) {
+        let stored = match entry.value {
+            Value::Location { offset, length, .. } => {
+                &record.payload[(offset - get_payload_location(record).offset) as usize..]
+                    [..(length + VALUE_CHECKSUM_SIZE) as usize]
+            }
+            _ if entry.version < self.min_horizon => return,
+            _ => &[],
+        };
+        rows.push(Row { key: key.clone(), entry, stored });
+    }
+
+    fn copy_decision(&mut self, sequence: u64, mut decision: Decision) -> Result<(), LogError> {
+        decision.prepare_sequence.take_if(|prepare_sequence| {
+            !self.plan.may_hold_prepare(*prepare_sequence, sequence, self.copied_count)
+        });
+        let is_obsolete = self.plan.filter.is_decision_obsolete(&decision);
+        if is_obsolete && decision.prepare_sequence.is_none() {
+            return Ok(());
+        }
+        self.output.add_decision(sequence, decision, is_obsolete)
+    }
+
+    async fn look_up_rows(&self, rows: &[Row<'_>]) -> Result<Vec<Option<Entry>>, StoreError> {
+        let mut entries = vec![None; rows.len()];
+        let mut cold_keys = Vec::new();
+        for (index, row) in rows.iter().enumerate() {
+            match self.node.state.index.get(&row.key, ReadMode::CachedOnly) {
+                Err(IndexError::WouldBlock) => cold_keys.push((index, row.key.clone())),
+                result => entries[index] = result?,
+            }
+        }
+        // Neighbouring keys share index blocks.
+        cold_keys.sort_by(|(_, left), (_, right)| left.cmp(right));
+        let jobs = cold_keys.chunks(cold_keys.len().div_ceil(COLD_LOOKUP_PARALLELISM).max(1)).map(|chunk| {
+            let (node, chunk) = (self.node.clone(), chunk.to_vec());
+            self.node.environment.run_blocking(move || {
+                let look_up =
+                    |(index, key): (usize, Key)| Ok((index, node.state.index.get(&key, ReadMode::Blocking)?));
+                chunk.into_iter().map(look_up).collect::<Result<Vec<_>, StoreError>>()
+            })
+        });
+        for results in join_all(jobs).await {
+            for (index, entry) in results.ok_or(LogError::Closed)?? {
+                entries[index] = entry;
+            }
+        }
+        Ok(entries)
+    }
+}

@@ -1,0 +1,178 @@
+//! The cleaner: it copies what is live in some segments, the victims, into one sealed segment.
+//!
+//! A pass plans (`policy`), copies (`copy`, into `output`), waits until all that it observed is
+//! durable, lists the output, points the index and the in-doubt branches at it (`swap`), and
+//! retires the victims. The next checkpoint removes them. A crash at any step leaves the victims
+//! listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
+
+mod copy;
+mod output;
+mod policy;
+mod swap;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use tokio::time::{sleep, timeout};
+use xalog_log::SegmentId;
+
+pub use self::policy::measure_space;
+use self::{
+    copy::{Copier, CopyError},
+    policy::{Effort, Plan},
+};
+use crate::{
+    checkpoint::STORAGE_FULL_RETRY_INTERVAL,
+    engine::Node,
+    error::StoreError,
+    segments::Availability,
+    trigger::{Trigger, answer_requests},
+};
+
+const THREAD_COUNT: usize = 2;
+/// Outcomes expire without any event that would wake the cleaner.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Cleaner {
+    pub trigger: Trigger,
+    is_behind: AtomicBool,
+}
+
+impl Cleaner {
+    /// Whether dead data is about to exceed the bound on log space.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.load(Ordering::Relaxed)
+    }
+}
+
+impl Node {
+    pub fn start_cleaner(self: &Arc<Self>) {
+        for _ in 0..THREAD_COUNT {
+            self.spawn_worker("cleaner", |node| Box::pin(node.run_cleaner()));
+        }
+    }
+
+    async fn run_cleaner(self: &Arc<Self>) {
+        while !self.is_stopped() {
+            let requests = self.cleaner.trigger.take_requests();
+            let result = if !requests.is_empty() {
+                let result = self.clean_thoroughly().await;
+                answer_requests(requests, &result);
+                result.map(|()| true)
+            } else if !self.options.is_cleaner_enabled {
+                Ok(false)
+            } else if self.admission.is_storage_full.load(Ordering::Relaxed) {
+                self.run_pass(Effort::Thorough).await
+            } else {
+                self.run_pass(Effort::Normal).await
+            };
+            match result {
+                Ok(true) => {}
+                Ok(false) => drop(timeout(MAX_IDLE_TIME, self.cleaner.trigger.wait_for_wake()).await),
+                Err(error) => {
+                    self.report_background_error(error);
+                    sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Under load new garbage never stops coming, so the number of passes is bounded. A segment
+    /// takes up to three: for its values, to advance its horizon, and for its tombstones.
+    async fn clean_thoroughly(self: &Arc<Self>) -> Result<(), StoreError> {
+        let mut remaining_pass_count = 3 * self.log.get_manifest().segments.len();
+        while remaining_pass_count > 0 && !self.is_stopped() {
+            let has_other_pass = self
+                .state
+                .segments
+                .lock()
+                .segments
+                .values()
+                .any(|usage| usage.availability == Availability::Busy);
+            if !self.run_pass(Effort::Thorough).await? {
+                if !has_other_pass {
+                    break;
+                }
+                sleep(Duration::from_millis(10)).await;
+                continue;
+            }
+            remaining_pass_count -= 1;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there was anything to clean.
+    async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
+        self.environment.yield_at("cleaner.before_plan").await;
+        let Some(plan) = self.plan_pass(effort) else { return Ok(false) };
+        let result = self.clean_victims(&plan).await;
+        let mut segments = self.state.segments.lock();
+        plan.victims.iter().for_each(|victim| segments.set_availability(*victim, Availability::Cleanable));
+        match result {
+            Ok(()) => Ok(true),
+            Err(CopyError::DamagedVictim(victim, error)) => {
+                tracing::error!(%error, "the cleaner leaves a damaged segment as it is");
+                segments.set_availability(victim, Availability::Damaged);
+                Ok(true)
+            }
+            Err(CopyError::Store(error)) => Err(error),
+        }
+    }
+
+    async fn clean_victims(self: &Arc<Self>, plan: &Plan) -> Result<(), CopyError> {
+        let generation = self.state.index.get_generation();
+        let mut copier = Copier::new(self, plan);
+        for victim in &plan.victims {
+            copier.copy_victim(*victim).await?;
+            // The estimate was low. The remaining victims are left for another pass.
+            if copier.output.get_length() >= plan.output_size {
+                break;
+            }
+        }
+        let (victims, output) = copier.finish()?;
+        self.environment.yield_at("cleaner.after_copy").await;
+        // Records were dropped because of newer ones, which a crash must not take back.
+        self.log.wait_until_durable(self.log.get_end_position().sequence).await?;
+        let Some(output) = output.publish()? else {
+            self.retire_victims(&victims, None);
+            return Ok(());
+        };
+        self.counters.add_cleaner_output(output.length);
+        {
+            let mut segments = self.state.segments.lock();
+            let usage = segments.segments.entry(output.segment).or_default();
+            (usage.summary, usage.availability) = (output.summary.clone(), Availability::Busy);
+        }
+        self.environment.yield_at("cleaner.after_publish").await;
+        let superseded_bytes = self.swap_locations(&output.relocations, generation).await?;
+        self.environment.yield_at("cleaner.after_swap").await;
+        self.retire_victims(
+            &victims,
+            Some((output.segment, output.summary.copied_bytes as i64 - superseded_bytes)),
+        );
+        Ok(())
+    }
+
+    /// `output` comes with its live bytes.
+    fn retire_victims(&self, victims: &[SegmentId], output: Option<(SegmentId, i64)>) {
+        let mut shards = self.state.branches.lock_all_shards();
+        let mut segments = self.state.segments.lock();
+        // Earlier changes to the victims are already reflected in the output's live bytes.
+        segments.collect_changes(&mut shards);
+        drop(shards);
+        if let Some((segment, live_bytes)) = output {
+            segments.add_live_bytes(segment, live_bytes);
+            segments.set_availability(segment, Availability::Cleanable);
+        }
+        victims
+            .iter()
+            .for_each(|victim| segments.retire_segment(*victim, output.map(|(segment, _)| segment)));
+        self.counters.add_cleaned_segments(victims.len());
+    }
+}

@@ -1,0 +1,199 @@
+//! Packs survivors into a sealed segment, and remembers where each came from.
+
+use std::{mem, sync::Arc};
+
+use xalog_index::Key;
+use xalog_log::{Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
+
+use crate::{
+    keys::KeyRange,
+    records::{
+        Decision, LogRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE, Vote, get_row_size,
+        pack_decisions,
+    },
+    segments::extend_bounds,
+};
+
+const ROWS_RECORD_SIZE: usize = 64 << 10;
+const DECISIONS_PER_RECORD: usize = 1024;
+
+pub enum Relocation {
+    /// One [`LogRecord::Rows`]. Its metadata stays encoded, which takes a third of the memory.
+    Rows { metadata: Vec<u8>, payload: Location, sources: Vec<Location> },
+    Prepare {
+        vote: Arc<Vote>,
+        source: Location,
+        destination: Location,
+        payload_offset: u32,
+        record_length: u32,
+    },
+}
+
+pub struct PublishedOutput {
+    pub segment: SegmentId,
+    pub length: u32,
+    pub summary: SegmentSummary,
+    pub relocations: Vec<Relocation>,
+}
+
+#[derive(Default)]
+struct PendingRows {
+    rows: Vec<RelocatedRow>,
+    payload: Vec<u8>,
+    /// One for each row that is not a tombstone.
+    sources: Vec<Location>,
+    byte_count: usize,
+}
+
+pub struct Output<'a> {
+    directory: &'a Arc<LogDirectory>,
+    /// Created at the first survivor.
+    writer: Option<SealedWriter>,
+    summary: SegmentSummary,
+    relocations: Vec<Relocation>,
+    pending_rows: PendingRows,
+    pending_decisions: Vec<(u64, Decision)>,
+    pending_obsolete_count: usize,
+    /// The outcome with the lowest hash is a uniform sample.
+    sample_hash: u32,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(directory: &'a Arc<LogDirectory>, horizon: u64) -> Self {
+        Self {
+            directory,
+            writer: None,
+            summary: SegmentSummary { horizon, ..SegmentSummary::default() },
+            relocations: Vec::new(),
+            pending_rows: PendingRows::default(),
+            pending_decisions: Vec::new(),
+            pending_obsolete_count: 0,
+            sample_hash: u32::MAX,
+        }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.writer.as_ref().map_or(0, SealedWriter::get_length)
+    }
+
+    /// Only a prepare record has a sequence number of its own. The others pass 0.
+    fn append_record(&mut self, record: &RecordBuffer, sequence: u64) -> Result<Location, LogError> {
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            empty => empty.insert(SealedWriter::create(self.directory)?),
+        };
+        writer.append(record, sequence)
+    }
+
+    fn add_sequence(&mut self, sequence: u64, is_pinned: bool) {
+        self.summary.newest_sequence = self.summary.newest_sequence.max(sequence);
+        if is_pinned {
+            self.summary.pinned_sequence = self.summary.pinned_sequence.max(sequence);
+        }
+    }
+
+    pub fn add_prepare(&mut self, vote: Arc<Vote>, record: &Record<'_>) -> Result<(), LogError> {
+        let destination = self.append_record(&record.to_buffer(), record.sequence)?;
+        let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
+        self.add_sequence(record.sequence, false);
+        extend_bounds(&mut self.summary.prepare_sequences, record.sequence);
+        self.summary.copied_bytes += u64::from(record_length);
+        self.relocations.push(Relocation::Prepare {
+            vote,
+            source: record.location,
+            destination,
+            payload_offset,
+            record_length,
+        });
+        Ok(())
+    }
+
+    pub fn add_value(
+        &mut self,
+        key: Key,
+        version: u64,
+        stored: &[u8],
+        source: Location,
+    ) -> Result<(), LogError> {
+        let length = stored.len() as u32 - VALUE_CHECKSUM_SIZE;
+        self.pending_rows.payload.extend_from_slice(stored);
+        self.pending_rows.sources.push(source);
+        self.summary.copied_bytes += get_row_size(&key, length) as u64;
+        self.add_row(RelocatedRow { key, version, length: Some(length) })
+    }
+
+    pub fn add_tombstone(&mut self, key: Key, version: u64) -> Result<(), LogError> {
+        self.summary.pinned_bytes += (get_row_size(&key, 0) - i64::from(VALUE_CHECKSUM_SIZE)) as u64;
+        self.add_row(RelocatedRow { key, version, length: None })
+    }
+
+    fn add_row(&mut self, row: RelocatedRow) -> Result<(), LogError> {
+        self.add_sequence(row.version, row.length.is_none());
+        self.pending_rows.byte_count += get_row_size(&row.key, row.length.unwrap_or(0)) as usize;
+        self.pending_rows.rows.push(row);
+        if self.pending_rows.byte_count >= ROWS_RECORD_SIZE { self.flush_rows() } else { Ok(()) }
+    }
+
+    fn flush_rows(&mut self) -> Result<(), LogError> {
+        let PendingRows { rows, payload, sources, .. } = mem::take(&mut self.pending_rows);
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let metadata =
+            postcard::to_allocvec(&LogRecord::Rows(rows)).expect("encoding into memory cannot fail");
+        let mut record = RecordBuffer::from_metadata(metadata.clone());
+        record.extend_payload(&payload);
+        let payload = self.append_record(&record, 0)?.advance_by(record.get_payload_offset());
+        self.relocations.push(Relocation::Rows { metadata, payload, sources });
+        Ok(())
+    }
+
+    /// An obsolete decision is kept only for the sake of its prepare record.
+    pub fn add_decision(
+        &mut self,
+        sequence: u64,
+        decision: Decision,
+        is_obsolete: bool,
+    ) -> Result<(), LogError> {
+        self.add_sequence(sequence, is_obsolete);
+        self.pending_obsolete_count += usize::from(is_obsolete);
+        let hash = crc32c::crc32c_append(self.summary.horizon as u32, decision.id.as_key());
+        if !is_obsolete && hash <= self.sample_hash {
+            (self.sample_hash, self.summary.outcome_sample) = (hash, Some(decision.clone()));
+        }
+        self.pending_decisions.push((sequence, decision));
+        if self.pending_decisions.len() == DECISIONS_PER_RECORD { self.flush_decisions() } else { Ok(()) }
+    }
+
+    fn flush_decisions(&mut self) -> Result<(), LogError> {
+        let (decisions, obsolete_count) =
+            (mem::take(&mut self.pending_decisions), mem::take(&mut self.pending_obsolete_count));
+        if decisions.is_empty() {
+            return Ok(());
+        }
+        let record = RecordBuffer::encode(&LogRecord::Decisions(pack_decisions(&decisions)), 0);
+        let pinned_bytes = record.get_length() * obsolete_count / decisions.len();
+        self.summary.pinned_bytes += pinned_bytes as u64;
+        self.summary.outcome_bytes += (record.get_length() - pinned_bytes) as u64;
+        self.append_record(&record, 0).map(drop)
+    }
+
+    pub fn add_release(&mut self, range: KeyRange) -> Result<(), LogError> {
+        self.append_record(&RecordBuffer::encode(&LogRecord::Release(range), 0), 0).map(drop)
+    }
+
+    /// Syncs and lists the segment. Returns `None` if nothing survived.
+    pub fn publish(mut self) -> Result<Option<PublishedOutput>, LogError> {
+        self.flush_rows()?;
+        self.flush_decisions()?;
+        let Some(mut writer) = self.writer else { return Ok(None) };
+        writer.append(&RecordBuffer::encode(&LogRecord::Summary(self.summary.clone()), 0), 0)?;
+        let segment = writer.get_segment();
+        Ok(Some(PublishedOutput {
+            segment,
+            length: writer.publish()?,
+            summary: self.summary,
+            relocations: self.relocations,
+        }))
+    }
+}

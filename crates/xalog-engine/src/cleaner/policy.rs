@@ -1,0 +1,335 @@
+//! When to clean, and which segments.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering};
+
+use xalog_log::{Manifest, SegmentId};
+
+use crate::{
+    engine::Node,
+    released::OutcomeFilter,
+    segments::{Availability, SegmentTable, SegmentUsage},
+};
+
+/// Cleaning starts when dead data exceeds this share of live data.
+const DEAD_RATIO: f64 = 0.33;
+/// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
+const PINNED_RATIO: f64 = 0.08;
+const THOROUGH_PINNED_RATIO: f64 = 0.005;
+/// New branches are throttled above this share of live data plus [`BEHIND_SLACK`].
+const BEHIND_RATIO: f64 = 0.46;
+const BEHIND_SLACK: f64 = (256 << 20) as f64;
+/// A segment with a smaller share of dead data is not worth copying.
+const MIN_DEAD_SHARE: f64 = 0.1;
+/// Keeps the offsets of one output within 32 bits, even if every estimate is wrong.
+const MAX_VICTIM_BYTES: u64 = 1 << 30;
+const MAX_VICTIM_COUNT: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    /// Only as much as the bound on log space requires.
+    Normal,
+    /// Everything that is worth copying.
+    Thorough,
+}
+
+pub struct Plan {
+    /// Oldest first, so that a decision follows its prepare record.
+    pub victims: Vec<SegmentId>,
+    pub output_size: u64,
+    /// Every record before this one was applied when the pass started.
+    pub horizon: u64,
+    pub filter: OutcomeFilter,
+    /// The lowest horizon among the segments that are not victims.
+    other_horizon: u64,
+    victim_horizons: Vec<u64>,
+    /// Sorted and disjoint.
+    head_prepares: Vec<PrepareBounds>,
+    sealed_prepares: Vec<PrepareBounds>,
+    last_sealed_prepare: u64,
+}
+
+struct PrepareBounds {
+    segment: SegmentId,
+    horizon: u64,
+    first: u64,
+    last: u64,
+}
+
+impl Plan {
+    /// A tombstone with a lower version hides nothing once the first `copied_count` victims are gone.
+    pub fn get_min_horizon(&self, copied_count: usize) -> u64 {
+        self.victim_horizons[copied_count..].iter().copied().fold(self.other_horizon, u64::min)
+    }
+
+    /// Whether a copy of the prepare record may outlast the first `copied_count` victims. A segment
+    /// whose horizon is past the decision was written when the branch was no longer in doubt.
+    pub fn may_hold_prepare(
+        &self,
+        prepare_sequence: u64,
+        decision_sequence: u64,
+        copied_count: usize,
+    ) -> bool {
+        let head = self
+            .head_prepares
+            .get(self.head_prepares.partition_point(|bounds| bounds.last < prepare_sequence));
+        let sealed =
+            if prepare_sequence <= self.last_sealed_prepare { &self.sealed_prepares[..] } else { &[] };
+        head.into_iter().chain(sealed).any(|bounds| {
+            (bounds.first..=bounds.last).contains(&prepare_sequence)
+                && bounds.horizon <= decision_sequence
+                && !self.victims[..copied_count].contains(&bounds.segment)
+        })
+    }
+}
+
+struct Candidate {
+    segment: SegmentId,
+    length: u64,
+    dead_bytes: u64,
+    horizon: u64,
+    age: u64,
+}
+
+impl Candidate {
+    fn get_dead_share(&self) -> f64 {
+        self.dead_bytes as f64 / self.length as f64
+    }
+
+    fn get_kept_bytes(&self) -> u64 {
+        self.length - self.dead_bytes
+    }
+
+    /// Space gained, times how long it is likely to stay gained, over the bytes read and written.
+    fn get_score(&self) -> f64 {
+        self.get_dead_share() * (self.age as f64).sqrt() / (2.0 - self.get_dead_share())
+    }
+}
+
+/// How the bytes of segments divide.
+#[derive(Default)]
+pub struct SpaceUsage {
+    /// Values, in-doubt prepare records and retained outcomes.
+    pub live_bytes: u64,
+    pub dead_bytes: u64,
+    /// Tombstones and released decisions that older segments keep alive.
+    pub pinned_bytes: u64,
+}
+
+fn measure_segment(
+    segment: SegmentId,
+    usage: &SegmentUsage,
+    length: u64,
+    min_horizon: u64,
+    filter: &OutcomeFilter,
+) -> SpaceUsage {
+    let summary = &usage.summary;
+    let mut space =
+        SpaceUsage { live_bytes: (usage.live_bytes.max(0) as u64).min(length), ..SpaceUsage::default() };
+    // Framing counts as dead only in a head segment, or a new output could be a victim at once.
+    space.dead_bytes =
+        if segment.is_head() { length } else { summary.copied_bytes }.saturating_sub(space.live_bytes);
+    let is_released =
+        summary.outcome_sample.as_ref().is_some_and(|sample| filter.is_decision_obsolete(sample));
+    *if is_released { &mut space.dead_bytes } else { &mut space.live_bytes } += summary.outcome_bytes;
+    *if summary.pinned_sequence < min_horizon { &mut space.dead_bytes } else { &mut space.pinned_bytes } +=
+        summary.pinned_bytes;
+    space.dead_bytes = space.dead_bytes.min(length);
+    space
+}
+
+fn get_min_horizon(table: &SegmentTable) -> u64 {
+    table.segments.values().map(|usage| usage.summary.horizon).min().unwrap_or(u64::MAX)
+}
+
+/// Calls `visitor` on each listed segment of `table`, with its length.
+fn measure_segments(
+    table: &SegmentTable,
+    manifest: &Manifest,
+    filter: &OutcomeFilter,
+    mut visitor: impl FnMut(SegmentId, &SegmentUsage, u64, SpaceUsage),
+) {
+    let min_horizon = get_min_horizon(table);
+    for (segment, usage) in &table.segments {
+        if let Some(length) = manifest.segments.get(segment) {
+            // A record that is larger than a head segment extends it beyond its listed length.
+            let length = u64::from(*length).max(usage.live_bytes.max(1) as u64);
+            visitor(*segment, usage, length, measure_segment(*segment, usage, length, min_horizon, filter));
+        }
+    }
+}
+
+pub fn measure_space(table: &SegmentTable, manifest: &Manifest, filter: &OutcomeFilter) -> SpaceUsage {
+    let mut total = SpaceUsage::default();
+    measure_segments(table, manifest, filter, |_, _, _, space| total.add(&space));
+    total
+}
+
+impl SpaceUsage {
+    fn add(&mut self, other: &Self) {
+        self.live_bytes += other.live_bytes;
+        self.dead_bytes += other.dead_bytes;
+        self.pinned_bytes += other.pinned_bytes;
+    }
+}
+
+/// Takes candidates in order while their survivors fit in one output.
+fn take_victims<'a>(
+    candidates: impl Iterator<Item = &'a Candidate>,
+    victims: &mut Vec<&'a Candidate>,
+    output_size: u64,
+) {
+    for candidate in candidates {
+        let sum = |get_bytes: fn(&Candidate) -> u64| {
+            victims.iter().copied().chain([candidate]).map(get_bytes).sum::<u64>()
+        };
+        let fits = sum(Candidate::get_kept_bytes) <= output_size
+            && sum(|candidate| candidate.length) <= MAX_VICTIM_BYTES;
+        if !victims.is_empty() && (!fits || victims.len() >= MAX_VICTIM_COUNT) {
+            return;
+        }
+        victims.push(candidate);
+    }
+}
+
+fn choose_victims(
+    candidates: &mut [Candidate],
+    space: &SpaceUsage,
+    effort: Effort,
+    min_horizon: u64,
+    output_size: u64,
+    slack: u64,
+) -> Vec<SegmentId> {
+    let exceeds =
+        |bytes: u64, ratio: f64, slack: u64| bytes as f64 > ratio * space.live_bytes as f64 + slack as f64;
+    let (has_excess_dead, has_excess_pinned) = match effort {
+        Effort::Normal => (
+            exceeds(space.dead_bytes, DEAD_RATIO, slack),
+            exceeds(space.pinned_bytes, PINNED_RATIO, slack / 2),
+        ),
+        Effort::Thorough => (true, exceeds(space.pinned_bytes, THOROUGH_PINNED_RATIO, 0)),
+    };
+    let is_worthwhile = |candidate: &&Candidate| candidate.get_dead_share() >= MIN_DEAD_SHARE;
+    let mut victims = Vec::new();
+    if has_excess_pinned && candidates.iter().any(|candidate| candidate.horizon == min_horizon) {
+        candidates.sort_by_key(|candidate| candidate.horizon);
+        take_victims(candidates.iter(), &mut victims, output_size);
+    } else if has_excess_dead {
+        candidates.sort_by(|left, right| right.get_score().total_cmp(&left.get_score()));
+        let mut excess_bytes = if effort == Effort::Normal {
+            space.dead_bytes.saturating_sub((DEAD_RATIO * space.live_bytes as f64) as u64)
+        } else {
+            u64::MAX
+        };
+        let needed = candidates.iter().filter(is_worthwhile).take_while(|candidate| {
+            let is_needed = excess_bytes > 0;
+            excess_bytes = excess_bytes.saturating_sub(candidate.dead_bytes);
+            is_needed
+        });
+        take_victims(needed, &mut victims, output_size);
+    }
+    if !victims.is_empty() {
+        // Small outputs are absorbed by a pass of at least half their size, so that their number
+        // stays logarithmic and each byte is copied a logarithmic number of times.
+        let mut small: Vec<&Candidate> = candidates
+            .iter()
+            .filter(|candidate| !candidate.segment.is_head() && candidate.length < output_size / 4)
+            .collect();
+        small.sort_by_key(|candidate| candidate.length);
+        let mut kept_bytes = victims
+            .iter()
+            .map(|victim| victim.get_kept_bytes())
+            .sum::<u64>()
+            .max(xalog_log::MIN_SEGMENT_SIZE);
+        for candidate in small.into_iter().take(MAX_VICTIM_COUNT) {
+            let fits = candidate.length <= 2 * kept_bytes && kept_bytes + candidate.length <= output_size;
+            if fits && !victims.iter().any(|victim| victim.segment == candidate.segment) {
+                kept_bytes += candidate.length;
+                victims.push(candidate);
+            }
+        }
+    }
+    victims.sort_by_key(|victim| victim.horizon);
+    victims.iter().map(|victim| victim.segment).collect()
+}
+
+impl Node {
+    /// Chooses victims and marks them busy. Returns `None` if there is nothing to do.
+    pub(super) fn plan_pass(&self, effort: Effort) -> Option<Plan> {
+        // A restart replays the head segments from the checkpoint's onwards.
+        let first_replayed = self.checkpointer.get_published().position?.batch.segment;
+        let mut shards = self.state.branches.lock_all_shards();
+        let mut table = self.state.segments.lock();
+        table.collect_changes(&mut shards);
+        let horizon = self.log.get_end_position().sequence + 1;
+        let filter = OutcomeFilter {
+            released: self.state.released.read().clone(),
+            expiry_unix_s: self.get_outcome_expiry(),
+        };
+        drop(shards);
+
+        let manifest = self.log.get_manifest();
+        let retired: BTreeSet<SegmentId> = table.retired.iter().copied().collect();
+        for segment in manifest.segments.range(..first_replayed).map(|(segment, _)| *segment) {
+            // A head segment that holds only markers has no entry yet.
+            if segment.is_head() && !retired.contains(&segment) && !table.segments.contains_key(&segment) {
+                table.segments.entry(segment).or_default().summary.horizon = horizon;
+            }
+        }
+        let (mut candidates, mut space, mut busy_dead_bytes) = (Vec::new(), SpaceUsage::default(), 0);
+        measure_segments(&table, &manifest, &filter, |segment, usage, length, segment_space| {
+            if usage.availability == Availability::Cleanable
+                && (!segment.is_head() || segment < first_replayed)
+            {
+                let age = horizon.saturating_sub(usage.summary.newest_sequence);
+                candidates.push(Candidate {
+                    segment,
+                    length,
+                    dead_bytes: segment_space.dead_bytes,
+                    horizon: usage.summary.horizon,
+                    age,
+                });
+                space.add(&segment_space);
+            } else {
+                space.live_bytes += segment_space.live_bytes;
+                busy_dead_bytes +=
+                    if usage.availability == Availability::Busy { segment_space.dead_bytes } else { 0 };
+            }
+        });
+        let output_size = self.log.get_target_segment_size();
+        let victims = choose_victims(
+            &mut candidates,
+            &space,
+            effort,
+            get_min_horizon(&table),
+            output_size,
+            2 * output_size,
+        );
+        let overhead_bytes = (space.dead_bytes + space.pinned_bytes + busy_dead_bytes) as f64;
+        let is_behind =
+            !victims.is_empty() && overhead_bytes > BEHIND_RATIO * space.live_bytes as f64 + BEHIND_SLACK;
+        self.cleaner.is_behind.store(is_behind && self.options.is_cleaner_enabled, Ordering::Relaxed);
+        if victims.is_empty() {
+            return None;
+        }
+
+        victims.iter().for_each(|victim| table.set_availability(*victim, Availability::Busy));
+        let others = table.segments.iter().filter(|(segment, _)| !victims.contains(segment));
+        let prepare_bounds = table.segments.iter().filter_map(|(segment, usage)| {
+            let (first, last) = usage.summary.prepare_sequences?;
+            Some(PrepareBounds { segment: *segment, horizon: usage.summary.horizon, first, last })
+        });
+        let (head_prepares, sealed_prepares): (Vec<_>, Vec<_>) =
+            prepare_bounds.partition(|bounds| bounds.segment.is_head());
+        Some(Plan {
+            output_size,
+            horizon,
+            filter,
+            other_horizon: others.map(|(_, usage)| usage.summary.horizon).fold(horizon, u64::min),
+            victim_horizons: victims.iter().map(|victim| table.segments[victim].summary.horizon).collect(),
+            last_sealed_prepare: sealed_prepares.iter().map(|bounds| bounds.last).max().unwrap_or(0),
+            head_prepares,
+            sealed_prepares,
+            victims,
+        })
+    }
+}

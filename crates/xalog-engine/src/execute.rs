@@ -1,0 +1,287 @@
+//! The life of an active branch: `Execute`, `Prepare` and the branch timeout. Also `Read`.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xalog_proto::{
+    BranchState, Completion, ErrorCode, ExecuteRequest, ExecuteResponse, PrepareRequest, PrepareResponse,
+    ReadRequest, ReadResponse, Response, operation::Kind,
+};
+
+use crate::{
+    admission::MemoryCharge,
+    branch_id::BranchId,
+    branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
+    engine::{Node, Reply},
+    operations::{Runner, estimate_request_memory, stores_values},
+    records::{Access, LogRecord, Outcome, Vote},
+    refusal::Refusal,
+    workspace::Workspace,
+};
+
+const DEFAULT_BRANCH_TIMEOUT_MS: u32 = 60_000;
+const MAX_CONTEXT_LENGTH: usize = 4 << 10;
+
+/// Runs its action when dropped, so that a request whose future is dropped leaves nothing behind.
+struct DropGuard<F: FnOnce()>(Option<F>);
+
+impl<F: FnOnce()> Drop for DropGuard<F> {
+    fn drop(&mut self) {
+        if let Some(action) = self.0.take() {
+            action();
+        }
+    }
+}
+
+/// The token is consumed, so a duplicate of the request cannot run.
+fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), Refusal> {
+    let taken_token = branch.workspace.lock().token.take_if(|expected| expected == token);
+    taken_token.map(drop).ok_or_else(|| {
+        let message = format!("branch_token is not the latest token of branch {}", branch.id);
+        Refusal::new(ErrorCode::InvalidState, message).with_state(BranchState::Active)
+    })
+}
+
+impl Node {
+    pub async fn execute(
+        self: &Arc<Self>,
+        request: ExecuteRequest,
+        client: &Arc<str>,
+    ) -> Result<Reply, Refusal> {
+        let id = BranchId::from_request(request.xid.as_ref())?;
+        let completion = Completion::try_from(request.completion).map_err(|_| {
+            Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
+        })?;
+        let branch = if request.branch_token.is_empty() {
+            if self.is_throttled() {
+                Box::pin(self.delay_new_branch(estimate_request_memory(&request.operations))).await?;
+            }
+            self.with_branch(&id, |shard, known| self.start_branch(shard, known, &id, &request, client))
+                .await?
+        } else {
+            self.with_branch(&id, |shard, known| match self.apply_timeout(shard, known) {
+                Known::Active(branch) => take_token(&branch, &request.branch_token).map(|()| branch),
+                known => Err(Refusal::from_state("continue", &id, &known)),
+            })
+            .await?
+        };
+        let mut guard =
+            DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
+        let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms);
+        let results = runner.run_operations(request.operations).await;
+        self.environment.yield_at("execute.before_completion").await;
+        guard.0 = None;
+
+        let shard = &mut *self.state.branches.lock_shard(&id);
+        if branch.workspace.lock().is_finished {
+            let known = Known::Decided { outcome: Outcome::RolledBack, sequence: 0, is_heuristic: false };
+            return Err(Refusal::from_state("continue", &id, &known));
+        }
+        let reply = results.and_then(|results| {
+            let mut branch_token = Vec::new();
+            let (state, durable_at) = match completion {
+                Completion::Unspecified => {
+                    branch_token = self.issue_token(shard, &branch).to_vec();
+                    (BranchState::Active, runner.durable_at)
+                }
+                Completion::Prepare => {
+                    (BranchState::Prepared, self.log_prepare(shard, &branch, request.coordinator_context)?)
+                }
+                Completion::Commit => (BranchState::Committed, self.log_one_phase_commit(shard, &branch)?),
+            };
+            let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
+            Ok(Reply { response, durable_at })
+        });
+        reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
+    }
+
+    /// The request is charged while it waits, so that throttled requests cannot exhaust memory.
+    async fn delay_new_branch(&self, request_memory: usize) -> Result<(), Refusal> {
+        let mut charge = MemoryCharge::default();
+        charge.add_bytes(request_memory, &self.admission, &self.options.limits)?;
+        let _guard = DropGuard(Some(|| self.admission.release_memory(charge.get_reserved_bytes())));
+        self.admit_branch().await
+    }
+
+    fn start_branch(
+        &self,
+        shard: &mut BranchShard,
+        known: Known,
+        id: &BranchId,
+        request: &ExecuteRequest,
+        client: &Arc<str>,
+    ) -> Result<Arc<ActiveBranch>, Refusal> {
+        if !matches!(known, Known::Unknown) {
+            let mut refusal = Refusal::from_state("start", id, &known);
+            if !matches!(known, Known::Released) {
+                refusal.error.set_code(ErrorCode::DuplicateXid);
+            }
+            return Err(refusal);
+        }
+        // Refused before it starts, so that the refusal itself takes no space in the log.
+        self.check_storage(stores_values(&request.operations))?;
+        let timeout_ms = request
+            .branch_timeout_ms
+            .filter(|timeout_ms| *timeout_ms > 0)
+            .unwrap_or(DEFAULT_BRANCH_TIMEOUT_MS);
+        let start_time = Instant::now();
+        let deadline = start_time + Duration::from_millis(timeout_ms.into());
+        let branch = Arc::new(ActiveBranch {
+            id: id.clone(),
+            client: client.clone(),
+            start_time,
+            deadline,
+            workspace: Mutex::default(),
+        });
+        shard.active.insert(id.clone(), branch.clone());
+        Ok(branch)
+    }
+
+    /// No token is ever issued twice for one XID, not even after a restart.
+    fn issue_token(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> [u8; 16] {
+        shard.token_count += 1;
+        let token =
+            (u128::from(self.log.get_incarnation()) << 64 | u128::from(shard.token_count)).to_be_bytes();
+        *branch.workspace.lock().token.insert(token)
+    }
+
+    pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, Refusal> {
+        let id = BranchId::from_request(request.xid.as_ref())?;
+        let vote = self.with_branch(&id, |shard, known| match self.apply_timeout(shard, known) {
+            Known::Active(branch) => {
+                take_token(&branch, &request.branch_token)?;
+                if !branch.workspace.lock().has_writes() {
+                    return Ok((
+                        BranchState::ReadOnly,
+                        self.finish_active(shard, &branch, Outcome::ReadOnly),
+                    ));
+                }
+                match self.log_prepare(shard, &branch, request.coordinator_context) {
+                    Ok(sequence) => Ok((BranchState::Prepared, sequence)),
+                    Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
+                }
+            }
+            Known::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
+            Known::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
+                Ok((BranchState::ReadOnly, sequence))
+            }
+            known => Err(Refusal::from_state("prepare", &id, &known)),
+        });
+        let (state, durable_at) = vote.await?;
+        Ok(Reply { response: Response::Prepare(PrepareResponse { state: state.into() }), durable_at })
+    }
+
+    /// Turns an active branch into a prepared one, which takes over its locks. Returns the sequence number.
+    fn log_prepare(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+        coordinator_context: Vec<u8>,
+    ) -> Result<u64, Refusal> {
+        Refusal::check_limit("coordinator_context length", coordinator_context.len(), MAX_CONTEXT_LENGTH)?;
+        let mut workspace = branch.workspace.lock();
+        self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
+        let vote = Arc::new(Vote {
+            id: branch.id.clone(),
+            time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
+            coordinator_context,
+            keys: workspace.list_locked_keys().collect(),
+            ranges: workspace.ranges.clone(),
+        });
+        self.admission.add_prepared(
+            &vote,
+            workspace.memory.get_reserved_bytes(),
+            self.options.limits.max_prepared_count,
+        )?;
+        let record = workspace.encode_record(&LogRecord::Prepare(vote.clone()));
+        *workspace = Workspace { is_finished: true, ..Workspace::default() };
+        let appended = self.append_record(shard, &record);
+        shard.active.remove(&branch.id);
+        let prepared = PreparedBranch {
+            vote,
+            sequence: appended.sequence,
+            location: appended.location,
+            payload_offset: record.get_payload_offset(),
+            record_length: record.get_length() as u32,
+            client: Some(branch.client.clone()),
+        };
+        self.state.apply_prepare(shard, prepared);
+        Ok(appended.sequence)
+    }
+
+    fn log_one_phase_commit(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> Result<u64, Refusal> {
+        let mut workspace = branch.workspace.lock();
+        self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
+        let writes = workspace
+            .list_locked_keys()
+            .filter(|locked| matches!(locked.access, Access::Put { .. } | Access::Delete { .. }));
+        let content = LogRecord::Update {
+            decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
+            writes: writes.collect(),
+        };
+        let sequence = self.log_update(shard, &content, &workspace.encode_record(&content));
+        shard.active.remove(&branch.id);
+        workspace.release(&branch.id, &self.locks, &self.admission);
+        Ok(sequence)
+    }
+
+    /// Ends an active branch without applying its writes. Returns the sequence number of its outcome.
+    pub fn finish_active(&self, shard: &mut BranchShard, branch: &ActiveBranch, outcome: Outcome) -> u64 {
+        shard.active.remove(&branch.id);
+        let sequence = self.log_decision(shard, self.create_decision(&branch.id, outcome, None));
+        branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);
+        sequence
+    }
+
+    fn roll_back_if_active(&self, shard: &mut BranchShard, branch: &ActiveBranch) {
+        if !branch.workspace.lock().is_finished {
+            self.finish_active(shard, branch, Outcome::RolledBack);
+        }
+    }
+
+    fn fail_branch(&self, shard: &mut BranchShard, branch: &ActiveBranch, refusal: Refusal) -> Refusal {
+        self.finish_active(shard, branch, Outcome::RolledBack);
+        refusal.with_state(BranchState::RolledBack)
+    }
+
+    /// Rolls back an active branch whose timeout has passed, and returns its state after that.
+    fn apply_timeout(&self, shard: &mut BranchShard, known: Known) -> Known {
+        match known {
+            Known::Active(branch) if branch.deadline <= Instant::now() => {
+                let sequence = self.finish_active(shard, &branch, Outcome::RolledBack);
+                Known::Decided { outcome: Outcome::RolledBack, sequence, is_heuristic: false }
+            }
+            known => known,
+        }
+    }
+
+    pub fn roll_back_expired_branches(&self) {
+        let now = Instant::now();
+        for mut shard in self.state.branches.lock_each_shard() {
+            let expired: Vec<_> =
+                shard.active.values().filter(|branch| branch.deadline <= now).cloned().collect();
+            for branch in expired {
+                self.finish_active(&mut shard, &branch, Outcome::RolledBack);
+            }
+        }
+    }
+
+    pub async fn read(self: &Arc<Self>, request: ReadRequest) -> Result<Reply, Refusal> {
+        let is_read = |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_)));
+        if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
+            return Err(
+                Refusal::from_invalid_argument("Read accepts only Get and Scan").with_operation_index(index)
+            );
+        }
+        let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
+        let workspace = Mutex::new(Workspace::default());
+        let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
+        let mut runner = Runner::new(self, &owner, &workspace, request.lock_timeout_ms);
+        let results = runner.run_operations(request.operations).await?;
+        Ok(Reply { response: Response::Read(ReadResponse { results }), durable_at: runner.durable_at })
+    }
+}

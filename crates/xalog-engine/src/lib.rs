@@ -1,0 +1,43 @@
+//! The xalog node without its network: an ordered key-value store that is an XA participant.
+//!
+//! `docs/architecture.md` explains how the parts fit together.
+//!
+//! Mutexes are taken in this order: branch shards (ascending), a branch's workspace, the segment
+//! table, lock shards (ascending), range locks. None is held across a wait for the disk.
+
+mod admission;
+mod branch_id;
+mod branches;
+mod checkpoint;
+mod cleaner;
+mod decisions;
+mod engine;
+mod error;
+mod execute;
+mod keys;
+mod locks;
+mod monitor;
+mod operations;
+mod options;
+mod queries;
+mod reads;
+mod rebuild;
+pub mod records;
+mod recovery;
+mod refusal;
+mod released;
+mod reserve;
+mod scan;
+mod segments;
+mod state;
+mod status;
+mod trigger;
+mod workspace;
+
+pub use branch_id::BranchId;
+pub use engine::{Engine, Reply};
+pub use error::{Failure, StoreError};
+pub use options::{EngineOptions, Limits};
+pub use recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store};
+pub use status::{BranchSummary, EngineStatus, LockSummary, LockTarget, RecoveryReport};
+pub use xalog_log::{Environment, StoreId};

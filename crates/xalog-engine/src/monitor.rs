@@ -1,0 +1,116 @@
+//! The periodic work: branch timeouts, free space, checkpoint triggers and throttling.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use tokio::time::{Instant, sleep};
+use xalog_log::{IoContext, LogError};
+
+use crate::engine::Node;
+
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Used while a checkpoint interval would pass in a few idle intervals.
+const BUSY_INTERVAL: Duration = Duration::from_millis(10);
+/// New segments take at most this fraction of the free space each.
+const SEGMENTS_PER_FREE_SPACE: u64 = 16;
+
+impl Node {
+    /// The first check of free space precedes the first request.
+    pub fn start_monitor(self: &Arc<Self>) -> Result<(), LogError> {
+        self.update_storage(self.compute_reserve_size())?;
+        self.spawn_worker("monitor", |node| Box::pin(node.run_monitor()));
+        Ok(())
+    }
+
+    async fn run_monitor(self: &Arc<Self>) {
+        let (mut reserve_size, mut is_busy) = (self.compute_reserve_size(), false);
+        let (mut previous_time, mut previous_log_bytes) = (Instant::now(), self.get_log_bytes());
+        loop {
+            let is_throttled = self.update_throttle();
+            sleep(if is_busy || is_throttled { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
+            if previous_time.elapsed() >= IDLE_INTERVAL {
+                let log_bytes = self.get_log_bytes();
+                is_busy = log_bytes - previous_log_bytes > self.options.get_checkpoint_log_bytes() / 16;
+                if log_bytes != previous_log_bytes || self.admission.is_storage_full.load(Ordering::Relaxed) {
+                    reserve_size = self.compute_reserve_size();
+                }
+                (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
+                self.roll_back_expired_branches();
+                self.persist_stale_mark().await;
+            }
+            if let Err(error) = self.update_storage(reserve_size) {
+                self.report_background_error(error.into());
+            }
+            if self.is_checkpoint_due() {
+                self.checkpointer.trigger.wake_workers();
+            }
+        }
+    }
+
+    fn update_throttle(&self) -> bool {
+        let is_behind = self.is_checkpoint_behind()
+            || self.state.index.is_compaction_behind()
+            || self.cleaner.is_behind();
+        // On a full volume, background work may be waiting for the deletes that this would delay.
+        let is_throttled = is_behind && !self.admission.is_storage_full.load(Ordering::Relaxed);
+        match (self.admission.is_throttled.swap(is_throttled, Ordering::Relaxed), is_throttled) {
+            (true, false) => self.admission.throttle_ended.notify_waiters(),
+            (false, true) => self.counters.add_throttle(),
+            _ => {}
+        }
+        is_throttled
+    }
+
+    /// Enough to clean the largest segment, allocate head segments, and flush, compact and
+    /// checkpoint the index.
+    fn compute_reserve_size(&self) -> u64 {
+        let largest_segment = self.log.get_manifest().segments.values().copied().max().map_or(0, u64::from);
+        let index = &self.state.index;
+        let index_bytes = index.get_statistics().disk_bytes.min(4 * self.options.index_table_size)
+            + index.get_memtable_bytes() as u64;
+        let checkpoint_bytes = 2 * self.checkpointer.get_published().file_length;
+        2 * largest_segment + 2 * self.log.get_target_segment_size() + index_bytes + checkpoint_bytes
+    }
+
+    /// New values are admitted while the reserve file exists and as much again is free.
+    fn update_storage(&self, reserve_size: u64) -> Result<(), LogError> {
+        let file_system = &*self.environment.file_system;
+        let get_available_bytes =
+            || file_system.get_available_bytes(self.log.get_path()).with_path("inspect", self.log.get_path());
+        let mut available_bytes = get_available_bytes()?;
+        let missing_bytes = reserve_size.saturating_sub(self.reserve.get_length());
+        if self.reserve.take_release_request() || self.log.is_out_of_space() {
+            self.log.delete_unused_files()?;
+            self.reserve.release(file_system)?;
+        } else if missing_bytes > reserve_size / 8 && available_bytes >= missing_bytes + reserve_size {
+            match self.reserve.grow_to(file_system, reserve_size) {
+                Err(error) if !error.is_storage_full() => return Err(error),
+                _ => available_bytes = get_available_bytes()?,
+            }
+        }
+        self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
+        self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
+        let writable_bytes = available_bytes as i64 - (reserve_size + self.log.get_pending_bytes()) as i64;
+        self.admission.writable_bytes.store(writable_bytes, Ordering::Relaxed);
+        // The margin is for a record that is refused because it would cross the threshold.
+        let is_full = self.reserve.get_length() == 0 || available_bytes < reserve_size + reserve_size / 16;
+        match (self.admission.is_storage_full.swap(is_full, Ordering::Relaxed), is_full) {
+            (false, true) => tracing::warn!(
+                available_bytes,
+                reserve_size,
+                "the volume is nearly full; refusing new values"
+            ),
+            (true, false) => {
+                tracing::info!(available_bytes, "the volume has free space; accepting new values")
+            }
+            _ => {}
+        }
+        if is_full {
+            self.log.delete_unused_files()?;
+            self.cleaner.trigger.wake_workers();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,339 @@
+//! Runs the operations of one request under strict two-phase locking.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::time::{Instant, timeout_at};
+use xalog_index::{Key, Value};
+use xalog_log::SegmentId;
+use xalog_proto::{Add, Check, ErrorCode, Operation, OperationResult, operation::Kind};
+
+use crate::{
+    admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
+    branch_id::BranchId,
+    engine::Node,
+    keys::{KeyRange, describe_key, to_row_key},
+    locks::{Acquisition, LockMode},
+    records::ReplacedValue,
+    refusal::Refusal,
+    workspace::Workspace,
+};
+
+const DEFAULT_LOCK_TIMEOUT_MS: u32 = 1000;
+/// A long request lets other tasks run after this many operations.
+const YIELD_INTERVAL: usize = 256;
+
+pub fn stores_values(operations: &[Operation]) -> bool {
+    operations.iter().any(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Add(_))))
+}
+
+/// The memory that a request takes until it is answered, without the values that it reads.
+pub fn estimate_request_memory(operations: &[Operation]) -> usize {
+    let get_size = |operation: &Operation| match &operation.kind {
+        Some(Kind::Get(get)) => get.key.len(),
+        Some(Kind::Put(put)) => put.key.len() + put.value.len(),
+        Some(Kind::Delete(delete)) => delete.key.len(),
+        Some(Kind::Add(add)) => add.key.len(),
+        Some(Kind::Check(check)) => check.key.len() + check.expected_value.as_ref().map_or(0, Vec::len),
+        Some(Kind::Scan(scan)) => scan.start_key.len() + scan.end_key.len(),
+        None => 0,
+    };
+    let overhead = size_of::<Operation>() + size_of::<OperationResult>();
+    BRANCH_OVERHEAD + operations.iter().map(|operation| get_size(operation) + overhead).sum::<usize>()
+}
+
+pub struct Runner<'a> {
+    pub node: &'a Arc<Node>,
+    pub owner: &'a BranchId,
+    workspace: &'a Mutex<Workspace>,
+    lock_timeout: Duration,
+    /// Set at the first wait: the timeout covers all waits of the request together.
+    lock_deadline: Option<Instant>,
+    /// The newest record whose effect the results reveal.
+    pub durable_at: u64,
+    pub response_bytes: usize,
+    /// Memory that is charged to the workspace until the request ends.
+    request_memory: usize,
+}
+
+impl<'a> Runner<'a> {
+    pub fn new(
+        node: &'a Arc<Node>,
+        owner: &'a BranchId,
+        workspace: &'a Mutex<Workspace>,
+        lock_timeout_ms: Option<u32>,
+    ) -> Self {
+        let lock_timeout = Duration::from_millis(lock_timeout_ms.unwrap_or(DEFAULT_LOCK_TIMEOUT_MS).into());
+        Self {
+            node,
+            owner,
+            workspace,
+            lock_timeout,
+            lock_deadline: None,
+            durable_at: 0,
+            response_bytes: 0,
+            request_memory: 0,
+        }
+    }
+
+    /// After an error the workspace must be released.
+    pub async fn run_operations(
+        &mut self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<OperationResult>, Refusal> {
+        {
+            let mut workspace = self.lock_workspace()?;
+            workspace.operation_count += operations.len();
+            let limit = self.node.options.limits.max_branch_operation_count;
+            Refusal::check_limit("branch operation count", workspace.operation_count, limit)?;
+            self.request_memory = estimate_request_memory(&operations);
+            self.charge_memory(&mut workspace, self.request_memory)?;
+        }
+        let mut results = Vec::with_capacity(operations.len());
+        for (index, operation) in operations.into_iter().enumerate() {
+            if index % YIELD_INTERVAL == YIELD_INTERVAL - 1 {
+                tokio::task::yield_now().await;
+            }
+            results.push(
+                self.run_operation(operation).await.map_err(|refusal| refusal.with_operation_index(index))?,
+            );
+        }
+        self.lock_workspace()?.memory.subtract_bytes(self.request_memory, &self.node.admission);
+        Ok(results)
+    }
+
+    async fn run_operation(&mut self, operation: Operation) -> Result<OperationResult, Refusal> {
+        let value =
+            match operation.kind.ok_or_else(|| Refusal::from_invalid_argument("operation has no kind"))? {
+                Kind::Get(get) => {
+                    let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
+                    let key = self.lock_key(&get.key, mode).await?;
+                    let value = self.read_key(&key, true).await?;
+                    self.add_response_bytes(value.as_ref().map_or(0, Vec::len))?;
+                    value
+                }
+                Kind::Put(put) => {
+                    Refusal::check_limit(
+                        "value length",
+                        put.value.len(),
+                        self.node.options.limits.max_value_bytes,
+                    )?;
+                    // The request's charge for the value passes to the workspace.
+                    self.request_memory -= put.value.len();
+                    self.run_write(&put.key, Some(put.value)).await?
+                }
+                Kind::Delete(delete) => self.run_write(&delete.key, None).await?,
+                Kind::Add(add) => Some(self.run_add(add).await?),
+                Kind::Check(check) => self.run_check(check).await.map(|()| None)?,
+                Kind::Scan(scan) => return Box::pin(self.run_scan(scan)).await,
+            };
+        Ok(OperationResult { value, ..OperationResult::default() })
+    }
+
+    async fn run_write(
+        &mut self,
+        user_key: &[u8],
+        value: Option<Vec<u8>>,
+    ) -> Result<Option<Vec<u8>>, Refusal> {
+        let key = self.lock_key(user_key, LockMode::Exclusive).await?;
+        self.read_key(&key, false).await?;
+        self.buffer_write(&key, value).map(|()| None)
+    }
+
+    async fn run_add(&mut self, add: Add) -> Result<Vec<u8>, Refusal> {
+        let key = self.lock_key(&add.key, LockMode::Exclusive).await?;
+        let mut value = self.read_key(&key, true).await?.unwrap_or_else(|| vec![0; 8]);
+        let refuse = |reason: String| {
+            Refusal::new(
+                ErrorCode::ConditionFailed,
+                format!("cannot add to key {}: {reason}", describe_key(&key)),
+            )
+        };
+        let length = value.len();
+        let counter = value
+            .first_chunk_mut::<8>()
+            .ok_or_else(|| refuse(format!("its value has {length} bytes, fewer than 8")))?;
+        let (current, delta) = (i64::from_be_bytes(*counter), add.delta);
+        let sum =
+            current.checked_add(delta).ok_or_else(|| refuse(format!("{current} + {delta} overflows")))?;
+        if let Some(minimum) = add.minimum.filter(|minimum| sum < *minimum) {
+            return Err(refuse(format!("{current} + {delta} is below minimum {minimum}")));
+        }
+        *counter = sum.to_be_bytes();
+        self.charge_memory(&mut *self.lock_workspace()?, length)?;
+        self.buffer_write(&key, Some(value))?;
+        Ok(sum.to_be_bytes().to_vec())
+    }
+
+    async fn run_check(&mut self, check: Check) -> Result<(), Refusal> {
+        let key = self.lock_key(&check.key, LockMode::Shared).await?;
+        let reason = match (self.read_key(&key, true).await?, check.expected_value) {
+            (actual, expected) if actual == expected => return Ok(()),
+            (None, _) => "is absent, but expected_value is set",
+            (_, None) => "is present, but expected_value is unset",
+            _ => "differs from expected_value",
+        };
+        Err(Refusal::new(ErrorCode::ConditionFailed, format!("key {} {reason}", describe_key(&key))))
+    }
+
+    /// Fails once the branch has been rolled back by another request or by its timeout.
+    pub fn lock_workspace(&self) -> Result<MutexGuard<'a, Workspace>, Refusal> {
+        let workspace = self.workspace.lock();
+        if workspace.is_finished {
+            return Err(Refusal::new(ErrorCode::AlreadyDecided, "the branch was rolled back"));
+        }
+        Ok(workspace)
+    }
+
+    fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
+        workspace.memory.add_bytes(byte_count, &self.node.admission, &self.node.options.limits)
+    }
+
+    fn add_branch_bytes(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
+        workspace.byte_count += byte_count;
+        Refusal::check_limit(
+            "branch size in bytes",
+            workspace.byte_count,
+            self.node.options.limits.max_branch_bytes,
+        )
+    }
+
+    fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), Refusal> {
+        self.add_branch_bytes(workspace, key_length)?;
+        self.charge_memory(workspace, 2 * key_length + LOCK_OVERHEAD)
+    }
+
+    pub fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), Refusal> {
+        self.response_bytes += byte_count;
+        Refusal::check_limit(
+            "response size in bytes",
+            self.response_bytes,
+            self.node.options.limits.max_branch_bytes,
+        )?;
+        self.request_memory += byte_count;
+        self.charge_memory(&mut *self.lock_workspace()?, byte_count)
+    }
+
+    /// The caller has charged the value's memory.
+    fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), Refusal> {
+        let mut workspace = self.lock_workspace()?;
+        let length = value.as_ref().map_or(0, Vec::len);
+        let state = workspace.keys.get_mut(key).expect("the key is locked");
+        let replaced_length = state.write.replace(value).flatten().map_or(0, |value| value.len());
+        workspace.byte_count -= replaced_length;
+        workspace.memory.subtract_bytes(replaced_length, &self.node.admission);
+        self.add_branch_bytes(&mut workspace, length)
+    }
+
+    /// Returns the value that the branch sees at a locked key. Without `needs_value`, only records
+    /// where the committed value is.
+    async fn read_key(&mut self, key: &Key, needs_value: bool) -> Result<Option<Vec<u8>>, Refusal> {
+        {
+            let workspace = self.lock_workspace()?;
+            let state = &workspace.keys[key];
+            match (&state.write, state.committed) {
+                (_, Some(_)) if !needs_value => return Ok(None),
+                (Some(value), _) => return Ok(value.clone()),
+                _ => {}
+            }
+        }
+        let owned_key = key.clone();
+        let read = self.node.run_read(move |node, mode| match node.state.index.get(&owned_key, mode)? {
+            Some(entry) if needs_value => Ok((Some(entry), node.read_value(&owned_key, entry, mode)?)),
+            entry => Ok((entry, None)),
+        });
+        let (entry, value) = read.await?;
+        self.durable_at = self.durable_at.max(entry.map_or(0, |entry| entry.version));
+        let committed = entry.and_then(|entry| match entry.value {
+            Value::Location { segment, length, .. } => {
+                Some(ReplacedValue { segment: SegmentId(segment), length })
+            }
+            _ => None,
+        });
+        self.lock_workspace()?.keys.get_mut(key).expect("the key is locked").committed = Some(committed);
+        Ok(value)
+    }
+
+    async fn lock_key(&mut self, user_key: &[u8], mode: LockMode) -> Result<Key, Refusal> {
+        Refusal::check_limit("key length", user_key.len(), self.node.options.limits.max_key_bytes)?;
+        let key = to_row_key(user_key);
+        let acquisition = {
+            let mut workspace = self.lock_workspace()?;
+            match workspace.keys.get(&key) {
+                Some(state) if state.mode >= mode => return Ok(key),
+                Some(_) => {}
+                None => self.charge_lock(&mut workspace, user_key.len())?,
+            }
+            workspace.keys.entry(key.clone()).or_default().mode = mode;
+            self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
+        };
+        self.wait_for_lock(&key, acquisition).await?;
+        Ok(key)
+    }
+
+    pub async fn lock_range(&mut self, range: KeyRange) -> Result<(), Refusal> {
+        self.charge_lock(&mut *self.lock_workspace()?, range.start.len() + 2 * range.end.len())?;
+        let locks = &self.node.locks;
+        loop {
+            let (key, acquisition) = {
+                let mut workspace = self.lock_workspace()?;
+                let result = locks.try_acquire_range(&range, self.owner);
+                // The key that was waited for is held only across that one attempt.
+                if let Some(key) = workspace.range_wait_key.take() {
+                    locks.release_key(&key, self.owner, 0);
+                }
+                match result {
+                    Ok(fence) => {
+                        self.durable_at = self.durable_at.max(fence);
+                        workspace.ranges.push(range);
+                        return Ok(());
+                    }
+                    Err(key) if !self.may_wait() => (key, Acquisition::Refused),
+                    Err(key) => {
+                        let acquisition = locks.acquire_key(&key, self.owner, LockMode::Shared, true);
+                        workspace.range_wait_key = Some(key.clone());
+                        self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout);
+                        (key, acquisition)
+                    }
+                }
+            };
+            self.wait_for_lock(&key, acquisition).await?;
+        }
+    }
+
+    fn may_wait(&self) -> bool {
+        !self.lock_timeout.is_zero() && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
+    }
+
+    async fn wait_for_lock(&mut self, key: &Key, acquisition: Acquisition) -> Result<(), Refusal> {
+        let fence = match acquisition {
+            Acquisition::Granted(fence) => Some(fence),
+            Acquisition::Refused => None,
+            Acquisition::Queued(grant) => {
+                self.node.counters.add_lock_wait();
+                let deadline = *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout);
+                Box::pin(timeout_at(deadline, grant)).await.ok().and_then(Result::ok)
+            }
+        };
+        let Some(fence) = fence else {
+            drop(self.lock_workspace()?);
+            return Err(self.refuse_lock_conflict(key));
+        };
+        self.durable_at = self.durable_at.max(fence);
+        Ok(())
+    }
+
+    fn refuse_lock_conflict(&self, key: &Key) -> Refusal {
+        self.node.counters.add_lock_conflict();
+        let blocker = self.node.locks.find_blocker(key, self.owner);
+        let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
+        let message = format!(
+            "key {} is locked by {holder}; lock_timeout_ms is {}",
+            describe_key(key),
+            self.lock_timeout.as_millis()
+        );
+        let mut refusal = Refusal::new(ErrorCode::LockConflict, message);
+        refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
+        refusal
+    }
+}

@@ -1,0 +1,94 @@
+use std::time::Duration;
+
+/// Limits on new work. None applies at restart or to the decision of a prepared branch.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    pub max_key_bytes: usize,
+    pub max_value_bytes: usize,
+    /// Keys and values that one branch locks and writes. Also bounds the values in one response.
+    pub max_branch_bytes: usize,
+    pub max_branch_operation_count: usize,
+    pub max_prepared_count: usize,
+    /// Buffered writes, locks and unfinished requests of all branches together.
+    pub max_branch_memory_bytes: usize,
+    pub max_released_range_count: usize,
+    /// A scan stops once its response holds this many bytes.
+    pub scan_response_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_key_bytes: 4 << 10,
+            max_value_bytes: 8 << 20,
+            // 64 MiB of values, and their keys.
+            max_branch_bytes: 65 << 20,
+            max_branch_operation_count: 100_000,
+            max_prepared_count: 200_000,
+            max_branch_memory_bytes: 512 << 20,
+            max_released_range_count: 250_000,
+            scan_response_bytes: 2 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct EngineOptions {
+    /// The size that segments grow to.
+    pub segment_size: u64,
+    /// Memory for index blocks. Values are cached by the operating system.
+    pub cache_size: usize,
+    /// Discards outcomes after this time, which limits the idempotence of decisions to it. It
+    /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
+    pub outcome_retention: Option<Duration>,
+    pub limits: Limits,
+    /// Log bytes between checkpoints, and so the most that a restart normally replays. At most
+    /// four segments' worth is used.
+    pub checkpoint_log_bytes: u64,
+    /// Index memory between checkpoints. It bounds the replay of many small writes.
+    pub checkpoint_memtable_bytes: usize,
+    pub index_table_size: u64,
+    /// Memory for sorting while the index is rebuilt from the log.
+    pub rebuild_memory_bytes: usize,
+    /// Turning this off lets the log grow without bound. It exists to measure the cleaner's cost;
+    /// see `journal/cleaner.md`.
+    pub is_cleaner_enabled: bool,
+}
+
+impl Default for EngineOptions {
+    fn default() -> Self {
+        Self {
+            segment_size: xalog_log::LogOptions::default().segment_size,
+            cache_size: 256 << 20,
+            outcome_retention: None,
+            limits: Limits::default(),
+            checkpoint_log_bytes: 48 << 20,
+            checkpoint_memtable_bytes: 24 << 20,
+            index_table_size: xalog_index::IndexOptions::default().table_size,
+            rebuild_memory_bytes: 96 << 20,
+            is_cleaner_enabled: true,
+        }
+    }
+}
+
+impl EngineOptions {
+    pub(crate) fn to_index_options(&self) -> xalog_index::IndexOptions {
+        xalog_index::IndexOptions {
+            cache_size: self.cache_size,
+            table_size: self.index_table_size,
+            ..Default::default()
+        }
+    }
+
+    /// Outcomes from before this time, in Unix seconds, have expired.
+    pub(crate) fn get_outcome_expiry(&self, environment: &xalog_log::Environment) -> u32 {
+        self.outcome_retention.map_or(0, |retention| {
+            let now = Duration::from_millis(environment.scheduler.get_unix_time_ms().max(0) as u64);
+            now.saturating_sub(retention).as_secs() as u32
+        })
+    }
+
+    pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {
+        self.checkpoint_log_bytes.min(self.segment_size.saturating_mul(4))
+    }
+}

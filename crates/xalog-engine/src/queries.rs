@@ -1,0 +1,161 @@
+//! Requests that report state: `Recover`, `GetBranch` and `GetStoreInfo`.
+
+use std::{
+    ops::Bound,
+    sync::{Arc, atomic::Ordering},
+};
+
+use itertools::{Either, Itertools};
+use xalog_proto::{
+    ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
+    RecoverRequest, RecoverResponse, Response,
+};
+
+use crate::{
+    branch_id::BranchId,
+    branches::Known,
+    engine::{Node, Reply},
+    refusal::Refusal,
+};
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+/// Bounds the time for which a page holds off every append.
+const MAX_PAGE_SIZE: usize = 10_000;
+/// Keeps a page below gRPC's default message limit of 4 MiB.
+const MAX_PAGE_BYTES: usize = 3 << 20;
+const PAGE_ENTRY_OVERHEAD: usize = 32;
+/// The manifest property that marks a store as stale. Its value is the reason.
+pub const STALE_PROPERTY: &str = "stale";
+
+impl Node {
+    /// Pages are in XID order and the token is the last XID, so a branch that stays in doubt is
+    /// listed exactly once, whatever happens between pages.
+    pub fn recover(&self, request: RecoverRequest) -> Result<Reply, Refusal> {
+        let start = match &request.page_token[..] {
+            [] => Bound::Unbounded,
+            token => Bound::Excluded(BranchId::from_key(token).ok_or_else(|| {
+                Refusal::from_invalid_argument("page_token is not one that Recover returned")
+            })?),
+        };
+        let page_size = if request.page_size == 0 {
+            DEFAULT_PAGE_SIZE
+        } else {
+            MAX_PAGE_SIZE.min(request.page_size as usize)
+        };
+        let bounds = (start.as_ref(), Bound::Unbounded);
+        let shards = self.state.branches.lock_all_shards();
+        let sources = shards.iter().flat_map(|shard| {
+            let prepared = shard.prepared.range(bounds).map(|(id, branch)| (id, Either::Left(branch)));
+            let heuristics =
+                shard.heuristics.range(bounds).map(|(id, heuristic)| (id, Either::Right(heuristic)));
+            [Either::Left(prepared), Either::Right(heuristics)]
+        });
+        let mut entries = sources.kmerge_by(|(left, _), (right, _)| left < right).peekable();
+        let (mut response, mut byte_count) = (RecoverResponse::default(), 0);
+        while let Some((id, entry)) = entries.next() {
+            byte_count += id.as_key().len() + PAGE_ENTRY_OVERHEAD;
+            match entry {
+                Either::Left(branch) => {
+                    byte_count += branch.vote.coordinator_context.len();
+                    response.branches.push(branch.to_message());
+                }
+                Either::Right(heuristic) => {
+                    byte_count +=
+                        heuristic.details.coordinator_context.len() + heuristic.details.reason.len();
+                    response.heuristic_branches.push(heuristic.to_message(id));
+                }
+            }
+            let is_full = response.branches.len() + response.heuristic_branches.len() == page_size
+                || byte_count >= MAX_PAGE_BYTES;
+            if is_full && entries.peek().is_some() {
+                response.next_page_token = id.as_key().to_vec();
+                break;
+            }
+        }
+        Ok(self.reply_at_log_end(Response::Recover(response)))
+    }
+
+    pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, Refusal> {
+        let id = BranchId::from_request(request.xid.as_ref())?;
+        let response = self.with_branch(&id, |shard, known| match known {
+            Known::Released => Err(Refusal::from_state("report", &id, &known)),
+            known => Ok(GetBranchResponse {
+                state: known.get_state().into(),
+                in_doubt: shard.prepared.get(&id).map(|branch| branch.to_message()),
+                heuristic: shard.heuristics.get(&id).map(|heuristic| heuristic.to_message(&id)),
+            }),
+        });
+        Ok(self.reply_at_log_end(Response::GetBranch(response.await?)))
+    }
+
+    pub async fn get_store_info(self: &Arc<Self>, request: GetStoreInfoRequest) -> Result<Reply, Refusal> {
+        let store_id = self.log.get_store_id();
+        let known_id = request.known_point.as_ref().map(|point| &point.store_id);
+        let pinned_id = Some(&request.expected_store_id).filter(|id| !id.is_empty());
+        if let Some(expected_id) = known_id.into_iter().chain(pinned_id).find(|id| **id != store_id.0) {
+            let expected_id = hex::encode(&expected_id[..expected_id.len().min(32)]);
+            let message = format!("this is store {store_id}, but the caller expects store {expected_id}");
+            return Err(Refusal::new(ErrorCode::StaleStore, message));
+        }
+        let synced_position = self.log.get_durable_sequence();
+        if let Some(point) = request.known_point
+            && !self.log.get_manifest().contains_point(
+                point.incarnation,
+                point.synced_position,
+                synced_position,
+            )
+        {
+            let reason = format!(
+                "a client saw position {} of incarnation {}, which this log does not contain",
+                point.synced_position, point.incarnation
+            );
+            return Err(self.mark_stale(reason).await);
+        }
+        let point = HistoryPoint {
+            store_id: store_id.0.to_vec(),
+            incarnation: self.log.get_incarnation(),
+            synced_position,
+        };
+        Ok(Reply {
+            response: Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }),
+            durable_at: 0,
+        })
+    }
+
+    async fn mark_stale(self: &Arc<Self>, reason: String) -> Refusal {
+        tracing::error!(reason, "the store is stale, and refuses every request from now on");
+        self.stale_reason.get_or_init(|| reason);
+        self.persist_stale_mark().await;
+        self.check_not_stale().expect_err("the store was just marked")
+    }
+
+    /// On a full volume the mark stays in memory, and the monitor tries again.
+    pub async fn persist_stale_mark(self: &Arc<Self>) {
+        if self.stale_reason.get().is_none()
+            || self.log.get_manifest().properties.contains_key(STALE_PROPERTY)
+        {
+            return;
+        }
+        let node = self.clone();
+        let job = move || node.log.set_property(STALE_PROPERTY, node.stale_reason.get().map(String::as_str));
+        if let Some(Err(error)) = self.run_disk_job(job).await {
+            self.report_background_error(error.into());
+        }
+    }
+
+    pub fn check_not_stale(&self) -> Result<(), Refusal> {
+        let Some(reason) = self.stale_reason.get() else { return Ok(()) };
+        Err(Refusal::new(
+            ErrorCode::StaleStore,
+            format!("store {} lacks acknowledged records: {reason}", self.log.get_store_id()),
+        ))
+    }
+
+    pub fn get_last_forget_sequence(&self) -> u64 {
+        self.last_forget_sequence.load(Ordering::Acquire)
+    }
+
+    pub fn set_last_forget_sequence(&self, sequence: u64) {
+        self.last_forget_sequence.fetch_max(sequence, Ordering::AcqRel);
+    }
+}

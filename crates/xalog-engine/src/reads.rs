@@ -1,0 +1,198 @@
+//! Reads of the index and of values. Each runs on the calling thread if its data is in memory, and
+//! otherwise on a blocking thread, so a cold read never delays a cached one.
+
+use std::sync::Arc;
+
+use xalog_index::{Entry, Generation, IndexError, Key, Value};
+use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId, file_system::ReadMode};
+use xalog_proto::ErrorCode;
+
+use crate::{
+    branch_id::BranchId,
+    branches::{BranchShard, Known},
+    engine::Node,
+    error::StoreError,
+    keys::describe_key,
+    records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
+    refusal::Refusal,
+};
+
+pub enum ReadFailure {
+    WouldBlock,
+    /// The value is in a batch that is not written yet. It is once this record is durable.
+    NotWritten(u64),
+    /// The cleaner has moved the value.
+    SegmentRemoved,
+    DamagedValue(LogError),
+    Store(StoreError),
+}
+
+impl From<IndexError> for ReadFailure {
+    fn from(error: IndexError) -> Self {
+        match error {
+            IndexError::WouldBlock => Self::WouldBlock,
+            error => Self::Store(error.into()),
+        }
+    }
+}
+
+/// Reads and verifies the value at a synced location.
+pub fn read_stored_value(
+    directory: &LogDirectory,
+    key: &[u8],
+    value: Value,
+    mode: ReadMode,
+) -> Result<Vec<u8>, ReadFailure> {
+    let Value::Location { segment, offset, length } = value else {
+        return Err(ReadFailure::Store(StoreError::IndexDamaged(format!(
+            "key {} has no location",
+            describe_key(key)
+        ))));
+    };
+    let location = Location { segment: SegmentId(segment), offset };
+    let mut stored = vec![0; length as usize + VALUE_CHECKSUM_SIZE as usize];
+    directory.read_at(location, &mut stored, mode).map_err(|error| match error {
+        ReadError::WouldBlock => ReadFailure::WouldBlock,
+        ReadError::SegmentRemoved => ReadFailure::SegmentRemoved,
+        ReadError::Failed(error) => ReadFailure::DamagedValue(error),
+    })?;
+    if verify_value(key, &stored).is_none() {
+        let reason = format!("checksum mismatch in the value of key {}", describe_key(key));
+        let path = directory.get_segment_path(location.segment);
+        return Err(ReadFailure::DamagedValue(LogError::from_corruption(&path, offset, reason)));
+    }
+    stored.drain(..VALUE_CHECKSUM_SIZE as usize);
+    Ok(stored)
+}
+
+impl Node {
+    /// Runs `read`, first in [`ReadMode::CachedOnly`].
+    pub async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
+        self.environment.yield_at("read.before_lookup").await;
+        match read(self, ReadMode::CachedOnly) {
+            Ok(result) => Ok(result),
+            Err(failure) => Box::pin(self.retry_read(Arc::new(read), failure)).await,
+        }
+    }
+
+    async fn retry_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
+        mut failure: ReadFailure,
+    ) -> Result<T, Refusal> {
+        loop {
+            let result = match failure {
+                ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
+                    let (node, read) = (self.clone(), read.clone());
+                    let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
+                    job.await.ok_or_else(|| self.refuse_stopped())?
+                }
+                ReadFailure::NotWritten(sequence) => {
+                    self.log.wait_until_durable(sequence).await.map_err(|_| self.refuse_stopped())?;
+                    read(self, ReadMode::CachedOnly)
+                }
+                ReadFailure::DamagedValue(error) => {
+                    self.counters.add_damaged_read();
+                    tracing::error!(%error, "cannot read a value");
+                    return Err(Refusal::new(ErrorCode::DataCorrupted, error.to_string()));
+                }
+                ReadFailure::Store(error) => {
+                    self.stop_with(error.into());
+                    return Err(self.refuse_stopped());
+                }
+            };
+            match result {
+                Ok(result) => return Ok(result),
+                Err(next_failure) => failure = next_failure,
+            }
+        }
+    }
+
+    /// Reads the value that `entry` points at. The caller's lock keeps the key's value the same,
+    /// but the cleaner may move it.
+    pub fn read_value(
+        &self,
+        key: &Key,
+        mut entry: Entry,
+        mode: ReadMode,
+    ) -> Result<Option<Vec<u8>>, ReadFailure> {
+        loop {
+            let Value::Location { segment, offset, .. } = entry.value else { return Ok(None) };
+            let location = Location { segment: SegmentId(segment), offset };
+            let is_unsynced = entry.version > self.log.get_durable_sequence() && location.segment.is_head();
+            if is_unsynced && location >= self.log.get_synced_end() {
+                return Err(ReadFailure::NotWritten(entry.version));
+            }
+            match read_stored_value(&self.log, key, entry.value, mode) {
+                Err(ReadFailure::SegmentRemoved) => match self.state.index.get(key, mode)? {
+                    Some(moved) if moved == entry => {
+                        let reason =
+                            format!("key {} points at the removed {}", describe_key(key), location.segment);
+                        return Err(ReadFailure::Store(StoreError::IndexDamaged(reason)));
+                    }
+                    Some(moved) => entry = moved,
+                    None => return Ok(None),
+                },
+                result => return result.map(Some),
+            }
+        }
+    }
+
+    /// Runs `action` with the XID's shard locked and its state known. The shard is not held while
+    /// an outcome is read from the disk.
+    pub async fn with_branch<T>(
+        self: &Arc<Self>,
+        id: &BranchId,
+        action: impl FnOnce(&mut BranchShard, Known) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let mut earlier_lookup = None;
+        loop {
+            {
+                let mut shard = self.state.branches.lock_shard(id);
+                if let Some(known) = self.find_state(&shard, id, earlier_lookup) {
+                    return action(&mut shard, known);
+                }
+            }
+            let key = id.clone();
+            let lookup = self.run_read(move |node, mode| {
+                let generation = node.state.index.get_generation();
+                Ok((generation, node.state.index.get(key.as_key(), mode)?))
+            });
+            earlier_lookup = Some(Box::pin(lookup).await?);
+        }
+    }
+
+    /// Returns `None` if that needs the disk, or if the lookup fails: the blocking one reports why.
+    fn find_state(
+        &self,
+        shard: &BranchShard,
+        id: &BranchId,
+        earlier_lookup: Option<(Generation, Option<Entry>)>,
+    ) -> Option<Known> {
+        if let Some(known) = shard.find_branch(id) {
+            return Some(known);
+        }
+        if self.state.released.read().find_range(id.get_transaction_key()).is_some() {
+            return Some(Known::Released);
+        }
+        let index = &self.state.index;
+        let entry = match earlier_lookup {
+            None => index.get(id.as_key(), ReadMode::CachedOnly).ok()?,
+            Some((generation, entry)) => {
+                index.get_since(id.as_key(), generation, ReadMode::CachedOnly).ok()?.or(entry)
+            }
+        };
+        let decided = entry.and_then(|entry| match entry.value {
+            Value::Outcome { kind, time } if time >= self.get_outcome_expiry() => Some(Known::Decided {
+                outcome: Outcome::from_kind(kind)?,
+                sequence: entry.version,
+                is_heuristic: false,
+            }),
+            _ => None,
+        });
+        Some(decided.unwrap_or(Known::Unknown))
+    }
+}

@@ -1,0 +1,263 @@
+//! What log records hold. `docs/log-format.md` describes the encoding.
+//!
+//! A record's metadata is a [`LogRecord`]. Its payload is the values that the metadata lists, in
+//! order, each as a CRC-32C of the key and the value followed by the value. The order of fields and
+//! variants is part of the format.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xalog_index::{Entry, Key, Value};
+use xalog_log::{Location, LogError, Record, SegmentId};
+use xalog_proto::BranchState;
+
+use crate::branch_id::BranchId;
+pub use crate::keys::{KeyRange, ROW_SPACE};
+
+pub const VALUE_CHECKSUM_SIZE: u32 = 4;
+/// An upper bound for the decompressed size of one [`LogRecord::Decisions`].
+const MAX_DECISIONS_LENGTH: usize = 1 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LogRecord {
+    Prepare(Arc<Vote>),
+    /// Takes effect at once. A commit marker has a decision and no writes. A one-phase commit and a
+    /// heuristic decision have both. `Forget` has one write only.
+    Update {
+        decision: Option<Decision>,
+        writes: Vec<LockedKey>,
+    },
+    /// Bounds are transaction keys; see [`BranchId`].
+    Release(KeyRange),
+    /// Committed values and tombstones that the cleaner copied out of their records.
+    Rows(Vec<RelocatedRow>),
+    /// Decisions that the cleaner copied; see [`pack_decisions`].
+    Decisions(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The last record of a sealed segment.
+    Summary(SegmentSummary),
+}
+
+/// Everything that a prepared branch needs after a restart, except the bytes of its values.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vote {
+    pub id: BranchId,
+    pub time_unix_ms: i64,
+    #[serde(with = "serde_bytes")]
+    pub coordinator_context: Vec<u8>,
+    pub keys: Vec<LockedKey>,
+    pub ranges: Vec<KeyRange>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LockedKey {
+    pub key: Key,
+    pub access: Access,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Access {
+    Shared,
+    Exclusive,
+    Put { length: u32, replaced: Option<ReplacedValue> },
+    Delete { replaced: Option<ReplacedValue> },
+}
+
+/// The value that a write makes dead. It lets a replay update segment utilization without reading
+/// the index. It is only a hint: the cleaner decides liveness from the index.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReplacedValue {
+    pub segment: SegmentId,
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed,
+    RolledBack,
+    /// The rollback was the first that the node heard of the XID.
+    RolledBackUnknown,
+    ReadOnly,
+}
+
+impl Outcome {
+    /// The inverse of `outcome as u8`.
+    pub(crate) fn from_kind(kind: u8) -> Option<Self> {
+        [Self::Committed, Self::RolledBack, Self::RolledBackUnknown, Self::ReadOnly]
+            .get(usize::from(kind))
+            .copied()
+    }
+
+    pub fn to_state(self) -> BranchState {
+        match self {
+            Self::Committed => BranchState::Committed,
+            Self::RolledBack | Self::RolledBackUnknown => BranchState::RolledBack,
+            Self::ReadOnly => BranchState::ReadOnly,
+        }
+    }
+
+    pub(crate) fn describe(self) -> &'static str {
+        match self {
+            Self::Committed => "was committed",
+            Self::RolledBack | Self::RolledBackUnknown => "was rolled back",
+            Self::ReadOnly => "voted read-only",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub id: BranchId,
+    pub outcome: Outcome,
+    pub time_unix_s: u32,
+    /// The prepare record that this decides. `None` if there was none, or no copy of it is left.
+    pub prepare_sequence: Option<u64>,
+}
+
+impl Decision {
+    pub(crate) fn to_entry(&self, sequence: u64) -> Entry {
+        Entry {
+            version: sequence,
+            value: Value::Outcome { kind: self.outcome as u8, time: self.time_unix_s },
+        }
+    }
+}
+
+/// The value of a row in the heuristic key space.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HeuristicDetails {
+    pub reason: String,
+    pub time_unix_ms: i64,
+    #[serde(with = "serde_bytes")]
+    pub coordinator_context: Vec<u8>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelocatedRow {
+    pub key: Key,
+    /// The sequence number of the commit. For a tombstone it may be later.
+    pub version: u64,
+    /// `None` for a tombstone.
+    pub length: Option<u32>,
+}
+
+/// What the cleaner knows of a segment without reading it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentSummary {
+    /// No record with a lower sequence number overwrote, deleted or decided anything in the segment.
+    pub horizon: u64,
+    /// The highest sequence number of its contents, which gives their age.
+    pub newest_sequence: u64,
+    /// Bounds, inclusive, for the sequence numbers of its prepare records.
+    pub prepare_sequences: Option<(u64, u64)>,
+    /// Sealed segments only: the live bytes when it was written.
+    pub copied_bytes: u64,
+    /// Bytes of tombstones and released decisions, which only older copies elsewhere keep alive.
+    pub pinned_bytes: u64,
+    /// The highest sequence number among those.
+    pub pinned_sequence: u64,
+    /// Bytes of outcomes that were not released.
+    pub outcome_bytes: u64,
+    /// One of those outcomes, drawn at random. Once it is released, the others are presumed to be.
+    pub outcome_sample: Option<Decision>,
+}
+
+/// One write of a record, with the position of its value.
+pub struct Write<'a> {
+    pub key: &'a Key,
+    /// A tombstone, or the location of the value's checksum and the length of the value.
+    pub value: Value,
+    pub replaced: Option<ReplacedValue>,
+}
+
+fn advance_past_value(next_value: &mut Location, length: Option<u32>) -> Value {
+    let Some(length) = length else { return Value::Tombstone };
+    let Location { segment, offset } = *next_value;
+    next_value.offset = offset.saturating_add(length).saturating_add(VALUE_CHECKSUM_SIZE);
+    Value::Location { segment: segment.0, offset, length }
+}
+
+/// Lists the writes among `keys`, for a record whose payload starts at `payload`.
+pub fn list_writes(keys: &[LockedKey], mut payload: Location) -> impl Iterator<Item = Write<'_>> {
+    keys.iter().filter_map(move |LockedKey { key, access }| {
+        let (length, replaced) = match *access {
+            Access::Shared | Access::Exclusive => return None,
+            Access::Put { length, replaced } => (Some(length), replaced),
+            Access::Delete { replaced } => (None, replaced),
+        };
+        Some(Write { key, value: advance_past_value(&mut payload, length), replaced })
+    })
+}
+
+/// Lists the index entries of `rows`, for a record whose payload starts at `payload`.
+pub fn list_row_entries(rows: &[RelocatedRow], mut payload: Location) -> impl Iterator<Item = (&Key, Entry)> {
+    rows.iter().map(move |row| {
+        (&row.key, Entry { version: row.version, value: advance_past_value(&mut payload, row.length) })
+    })
+}
+
+pub fn get_payload_location(record: &Record<'_>) -> Location {
+    record.location.advance_by(record.get_payload_offset())
+}
+
+/// Decodes the metadata, and checks that the values that it lists fill the payload exactly.
+pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
+    let content: LogRecord = record.decode()?;
+    let mut has_empty_key = false;
+    let mut measure = |key: &Key, length: Option<u32>| {
+        has_empty_key |= key.is_empty();
+        length.map_or(0, |length| u64::from(length) + u64::from(VALUE_CHECKSUM_SIZE))
+    };
+    let mut measure_keys = |keys: &[LockedKey]| {
+        let get_length = |access| if let Access::Put { length, .. } = access { Some(length) } else { None };
+        keys.iter().map(|locked| measure(&locked.key, get_length(locked.access))).sum()
+    };
+    let expected_length: u64 = match &content {
+        LogRecord::Prepare(vote) => measure_keys(&vote.keys),
+        LogRecord::Update { writes, .. } => measure_keys(writes),
+        LogRecord::Rows(rows) => rows.iter().map(|row| measure(&row.key, row.length)).sum(),
+        LogRecord::Release(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => 0,
+    };
+    if has_empty_key {
+        return Err(record.to_error("record has a key without a key space"));
+    }
+    if expected_length != record.payload.len() as u64 {
+        return Err(record
+            .to_error(format!("payload has {} bytes, expected {expected_length}", record.payload.len())));
+    }
+    Ok(content)
+}
+
+pub fn compute_value_checksum(key: &[u8], value: &[u8]) -> [u8; VALUE_CHECKSUM_SIZE as usize] {
+    crc32c::crc32c_append(crc32c::crc32c(key), value).to_le_bytes()
+}
+
+/// Returns the value in `stored`, which starts with its checksum, unless it is damaged.
+pub fn verify_value<'a>(key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
+    stored
+        .split_first_chunk()
+        .filter(|(checksum, value)| **checksum == compute_value_checksum(key, value))
+        .map(|(_, value)| value)
+}
+
+/// The bytes that a row takes in a sealed segment, which is its share of the live data.
+pub(crate) fn get_row_size(key: &[u8], value_length: u32) -> i64 {
+    const ROW_OVERHEAD: i64 = 12;
+    key.len() as i64 + i64::from(value_length) + ROW_OVERHEAD
+}
+
+/// Compresses decisions with their sequence numbers. XIDs of one manager differ in a few bytes only.
+pub(crate) fn pack_decisions(decisions: &[(u64, Decision)]) -> Vec<u8> {
+    lz4_flex::block::compress_prepend_size(
+        &postcard::to_allocvec(decisions).expect("encoding into memory cannot fail"),
+    )
+}
+
+/// `record` only labels errors.
+pub fn unpack_decisions(packed: &[u8], record: &Record<'_>) -> Result<Vec<(u64, Decision)>, LogError> {
+    lz4_flex::block::uncompressed_size(packed)
+        .ok()
+        .filter(|(length, _)| *length <= MAX_DECISIONS_LENGTH)
+        .and_then(|(length, compressed)| lz4_flex::block::decompress(compressed, length).ok())
+        .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+        .ok_or_else(|| record.to_error("undecodable decisions"))
+}

@@ -1,0 +1,319 @@
+//! Opening a store: the checkpoint, then the log's tail, then the locks.
+
+use std::{
+    path::Path,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use tokio::time::Instant;
+use xalog_index::Index;
+use xalog_log::{
+    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
+    SegmentId, StoreId, create_log, file_system::ReadMode, metadata_file,
+};
+
+use crate::{
+    admission::Admission,
+    branches::{Heuristic, PreparedBranch},
+    checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, PublishedCheckpoint},
+    engine::Node,
+    error::StoreError,
+    keys::HEURISTIC_SPACE,
+    locks::{Acquisition, LockMode, LockTable},
+    options::EngineOptions,
+    queries::STALE_PROPERTY,
+    reads::{ReadFailure, read_stored_value},
+    rebuild::rebuild_state,
+    records::{Access, HeuristicDetails, LogRecord, decode_record, get_payload_location},
+    reserve::Reserve,
+    state::State,
+    status::RecoveryReport,
+};
+
+pub const LOG_DIRECTORY_NAME: &str = "log";
+pub const INDEX_DIRECTORY_NAME: &str = "index";
+
+/// Shared with whoever shows the progress of [`crate::Engine::open`].
+#[derive(Debug, Default)]
+pub struct RecoveryProgress {
+    pub(crate) is_rebuilding: AtomicBool,
+    pub(crate) completed_bytes: AtomicU64,
+    pub(crate) total_bytes: AtomicU64,
+}
+
+impl RecoveryProgress {
+    /// Whether the whole log is being read, because the index is missing or damaged.
+    pub fn is_rebuilding(&self) -> bool {
+        self.is_rebuilding.load(Ordering::Relaxed)
+    }
+
+    /// Bytes of the log that the rebuild has read.
+    pub fn get_completed_bytes(&self) -> u64 {
+        self.completed_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// Creates an empty store. The data directory may exist, but must not hold a store.
+pub fn create_store(environment: &Environment, data_directory: &Path) -> Result<StoreId, StoreError> {
+    Ok(create_log(environment, &data_directory.join(LOG_DIRECTORY_NAME))?)
+}
+
+pub(crate) struct RecoveredState {
+    pub state: State,
+    /// `None` after a rebuild.
+    pub checkpoint_position: Option<LogPosition>,
+    pub replayed_bytes: u64,
+}
+
+pub(crate) fn recover_node(
+    environment: Environment,
+    data_directory: &Path,
+    options: EngineOptions,
+    progress: &RecoveryProgress,
+) -> Result<Node, StoreError> {
+    let start_time = Instant::now();
+    let mut must_rebuild = false;
+    loop {
+        let log_options = LogOptions { segment_size: options.segment_size };
+        let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
+        let reserve = Reserve::open(&*environment.file_system, data_directory)?;
+        let has_reserve = reserve.get_length() > 0;
+        match assemble_node(&environment, data_directory, &options, progress, log, reserve, must_rebuild) {
+            Ok(mut node) => {
+                node.recovery_report.duration = start_time.elapsed();
+                return Ok(node);
+            }
+            Err(StoreError::IndexDamaged(reason)) if !must_rebuild => {
+                tracing::warn!(reason, "the index is damaged; rebuilding it from the log");
+                must_rebuild = true;
+            }
+            Err(error) if error.is_storage_full() && has_reserve => {
+                Reserve::open(&*environment.file_system, data_directory)?
+                    .release(&*environment.file_system)?;
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn assemble_node(
+    environment: &Environment,
+    data_directory: &Path,
+    options: &EngineOptions,
+    progress: &RecoveryProgress,
+    mut log: RecoveringLog,
+    reserve: Reserve,
+    must_rebuild: bool,
+) -> Result<Node, StoreError> {
+    let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
+    let checkpoint = if must_rebuild {
+        None
+    } else {
+        read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?
+    };
+    let RecoveredState { state, checkpoint_position, replayed_bytes } = match checkpoint {
+        Some(checkpoint) => replay_tail(environment, &index_directory, options, &mut log, checkpoint)?,
+        None => rebuild_state(environment, &index_directory, options, &mut log, progress)?,
+    };
+    // Every step that can fail precedes the start of the log's threads.
+    let (locks, admission) = restore_locks(&state)?;
+    restore_heuristics(&state, log.get_directory())?;
+    let log = log.start()?;
+    let stale_reason =
+        log.get_manifest().properties.get(STALE_PROPERTY).cloned().map_or_else(OnceLock::new, OnceLock::from);
+    let published = PublishedCheckpoint {
+        position: checkpoint_position,
+        log_bytes: 0,
+        file_length: 0,
+        time: Instant::now(),
+        released: state.released.read().clone(),
+        _index_pin: state.index.pin_state(),
+    };
+    Ok(Node {
+        environment: environment.clone(),
+        options: options.clone(),
+        index_directory,
+        log,
+        state,
+        locks,
+        admission,
+        reserve,
+        checkpointer: Checkpointer::new(published),
+        cleaner: Default::default(),
+        counters: Default::default(),
+        recovery_report: RecoveryReport {
+            replayed_bytes,
+            was_rebuilt: progress.is_rebuilding(),
+            duration: Default::default(),
+        },
+        stale_reason,
+        last_forget_sequence: AtomicU64::new(0),
+        read_count: AtomicU64::new(0),
+        lifetime: Default::default(),
+    })
+}
+
+/// Returns a checkpoint that is consistent with the manifest, or `None` if there is no checkpoint.
+fn read_checkpoint(
+    environment: &Environment,
+    index_directory: &Path,
+    manifest: &Manifest,
+) -> Result<Option<Checkpoint>, StoreError> {
+    let path = index_directory.join(CHECKPOINT_FILE_NAME);
+    let checkpoint: Checkpoint = match metadata_file::read(&*environment.file_system, &path) {
+        Ok(Some(checkpoint)) => checkpoint,
+        Ok(None) => return Ok(None),
+        Err(error @ LogError::NewerFormat { .. }) => return Err(error.into()),
+        Err(error) => return Err(StoreError::IndexDamaged(error.to_string())),
+    };
+    // After a process crash it may be named only in the page cache, yet it permits deletions.
+    environment.file_system.sync_directory(index_directory).with_path("sync", index_directory)?;
+    if checkpoint.store_id != manifest.store_id {
+        return Err(StoreError::IndexDamaged(format!(
+            "{} belongs to store {}",
+            path.display(),
+            checkpoint.store_id
+        )));
+    }
+    let was_listed = |segment: &SegmentId| {
+        segment.get_number()
+            < if segment.is_head() { manifest.next_head_number } else { manifest.next_sealed_number }
+    };
+    let known_segments = checkpoint.segments.segments.keys().copied();
+    // A checkpoint that is ahead of the log is evidence of lost records, which a rebuild would hide.
+    if !manifest.contains_point(checkpoint.incarnation, checkpoint.position.sequence, u64::MAX)
+        || !known_segments.clone().all(|segment| was_listed(&segment))
+    {
+        let reason = format!(
+            "the checkpoint at record {} is newer than the log, so the log has lost records",
+            checkpoint.position.sequence
+        );
+        return Err(LogError::from_corruption(&path, 0u64, reason).into());
+    }
+    let tail = (checkpoint.position.batch.segment.get_number()..manifest.next_head_number)
+        .map(SegmentId::from_head_number);
+    match known_segments.chain(tail).find(|segment| !manifest.segments.contains_key(segment)) {
+        Some(segment) => Err(StoreError::IndexDamaged(format!(
+            "{} is outdated: {segment} has been cleaned since",
+            path.display()
+        ))),
+        None => Ok(Some(checkpoint)),
+    }
+}
+
+fn replay_tail(
+    environment: &Environment,
+    index_directory: &Path,
+    options: &EngineOptions,
+    log: &mut RecoveringLog,
+    checkpoint: Checkpoint,
+) -> Result<RecoveredState, StoreError> {
+    let Checkpoint { position, index, mut segments, released, prepared, .. } = checkpoint;
+    // A sealed segment that the checkpoint does not know is the output of an unfinished pass. Its
+    // victims are still listed, and the index points only at them.
+    let manifest = log.get_directory().get_manifest();
+    segments.retired.retain(|segment| manifest.segments.contains_key(segment));
+    let is_unfinished = |segment: &SegmentId| {
+        !segment.is_head() && !segments.segments.contains_key(segment) && !segments.retired.contains(segment)
+    };
+    let unfinished_outputs: Vec<SegmentId> =
+        manifest.segments.keys().copied().filter(is_unfinished).collect();
+    segments.retired.extend(unfinished_outputs);
+
+    let index =
+        Index::open(environment.file_system.clone(), index_directory, options.to_index_options(), index)?;
+    let state = State::new(index, segments, released, prepared);
+    let end = log.replay(Some(position), |record| replay_record(&state, &record))?;
+    Ok(RecoveredState { state, checkpoint_position: Some(position), replayed_bytes: end.replayed_bytes })
+}
+
+fn replay_record(state: &State, record: &Record<'_>) -> Result<(), StoreError> {
+    let content = decode_record(record)?;
+    let mut shard = match &content {
+        LogRecord::Prepare(vote) => state.branches.lock_shard(&vote.id),
+        LogRecord::Update { decision: Some(decision), .. } => state.branches.lock_shard(&decision.id),
+        _ => state.branches.lock_each_shard().next().expect("there are shards"),
+    };
+    shard.usage_changes.add_record(record.location.segment, record.sequence);
+    match content {
+        LogRecord::Prepare(vote) => {
+            state.apply_prepare(&mut shard, PreparedBranch::from_record(vote, record))
+        }
+        LogRecord::Update { decision, writes } => {
+            state.apply_writes(&mut shard, &writes, get_payload_location(record), record.sequence);
+            if let Some(decision) = decision
+                && state.apply_decision(&mut shard, &decision, record.sequence).map(|branch| branch.sequence)
+                    != decision.prepare_sequence
+            {
+                let reason = format!(
+                    "record {} decides branch {}, which the checkpoint lacks",
+                    record.sequence, decision.id
+                );
+                return Err(StoreError::IndexDamaged(reason));
+            }
+        }
+        LogRecord::Release(range) => state.apply_release(range),
+        LogRecord::Rows(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => {
+            return Err(record.to_error("cleaner record in a head segment").into());
+        }
+    }
+    Ok(())
+}
+
+/// No limit applies here. The branches held these locks together before, so none can conflict.
+fn restore_locks(state: &State) -> Result<(LockTable, Admission), StoreError> {
+    let (locks, admission) = (LockTable::default(), Admission::default());
+    for shard in state.branches.lock_each_shard() {
+        for PreparedBranch { vote, .. } in shard.prepared.values() {
+            let has_keys = vote.keys.iter().all(|locked| {
+                let mode =
+                    if let Access::Shared = locked.access { LockMode::Shared } else { LockMode::Exclusive };
+                matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
+            });
+            let has_ranges = vote
+                .ranges
+                .iter()
+                .all(|range| range.start < range.end && locks.try_acquire_range(range, &vote.id).is_ok());
+            if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
+                return Err(StoreError::IndexDamaged(format!(
+                    "the locks of branch {} conflict with another branch's",
+                    vote.id
+                )));
+            }
+        }
+    }
+    Ok((locks, admission))
+}
+
+fn restore_heuristics(state: &State, directory: &LogDirectory) -> Result<(), StoreError> {
+    for (key, entry) in
+        state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
+    {
+        let (id, outcome) = Heuristic::parse_row_key(&key)
+            .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
+        let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {
+            Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
+            Err(ReadFailure::DamagedValue(error)) => {
+                HeuristicDetails { reason: error.to_string(), ..Default::default() }
+            }
+            Err(_) => {
+                return Err(StoreError::IndexDamaged(format!(
+                    "the heuristic decision of {id} is in a removed segment"
+                )));
+            }
+        };
+        state
+            .branches
+            .lock_shard(&id)
+            .heuristics
+            .insert(id.clone(), Heuristic { outcome, sequence: entry.version, details });
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! A file that holds disk space for checkpoints, cleaning and decisions on a full volume.
+//!
+//! It is deleted only when a write has failed for lack of space. If it were deleted as soon as
+//! space ran low, whatever is filling the volume would take it too.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+};
+
+use xalog_log::{IoContext, LogError, file_system::FileSystem};
+
+const RESERVE_FILE_NAME: &str = "reserve";
+
+pub struct Reserve {
+    path: PathBuf,
+    length: AtomicU64,
+    is_release_requested: AtomicBool,
+}
+
+impl Reserve {
+    pub fn open(file_system: &dyn FileSystem, data_directory: &Path) -> Result<Self, LogError> {
+        let path = data_directory.join(RESERVE_FILE_NAME);
+        let length = match file_system.open_for_reading(&path).and_then(|file| file.get_length()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            result => result.with_path("open", &path)?,
+        };
+        Ok(Self { path, length: AtomicU64::new(length), is_release_requested: AtomicBool::new(false) })
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.length.load(Ordering::Relaxed)
+    }
+
+    pub fn request_release(&self) {
+        self.is_release_requested.store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_release_request(&self) -> bool {
+        self.is_release_requested.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn release(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
+        if self.length.swap(0, Ordering::Relaxed) == 0 {
+            return Ok(());
+        }
+        tracing::warn!(path = %self.path.display(), "the volume is full; using the reserve");
+        file_system.remove_file(&self.path).with_path("delete", &self.path)?;
+        // A journalling file system reuses freed blocks only after the deletion is committed.
+        let directory = self.path.parent().expect("a file path has a parent");
+        file_system.sync_directory(directory).with_path("sync", directory)
+    }
+
+    pub fn grow_to(&self, file_system: &dyn FileSystem, length: u64) -> Result<(), LogError> {
+        let file = if self.get_length() == 0 {
+            file_system.create_file(&self.path)
+        } else {
+            file_system.open_for_writing(&self.path)
+        };
+        let file = file.with_path("open", &self.path)?;
+        let result = file.allocate(length).with_path("allocate", &self.path);
+        // A failed allocation may still have extended the file.
+        self.length.store(file.get_length().with_path("read", &self.path)?, Ordering::Relaxed);
+        result
+    }
+}

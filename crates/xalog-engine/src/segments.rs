@@ -1,0 +1,122 @@
+//! Per-segment utilization. It only guides the choice of victims, so it may be slightly off.
+
+use std::collections::BTreeMap;
+
+use foldhash::fast::FixedState;
+use serde::{Deserialize, Serialize};
+use xalog_log::SegmentId;
+
+use crate::{branches::AllShards, records::SegmentSummary};
+
+const MAX_FORWARDING_COUNT: usize = 8192;
+
+#[derive(Default)]
+struct UsageChange {
+    live_bytes: i64,
+    /// The first and last records appended to the segment.
+    sequences: Option<(u64, u64)>,
+}
+
+pub fn extend_bounds(bounds: &mut Option<(u64, u64)>, sequence: u64) {
+    let (first, last) = bounds.unwrap_or((sequence, sequence));
+    *bounds = Some((first.min(sequence), last.max(sequence)));
+}
+
+/// Changes that are not in the [`SegmentTable`] yet.
+#[derive(Default)]
+pub struct UsageChanges(std::collections::HashMap<SegmentId, UsageChange, FixedState>);
+
+impl UsageChanges {
+    pub fn add_record(&mut self, head: SegmentId, sequence: u64) {
+        extend_bounds(&mut self.0.entry(head).or_default().sequences, sequence);
+    }
+
+    pub fn add_live_bytes(&mut self, segment: SegmentId, byte_count: i64) {
+        self.0.entry(segment).or_default().live_bytes += byte_count;
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Availability {
+    #[default]
+    Cleanable,
+    /// It is a victim or the output of a running pass.
+    Busy,
+    /// The cleaner could not parse it, so it stays as it is.
+    Damaged,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SegmentUsage {
+    /// Committed values that the index points at, and prepare records that are in doubt.
+    pub live_bytes: i64,
+    pub summary: SegmentSummary,
+    #[serde(skip)]
+    pub availability: Availability,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SegmentTable {
+    /// Every segment that has records and is not retired.
+    pub segments: BTreeMap<SegmentId, SegmentUsage>,
+    /// Victims whose survivors are relocated. The next checkpoint permits their removal.
+    pub retired: Vec<SegmentId>,
+    /// Maps recent victims to their outputs. A branch that read a value before it was relocated
+    /// still names the victim when it commits.
+    forwarding: BTreeMap<SegmentId, SegmentId>,
+}
+
+impl SegmentTable {
+    pub fn add_head_record(&mut self, head: SegmentId, sequence: u64) {
+        let summary = &mut self.segments.entry(head).or_default().summary;
+        extend_bounds(&mut summary.prepare_sequences, sequence);
+        (summary.horizon, summary.newest_sequence) =
+            summary.prepare_sequences.expect("the bounds were just set");
+    }
+
+    pub fn add_live_bytes(&mut self, mut segment: SegmentId, byte_count: i64) {
+        // An output is newer than its victims, so the chain ends.
+        loop {
+            if let Some(usage) = self.segments.get_mut(&segment) {
+                usage.live_bytes += byte_count;
+                return;
+            }
+            let Some(output) = self
+                .forwarding
+                .get(&segment)
+                .filter(|output| !output.is_head() && (segment.is_head() || **output > segment))
+            else {
+                return;
+            };
+            segment = *output;
+        }
+    }
+
+    pub fn collect_changes(&mut self, shards: &mut AllShards<'_>) {
+        // A segment may be new in one shard's changes and already have dead bytes in another's.
+        for (head, change) in shards.iter().flat_map(|shard| &shard.usage_changes.0) {
+            if let Some((first, last)) = change.sequences {
+                self.add_head_record(*head, first);
+                self.add_head_record(*head, last);
+            }
+        }
+        for (segment, change) in shards.iter_mut().flat_map(|shard| shard.usage_changes.0.drain()) {
+            self.add_live_bytes(segment, change.live_bytes);
+        }
+    }
+
+    pub fn retire_segment(&mut self, victim: SegmentId, output: Option<SegmentId>) {
+        self.segments.remove(&victim);
+        self.retired.push(victim);
+        self.forwarding.extend(output.map(|output| (victim, output)));
+        if self.forwarding.len() > MAX_FORWARDING_COUNT {
+            let mut outputs: Vec<SegmentId> = self.forwarding.values().copied().collect();
+            let median = *outputs.select_nth_unstable(MAX_FORWARDING_COUNT / 2).1;
+            self.forwarding.retain(|_, output| *output > median);
+        }
+    }
+
+    pub fn set_availability(&mut self, segment: SegmentId, availability: Availability) {
+        self.segments.entry(segment).and_modify(|usage| usage.availability = availability);
+    }
+}

@@ -1,0 +1,79 @@
+//! The state that is derived from the log, and the effect of each record on it. Requests and
+//! replay apply records through the same functions.
+
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use xalog_index::{Entry, Index, Key, Value};
+use xalog_log::{Location, SegmentId};
+
+use crate::{
+    branches::{BranchShard, BranchTable, PreparedBranch},
+    keys::KeyRange,
+    records::{Decision, LockedKey, Outcome, get_row_size, list_writes},
+    released::ReleasedRanges,
+    segments::SegmentTable,
+};
+
+pub struct State {
+    pub index: Index,
+    pub branches: BranchTable,
+    pub segments: Mutex<SegmentTable>,
+    /// Written only while every branch shard is locked.
+    pub released: RwLock<Arc<ReleasedRanges>>,
+}
+
+impl State {
+    pub fn new(
+        index: Index,
+        segments: SegmentTable,
+        released: Arc<ReleasedRanges>,
+        prepared: Vec<PreparedBranch>,
+    ) -> Self {
+        let branches = BranchTable::default();
+        for branch in prepared {
+            branches.lock_shard(&branch.vote.id).prepared.insert(branch.vote.id.clone(), branch);
+        }
+        Self { index, branches, segments: Mutex::new(segments), released: RwLock::new(released) }
+    }
+
+    pub fn apply_prepare(&self, shard: &mut BranchShard, branch: PreparedBranch) {
+        shard.usage_changes.add_live_bytes(branch.location.segment, branch.record_length.into());
+        shard.prepared.insert(branch.vote.id.clone(), branch);
+    }
+
+    /// Returns the prepared branch that it decides, whose locks the caller releases.
+    pub fn apply_decision(
+        &self,
+        shard: &mut BranchShard,
+        decision: &Decision,
+        sequence: u64,
+    ) -> Option<PreparedBranch> {
+        self.index.insert(Key::from(decision.id.as_key()), decision.to_entry(sequence));
+        let branch = decision.prepare_sequence.and_then(|_| shard.prepared.remove(&decision.id))?;
+        shard.usage_changes.add_live_bytes(branch.location.segment, -i64::from(branch.record_length));
+        if decision.outcome == Outcome::Committed {
+            self.apply_writes(shard, &branch.vote.keys, branch.get_payload_location(), sequence);
+        }
+        Some(branch)
+    }
+
+    /// Points the index at the values in the record whose payload starts at `payload`.
+    pub fn apply_writes(&self, shard: &mut BranchShard, keys: &[LockedKey], payload: Location, version: u64) {
+        for write in list_writes(keys, payload) {
+            if let Value::Location { segment, length, .. } = write.value {
+                shard.usage_changes.add_live_bytes(SegmentId(segment), get_row_size(write.key, length));
+            }
+            if let Some(replaced) = write.replaced {
+                shard
+                    .usage_changes
+                    .add_live_bytes(replaced.segment, -get_row_size(write.key, replaced.length));
+            }
+            self.index.insert(write.key.clone(), Entry { version, value: write.value });
+        }
+    }
+
+    pub fn apply_release(&self, range: KeyRange) {
+        Arc::make_mut(&mut self.released.write()).insert(range);
+    }
+}

@@ -1,0 +1,374 @@
+//! What an operator can see of a running engine.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use xalog_index::{IndexStatistics, Key};
+use xalog_log::{LogStatistics, StoreId};
+use xalog_proto::{BranchState, Xid};
+
+use crate::{
+    branch_id::BranchId,
+    cleaner::measure_space,
+    engine::Node,
+    keys::{KeyRange, to_user_key},
+    records::{Access, LockedKey, Outcome},
+    released::OutcomeFilter,
+    segments::Availability,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryReport {
+    pub duration: Duration,
+    pub replayed_bytes: u64,
+    pub was_rebuilt: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    lock_wait_count: AtomicU64,
+    lock_conflict_count: AtomicU64,
+    damaged_read_count: AtomicU64,
+    throttle_count: AtomicU64,
+    checkpoint_count: AtomicU64,
+    checkpoint_written_bytes: AtomicU64,
+    cleaned_segment_count: AtomicU64,
+    cleaner_written_bytes: AtomicU64,
+}
+
+impl Counters {
+    pub fn add_lock_wait(&self) {
+        self.lock_wait_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_lock_conflict(&self) {
+        self.lock_conflict_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_damaged_read(&self) {
+        self.damaged_read_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_throttle(&self) {
+        self.throttle_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_checkpoint(&self, file_length: usize) {
+        self.checkpoint_count.fetch_add(1, Ordering::Relaxed);
+        self.checkpoint_written_bytes.fetch_add(file_length as u64, Ordering::Relaxed);
+    }
+
+    pub fn add_cleaned_segments(&self, count: usize) {
+        self.cleaned_segment_count.fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    pub fn add_cleaner_output(&self, length: u32) {
+        self.cleaner_written_bytes.fetch_add(length.into(), Ordering::Relaxed);
+    }
+}
+
+/// Counts and written bytes are since the engine was opened.
+#[derive(Clone, Debug)]
+pub struct EngineStatus {
+    pub store_id: StoreId,
+    pub incarnation: u64,
+    pub durable_sequence: u64,
+    pub stale_reason: Option<String>,
+    pub recovery: RecoveryReport,
+
+    pub active_count: u64,
+    pub in_doubt_count: u64,
+    pub oldest_in_doubt_age: Option<Duration>,
+    pub heuristic_count: u64,
+    pub committed_count: u64,
+    pub rolled_back_count: u64,
+    pub read_only_count: u64,
+    pub released_range_count: u64,
+    pub branch_memory_bytes: u64,
+    pub lock_wait_count: u64,
+    pub lock_conflict_count: u64,
+
+    /// Every segment file, including spares and those that await removal or reuse.
+    pub log_bytes: u64,
+    /// An estimate of the values, in-doubt prepare records and retained outcomes in the log.
+    pub live_bytes: u64,
+    /// Tombstones and released decisions that cannot be dropped yet.
+    pub pinned_bytes: u64,
+    pub segment_count: u64,
+    pub damaged_segment_count: u64,
+    pub damaged_read_count: u64,
+    pub available_bytes: u64,
+    pub reserve_bytes: u64,
+    pub is_storage_full: bool,
+
+    pub checkpoint_count: u64,
+    pub checkpoint_sequence: u64,
+    pub checkpoint_written_bytes: u64,
+    /// What a restart would replay now.
+    pub replay_bytes: u64,
+    pub cleaned_segment_count: u64,
+    pub cleaner_written_bytes: u64,
+    pub is_throttled: bool,
+    pub throttle_count: u64,
+    pub log: LogStatistics,
+    pub index: IndexStatistics,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LockTarget {
+    Key(Vec<u8>),
+    /// An empty `end` means no upper bound.
+    Range {
+        start: Vec<u8>,
+        end: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct LockSummary {
+    pub target: LockTarget,
+    /// `shared`, `exclusive`, `put` or `delete`.
+    pub access: &'static str,
+    /// Other requests that wait for the key, or for a key in the range.
+    pub waiter_count: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct BranchSummary {
+    pub xid: Xid,
+    /// Committed or rolled back for a heuristic decision that is not forgotten.
+    pub state: BranchState,
+    /// Since it started, was prepared or was decided, according to its state.
+    pub age: Duration,
+    /// Unknown after a restart.
+    pub client: Option<Arc<str>>,
+    pub heuristic_reason: Option<String>,
+    pub lock_count: usize,
+    pub write_count: usize,
+    /// Over all of its locks, listed or not.
+    pub waiter_count: usize,
+    /// The key that an active branch is waiting for.
+    pub awaited_key: Option<Vec<u8>>,
+    pub locks: Vec<LockSummary>,
+}
+
+/// The owners of the waiting requests, by key.
+type Waiters = BTreeMap<Key, Vec<BranchId>>;
+
+impl BranchSummary {
+    fn new(id: &BranchId, state: BranchState, age: Duration, client: Option<Arc<str>>) -> Self {
+        Self {
+            xid: id.to_xid(),
+            state,
+            age,
+            client,
+            heuristic_reason: None,
+            lock_count: 0,
+            write_count: 0,
+            waiter_count: 0,
+            awaited_key: None,
+            locks: Vec::new(),
+        }
+    }
+
+    fn add_lock(
+        &mut self,
+        lock_limit: usize,
+        access: &'static str,
+        waiter_count: usize,
+        get_target: impl FnOnce() -> LockTarget,
+    ) {
+        self.lock_count += 1;
+        self.waiter_count += waiter_count;
+        if self.locks.len() < lock_limit {
+            self.locks.push(LockSummary { target: get_target(), access, waiter_count });
+        }
+    }
+
+    fn add_locks(
+        &mut self,
+        id: &BranchId,
+        keys: impl Iterator<Item = impl std::borrow::Borrow<LockedKey>>,
+        ranges: &[KeyRange],
+        waiters: &Waiters,
+        lock_limit: usize,
+    ) {
+        for locked in keys {
+            let LockedKey { key, access } = locked.borrow();
+            let key_waiters = waiters.get(key).map_or(&[][..], Vec::as_slice);
+            if key_waiters.contains(id) {
+                self.awaited_key = Some(to_user_key(key).to_vec());
+                continue;
+            }
+            self.write_count += usize::from(matches!(access, Access::Put { .. } | Access::Delete { .. }));
+            let access = match access {
+                Access::Shared => "shared",
+                Access::Exclusive => "exclusive",
+                Access::Put { .. } => "put",
+                Access::Delete { .. } => "delete",
+            };
+            self.add_lock(lock_limit, access, key_waiters.len(), || {
+                LockTarget::Key(to_user_key(key).to_vec())
+            });
+        }
+        for KeyRange { start, end } in ranges {
+            let waiter_count = waiters
+                .range::<Key, _>(start..end)
+                .flat_map(|(_, owners)| owners)
+                .filter(|owner| *owner != id)
+                .count();
+            self.add_lock(lock_limit, "shared", waiter_count, || LockTarget::Range {
+                start: to_user_key(start).to_vec(),
+                end: to_user_key(end).to_vec(),
+            });
+        }
+    }
+}
+
+impl Node {
+    fn get_age(&self, time_unix_ms: i64) -> Duration {
+        Duration::from_millis(
+            self.environment.scheduler.get_unix_time_ms().saturating_sub(time_unix_ms).max(0) as u64,
+        )
+    }
+
+    pub fn get_status(&self) -> EngineStatus {
+        let (mut active_count, mut in_doubt_count, mut heuristic_count, mut outcome_counts) =
+            (0, 0, 0, [0; 4]);
+        let mut oldest_prepare_time = None;
+        for shard in self.state.branches.lock_each_shard() {
+            active_count += shard.active.len() as u64;
+            in_doubt_count += shard.prepared.len() as u64;
+            heuristic_count += shard.heuristics.len() as u64;
+            outcome_counts.iter_mut().zip(shard.outcome_counts).for_each(|(total, count)| *total += count);
+            oldest_prepare_time = shard
+                .prepared
+                .values()
+                .map(|branch| branch.vote.time_unix_ms)
+                .chain(oldest_prepare_time)
+                .min();
+        }
+        let filter = OutcomeFilter {
+            released: self.state.released.read().clone(),
+            expiry_unix_s: self.get_outcome_expiry(),
+        };
+        let manifest = self.log.get_manifest();
+        let (space, damaged_segment_count) = {
+            let mut shards = self.state.branches.lock_all_shards();
+            let mut table = self.state.segments.lock();
+            table.collect_changes(&mut shards);
+            drop(shards);
+            let damaged_count =
+                table.segments.values().filter(|usage| usage.availability == Availability::Damaged).count();
+            (measure_space(&table, &manifest, &filter), damaged_count as u64)
+        };
+        let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let counters = &self.counters;
+        EngineStatus {
+            store_id: self.log.get_store_id(),
+            incarnation: self.log.get_incarnation(),
+            durable_sequence: self.log.get_durable_sequence(),
+            stale_reason: self.stale_reason.get().cloned(),
+            recovery: self.recovery_report.clone(),
+            active_count,
+            in_doubt_count,
+            oldest_in_doubt_age: oldest_prepare_time.map(|time| self.get_age(time)),
+            heuristic_count,
+            committed_count: outcome_counts[Outcome::Committed as usize],
+            rolled_back_count: outcome_counts[Outcome::RolledBack as usize]
+                + outcome_counts[Outcome::RolledBackUnknown as usize],
+            read_only_count: outcome_counts[Outcome::ReadOnly as usize],
+            released_range_count: filter.released.get_range_count() as u64,
+            branch_memory_bytes: self.admission.memory_bytes.load(Ordering::Relaxed) as u64,
+            lock_wait_count: load(&counters.lock_wait_count),
+            lock_conflict_count: load(&counters.lock_conflict_count),
+            log_bytes: manifest.segments.values().map(|length| u64::from(*length)).sum::<u64>()
+                + self.log.get_recyclable_bytes(),
+            live_bytes: space.live_bytes,
+            pinned_bytes: space.pinned_bytes,
+            segment_count: manifest.segments.len() as u64,
+            damaged_segment_count,
+            damaged_read_count: load(&counters.damaged_read_count),
+            available_bytes: load(&self.admission.available_bytes),
+            reserve_bytes: self.reserve.get_length(),
+            is_storage_full: self.check_storage(true).is_err(),
+            checkpoint_count: load(&counters.checkpoint_count),
+            checkpoint_sequence: self
+                .checkpointer
+                .get_published()
+                .position
+                .map_or(0, |position| position.sequence),
+            checkpoint_written_bytes: load(&counters.checkpoint_written_bytes),
+            replay_bytes: self.get_replay_bytes(),
+            cleaned_segment_count: load(&counters.cleaned_segment_count),
+            cleaner_written_bytes: load(&counters.cleaner_written_bytes),
+            is_throttled: self.is_throttled(),
+            throttle_count: load(&counters.throttle_count),
+            log: self.log.get_statistics(),
+            index: self.state.index.get_statistics(),
+        }
+    }
+
+    pub fn list_branches(&self, limit: usize, lock_limit: usize) -> Vec<BranchSummary> {
+        let mut waiters = Waiters::new();
+        for (key, owner) in self.locks.list_waiters() {
+            waiters.entry(key).or_default().push(owner);
+        }
+        let mut summaries = Vec::new();
+        for shard in self.state.branches.lock_each_shard() {
+            let active: Vec<_> = shard.active.values().cloned().collect();
+            let prepared: Vec<_> = shard.prepared.values().cloned().collect();
+            for (id, heuristic) in &shard.heuristics {
+                let summary = BranchSummary::new(
+                    id,
+                    heuristic.outcome.to_state(),
+                    self.get_age(heuristic.details.time_unix_ms),
+                    None,
+                );
+                summaries.push(BranchSummary {
+                    heuristic_reason: Some(heuristic.details.reason.clone()),
+                    ..summary
+                });
+            }
+            drop(shard);
+            for branch in active {
+                let mut summary = BranchSummary::new(
+                    &branch.id,
+                    BranchState::Active,
+                    branch.start_time.elapsed(),
+                    Some(branch.client.clone()),
+                );
+                let workspace = branch.workspace.lock();
+                summary.awaited_key = workspace.range_wait_key.as_ref().map(|key| to_user_key(key).to_vec());
+                summary.add_locks(
+                    &branch.id,
+                    workspace.list_locked_keys(),
+                    &workspace.ranges,
+                    &waiters,
+                    lock_limit,
+                );
+                summaries.push(summary);
+            }
+            for branch in prepared {
+                let vote = branch.vote;
+                let mut summary = BranchSummary::new(
+                    &vote.id,
+                    BranchState::Prepared,
+                    self.get_age(vote.time_unix_ms),
+                    branch.client,
+                );
+                summary.add_locks(&vote.id, vote.keys.iter(), &vote.ranges, &waiters, lock_limit);
+                summaries.push(summary);
+            }
+            summaries.sort_by_key(|summary| std::cmp::Reverse(summary.age));
+            summaries.truncate(limit);
+        }
+        summaries
+    }
+}

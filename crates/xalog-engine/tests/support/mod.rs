@@ -1,0 +1,195 @@
+//! An engine on the simulated disk, with one method for each request.
+#![allow(dead_code, reason = "each test binary uses a part")]
+
+use std::{path::Path, sync::Arc};
+
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_proto::{operation::Kind, *};
+
+pub const DATA_DIRECTORY: &str = "/data";
+
+pub fn to_xid(name: &str) -> Option<Xid> {
+    Some(Xid { format_id: 1, global_transaction_id: name.into(), branch_qualifier: Vec::new() })
+}
+
+pub fn get(key: &str) -> Operation {
+    Operation { kind: Some(Kind::Get(Get { key: key.into(), for_update: false })) }
+}
+
+pub fn put(key: &str, value: impl Into<Vec<u8>>) -> Operation {
+    Operation { kind: Some(Kind::Put(Put { key: key.into(), value: value.into() })) }
+}
+
+pub fn delete(key: &str) -> Operation {
+    Operation { kind: Some(Kind::Delete(Delete { key: key.into() })) }
+}
+
+pub fn scan(start_key: &str, end_key: &str, limit: u32) -> Operation {
+    Operation { kind: Some(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit })) }
+}
+
+pub fn get_code<T: std::fmt::Debug>(result: Result<T, Error>) -> ErrorCode {
+    result.unwrap_err().code()
+}
+
+pub fn get_small_options() -> EngineOptions {
+    EngineOptions {
+        segment_size: 64 << 10,
+        index_table_size: 32 << 10,
+        cache_size: 1 << 20,
+        rebuild_memory_bytes: 256 << 10,
+        ..EngineOptions::default()
+    }
+}
+
+macro_rules! call {
+    ($node:expr, $variant:ident, $request:expr) => {
+        match $node.engine.handle_durably(Request::$variant($request), &"test".into()).await.unwrap() {
+            Response::$variant(response) => Ok(response),
+            Response::Error(error) => Err(error),
+            other => panic!("unexpected response {other:?}"),
+        }
+    };
+}
+
+#[derive(Clone)]
+pub struct TestNode {
+    pub engine: Engine,
+    pub disk: Arc<SimulatedDisk>,
+    pub scheduler: Arc<SimulatedScheduler>,
+    options: EngineOptions,
+}
+
+impl TestNode {
+    pub fn create(options: EngineOptions) -> Self {
+        let disk = Arc::new(SimulatedDisk::new(1));
+        create_store(&SimulatedScheduler::new(1).create_environment(&disk), Path::new(DATA_DIRECTORY))
+            .unwrap();
+        Self::open(disk, options)
+    }
+
+    pub fn open(disk: Arc<SimulatedDisk>, options: EngineOptions) -> Self {
+        let scheduler = SimulatedScheduler::new(disk.get_crash_count());
+        let environment = scheduler.create_environment(&disk);
+        let engine = Engine::open(
+            environment,
+            Path::new(DATA_DIRECTORY),
+            options.clone(),
+            &RecoveryProgress::default(),
+        )
+        .unwrap();
+        Self { engine, disk, scheduler, options }
+    }
+
+    pub async fn lose_power(self) -> Self {
+        self.disk.lose_power();
+        self.engine.close().await;
+        Self::open(self.disk, self.options)
+    }
+
+    /// Restarts with everything but `log/` deleted.
+    pub async fn rebuild(self) -> Self {
+        self.disk.lose_power();
+        self.engine.close().await;
+        self.disk.list_files("/data/index").iter().for_each(|path| self.disk.delete_file(path));
+        let node = Self::open(self.disk, self.options);
+        assert!(node.engine.get_status().recovery.was_rebuilt);
+        node
+    }
+
+    pub async fn execute(&self, request: ExecuteRequest) -> Result<ExecuteResponse, Error> {
+        call!(self, Execute, request)
+    }
+
+    /// Starts a branch that does not wait for locks.
+    pub async fn start(
+        &self,
+        name: &str,
+        operations: Vec<Operation>,
+        completion: Completion,
+    ) -> Result<ExecuteResponse, Error> {
+        self.start_waiting(name, operations, completion, 0).await
+    }
+
+    pub async fn start_waiting(
+        &self,
+        name: &str,
+        operations: Vec<Operation>,
+        completion: Completion,
+        lock_timeout_ms: u32,
+    ) -> Result<ExecuteResponse, Error> {
+        let (completion, lock_timeout_ms) = (completion.into(), Some(lock_timeout_ms));
+        self.execute(ExecuteRequest {
+            xid: to_xid(name),
+            operations,
+            completion,
+            lock_timeout_ms,
+            ..Default::default()
+        })
+        .await
+    }
+
+    pub async fn prepare(&self, name: &str, branch_token: &[u8]) -> Result<BranchState, Error> {
+        let request =
+            PrepareRequest { xid: to_xid(name), branch_token: branch_token.into(), ..Default::default() };
+        call!(self, Prepare, request).map(|response| response.state())
+    }
+
+    pub async fn commit(&self, name: &str) -> Result<CommitResponse, Error> {
+        call!(self, Commit, CommitRequest { xid: to_xid(name), heuristic_reason: None })
+    }
+
+    pub async fn roll_back(
+        &self,
+        name: &str,
+        heuristic_reason: Option<&str>,
+    ) -> Result<RollbackResponse, Error> {
+        call!(
+            self,
+            Rollback,
+            RollbackRequest { xid: to_xid(name), heuristic_reason: heuristic_reason.map(Into::into) }
+        )
+    }
+
+    pub async fn forget(&self, name: &str) -> Result<ForgetResponse, Error> {
+        call!(self, Forget, ForgetRequest { xid: to_xid(name) })
+    }
+
+    pub async fn release(&self, start_id: &str, end_id: &str) -> Result<ReleaseOutcomesResponse, Error> {
+        call!(
+            self,
+            ReleaseOutcomes,
+            ReleaseOutcomesRequest { format_id: 1, start_id: start_id.into(), end_id: end_id.into() }
+        )
+    }
+
+    pub async fn recover(&self, page_size: u32, page_token: Vec<u8>) -> RecoverResponse {
+        call!(self, Recover, RecoverRequest { page_size, page_token }).unwrap()
+    }
+
+    pub async fn get_store_info(&self, known_point: Option<HistoryPoint>) -> Result<HistoryPoint, Error> {
+        call!(self, GetStoreInfo, GetStoreInfoRequest { known_point, ..Default::default() })
+            .map(|response| response.point.unwrap())
+    }
+
+    pub async fn read(&self, operation: Operation) -> Result<OperationResult, Error> {
+        call!(self, Read, ReadRequest { operations: vec![operation], lock_timeout_ms: Some(0) })
+            .map(|mut response| response.results.remove(0))
+    }
+
+    pub async fn read_value(&self, key: &str) -> Option<Vec<u8>> {
+        self.read(get(key)).await.unwrap().value
+    }
+
+    /// Overwrites ten unrelated keys with about `byte_count` bytes, and releases the outcomes.
+    pub async fn overwrite_other_keys(&self, round: u32, byte_count: usize) {
+        for index in 0..byte_count / 8000 {
+            let operation = put(&format!("~{}", index % 10), vec![index as u8; 8000]);
+            self.start(&format!("~{round:03}/{index:06}"), vec![operation], Completion::Commit)
+                .await
+                .unwrap();
+        }
+        self.release(&format!("~{round:03}"), &format!("~{:03}", round + 1)).await.unwrap();
+    }
+}

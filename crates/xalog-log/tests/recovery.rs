@@ -1,0 +1,204 @@
+//! What a log holds after crashes and damage, on the simulated disk.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use xalog_log::{
+    Appended, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog,
+    SegmentId, create_log,
+    simulated_disk::{Fault, IoKind, SimulatedDisk, Writeback},
+    simulated_scheduler::SimulatedScheduler,
+};
+
+const DIRECTORY: &str = "/log";
+
+fn create_disk(seed: u64) -> SimulatedDisk {
+    let disk = SimulatedDisk::new(seed);
+    create_log(&SimulatedScheduler::new(seed).create_environment(&disk), Path::new(DIRECTORY)).unwrap();
+    disk
+}
+
+fn open_log(disk: &SimulatedDisk, from: Option<LogPosition>) -> Result<(Log, Vec<u64>, LogEnd), LogError> {
+    let environment = SimulatedScheduler::new(disk.get_crash_count()).create_environment(disk);
+    let mut log = RecoveringLog::open(
+        &environment,
+        Path::new(DIRECTORY),
+        LogOptions { segment_size: 2 * MIN_SEGMENT_SIZE },
+    )?;
+    let mut numbers = Vec::new();
+    let end = log.replay(from, |record| record.decode().map(|number| numbers.push(number)))?;
+    Ok((log.start()?, numbers, end))
+}
+
+fn append_number(log: &Log, number: u64, payload_length: usize) -> Appended {
+    let mut record = RecordBuffer::encode(&number, 0);
+    record.extend_payload(&vec![0xa5; payload_length]);
+    log.append(&record)
+}
+
+async fn append_durably(log: &Log, number: u64) -> Appended {
+    let appended = append_number(log, number, 100);
+    log.wait_until_durable(appended.sequence).await.unwrap();
+    appended
+}
+
+fn get_segment_path(segment: SegmentId) -> PathBuf {
+    Path::new(DIRECTORY).join(segment.to_string())
+}
+
+fn assert_corrupted(disk: &SimulatedDisk, expected_path: &Path) {
+    match open_log(disk, None) {
+        Err(LogError::Corrupted { path, .. }) => assert_eq!(path, expected_path),
+        other => panic!("expected corruption, got {:?}", other.map(|(_, numbers, _)| numbers)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_durable_record_survives_a_crash_at_any_step() {
+    for seed in 0..300 {
+        let disk = create_disk(seed);
+        let mut durable_count = 0;
+        for round in 0..4 {
+            let (log, numbers, _) = open_log(&disk, None).unwrap();
+            assert!(numbers.len() as u64 >= durable_count, "seed {seed}");
+            assert!(numbers.iter().copied().eq(0..numbers.len() as u64), "seed {seed}");
+            disk.schedule_fault(Fault::crash_after((seed * 7 + round * 13) % 60));
+            for number in numbers.len() as u64.. {
+                // Some records are larger than a segment.
+                let sequence =
+                    append_number(&log, number, (number * number * 977 % 40_000) as usize).sequence;
+                if number % 3 == 0 && log.wait_until_durable(sequence).await.is_err() {
+                    break;
+                }
+            }
+            durable_count = log.get_durable_sequence();
+            log.close().await;
+            if (seed + round) % 3 != 0 {
+                disk.lose_power();
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_resumes_after_a_position_and_skips_removed_segments() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    for number in 0..20 {
+        append_durably(&log, number).await;
+    }
+    let position = log.get_end_position();
+    append_durably(&log, 20).await;
+    log.remove_segments(&[SegmentId::from_head_number(1)]).unwrap();
+    log.close().await;
+    let (log, numbers, _) = open_log(&disk, Some(position)).unwrap();
+    assert_eq!(numbers, [20]);
+    log.close().await;
+    assert_eq!(open_log(&disk, None).unwrap().1, (0..7).chain(15..=20).collect::<Vec<_>>());
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_before_an_idle_marker_is_corruption() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    let location = append_durably(&log, 0).await.location;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    disk.lose_power();
+    let path = get_segment_path(location.segment);
+    for offset in [location.offset - 8, location.offset + 20] {
+        let disk = disk.fork(1);
+        disk.flip_bit(&path, offset.into(), 0);
+        assert_corrupted(&disk, &path);
+    }
+    // Damage to a payload is left to the payload's own checksums.
+    disk.flip_bit(&path, u64::from(location.offset) + 50, 0);
+    assert_eq!(open_log(&disk, None).unwrap().1, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_very_last_batch_is_cut_off_and_saved() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let location = append_durably(&log, 1).await.location;
+    disk.lose_power();
+    disk.flip_bit(get_segment_path(location.segment), location.offset.into(), 0);
+    let (_, numbers, end) = open_log(&disk, None).unwrap();
+    assert_eq!((numbers, end.torn_tail.unwrap().length), (vec![0], 4096));
+    let copy = disk
+        .list_files(DIRECTORY)
+        .into_iter()
+        .find(|path| path.extension().is_some_and(|extension| extension == "torn"));
+    assert!(disk.read_file(copy.unwrap()).windows(100).any(|window| window == [0xa5; 100]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_missing_file_is_corruption() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    for number in 0..20 {
+        append_durably(&log, number).await;
+    }
+    log.close().await;
+    let paths = disk.list_files(DIRECTORY);
+    assert!(paths.len() >= 5);
+    for path in paths {
+        let disk = disk.fork(1);
+        disk.delete_file(&path);
+        assert_corrupted(&disk, &path);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_does_not_trust_the_cached_pages_of_a_failed_sync() {
+    let disk = create_disk(1);
+    disk.set_writeback(Writeback::Nothing);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    disk.schedule_fault(Fault::fail_next(IoKind::Sync, "head"));
+    assert!(log.wait_until_durable(append_number(&log, 1, 10).sequence).await.is_err());
+    assert!(log.wait_until_durable(append_number(&log, 2, 10).sequence).await.is_err());
+    disk.crash_process();
+    assert_eq!(open_log(&disk, None).unwrap().1, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn recycled_segments_never_replay_their_old_records() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    let mut first_kept = 0;
+    for number in 0..100 {
+        let head = append_durably(&log, number).await.location.segment;
+        let old_segments: Vec<_> =
+            log.list_segments().into_iter().filter(|segment| *segment < head).collect();
+        if !old_segments.is_empty() {
+            first_kept = number;
+        }
+        log.remove_segments(&old_segments).unwrap();
+    }
+    let zero_filled_count = disk.get_operation_count(Some(IoKind::Allocate));
+    assert!(zero_filled_count <= 5, "{zero_filled_count} of 13 segments were not recycled");
+    disk.lose_power();
+    let (_, numbers, end) = open_log(&disk, None).unwrap();
+    assert_eq!((numbers, end.torn_tail), ((first_kept..100).collect(), None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_does_not_contain_later_history() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    let old_disk = disk.fork(2);
+    append_durably(&log, 1).await;
+    old_disk.lose_power();
+    let (old_log, ..) = open_log(&old_disk, None).unwrap();
+    append_durably(&old_log, 7).await;
+    let contains = |sequence| {
+        old_log.get_manifest().contains_point(log.get_incarnation(), sequence, old_log.get_durable_sequence())
+    };
+    assert_eq!((contains(1), contains(2)), (true, false));
+}

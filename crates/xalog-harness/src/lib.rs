@@ -10,4 +10,5 @@ pub mod memory_limit;
 pub mod power_loss;
 pub mod process;
 pub mod scenarios;
+pub mod storm;
 pub mod workload;

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
+    ops::ControlFlow,
     sync::{Arc, atomic::Ordering},
     thread,
     time::{Duration, Instant},
@@ -31,6 +32,9 @@ const WORKER_THREAD_COUNT: usize = 2;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_FAULT_GAP: Duration = Duration::from_millis(1000);
 
+/// Receives the number of faults so far. `Break` abandons the run.
+type ProgressCallback<'a> = &'a dyn Fn(usize) -> ControlFlow<()>;
+
 struct Run<'a> {
     options: &'a ChaosOptions,
     runtime: &'a Runtime,
@@ -46,12 +50,11 @@ struct FaultSchedule {
     undrawn_kinds: Vec<FaultKind>,
     started_count: usize,
     completed_counts: BTreeMap<String, usize>,
-    has_failed: bool,
+    is_abandoned: bool,
 }
 
 /// Blocks. A violation is part of the report; an error means that the run could not take place.
-/// `report_progress` receives the number of faults so far.
-pub fn run_chaos(options: &ChaosOptions, report_progress: &(dyn Fn(usize) + Sync)) -> Result<ChaosReport> {
+pub fn run_chaos(options: &ChaosOptions, report_progress: ProgressCallback) -> Result<ChaosReport> {
     options.validate()?;
     fs::create_dir_all(&options.directory)
         .with_context(|| format!("cannot create {:?}", options.directory))?;
@@ -80,7 +83,7 @@ pub fn run_chaos(options: &ChaosOptions, report_progress: &(dyn Fn(usize) + Sync
             undrawn_kinds: Vec::new(),
             started_count: 0,
             completed_counts: BTreeMap::new(),
-            has_failed: false,
+            is_abandoned: false,
         }),
         start_time: Instant::now(),
     };
@@ -92,6 +95,7 @@ pub fn run_chaos(options: &ChaosOptions, report_progress: &(dyn Fn(usize) + Sync
     system.stop_processes()?;
     runtime.shutdown_timeout(RESOLUTION_TIMEOUT);
     recorder.flush()?;
+    ensure!(report_progress(options.fault_count).is_continue(), "the run was interrupted");
 
     let check = check_history(&History::load(&history_path)?);
     if !check.is_valid() {
@@ -103,7 +107,7 @@ pub fn run_chaos(options: &ChaosOptions, report_progress: &(dyn Fn(usize) + Sync
 
 impl Run<'_> {
     /// Returns, for each node, the XIDs whose outcomes it has to keep.
-    fn run_load(&self, report_progress: &(dyn Fn(usize) + Sync)) -> Result<Vec<Vec<Xid>>> {
+    fn run_load(&self, report_progress: ProgressCallback) -> Result<Vec<Vec<Xid>>> {
         let shutdown = CancellationToken::new();
         let mut clients = Vec::new();
         for (node, endpoint) in self.system.endpoints.iter().enumerate() {
@@ -120,17 +124,19 @@ impl Run<'_> {
             let injectors: Vec<_> = (0..self.options.concurrent_fault_count)
                 .map(|_| {
                     scope.spawn(|| {
-                        self.inject_faults().inspect_err(|_| self.schedule.lock().has_failed = true)
+                        self.inject_faults().inspect_err(|_| self.schedule.lock().is_abandoned = true)
                     })
                 })
                 .collect();
             while !injectors.iter().all(|injector| injector.is_finished()) {
                 self.maintenance.lock().iter_mut().for_each(|node| drop(node.sample_files()));
-                report_progress(self.schedule.lock().completed_counts.values().sum());
+                let fault_count = self.schedule.lock().completed_counts.values().sum();
+                self.schedule.lock().is_abandoned |= report_progress(fault_count).is_break();
                 thread::sleep(SAMPLE_INTERVAL);
             }
             injectors.into_iter().try_for_each(|injector| injector.join().expect("inject_faults panicked"))
         })?;
+        ensure!(!self.schedule.lock().is_abandoned, "the run was abandoned");
         self.system.nodes.iter().try_for_each(|node| node.lock().process.check_process())?;
 
         // No delayed prepare may arrive after the coordinators' last recovery.
@@ -168,7 +174,7 @@ impl Run<'_> {
         let is_complete =
             schedule.started_count >= self.options.fault_count && elapsed >= self.options.duration;
         let idle_node = self.maintenance.lock().iter().position(|node| !node.is_observed());
-        if schedule.has_failed || (is_complete && idle_node.is_none()) {
+        if schedule.is_abandoned || (is_complete && idle_node.is_none()) {
             return Ok(None);
         }
         ensure!(

@@ -1,19 +1,26 @@
 //! `xalog chaos`, and the hidden subcommand that its coordinator processes run.
 
 use std::{
+    future,
     io::{self, BufWriter, Write},
+    ops::ControlFlow,
     path::{Path, PathBuf},
+    thread,
     time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use clap::{Args, builder::RangedU64ValueParser};
+use clap::Args;
 use indicatif::ProgressBar;
 use xalog_harness::{
     chaos::{ChaosOptions, FaultKind, HISTORY_FILE_NAME, Nodes, run_chaos, run_coordinator_load},
     history::{History, checker::check_history, read_events},
 };
 
+use super::{
+    bench::{create_count_parser, parse_rate},
+    local_nodes::{create_temporary_directory, run_until_signal},
+};
 use crate::{
     arguments::{parse_duration, parse_size},
     exit_status::ExitStatus,
@@ -35,24 +42,24 @@ pub struct Arguments {
     #[arg(long, default_value = "0s", value_parser = parse_duration)]
     duration: Duration,
     /// Faults in progress at a time
-    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = create_count_parser())]
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = create_count_parser(100))]
     concurrent_faults: usize,
     /// Determines the faults and the operations, but not their timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
     /// Number of nodes to start
-    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = create_count_parser())]
+    #[arg(long, value_name = "COUNT", default_value_t = 4, value_parser = create_count_parser(100))]
     nodes: usize,
     /// Use these running nodes, whose stores must be empty, instead of starting any
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["nodes", "segment_size", "cache_size", "serve_arguments"])]
     endpoints: Vec<String>,
     /// Number of coordinator processes
-    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = create_count_parser())]
+    #[arg(long, value_name = "COUNT", default_value_t = 2, value_parser = create_count_parser(100))]
     coordinators: usize,
     /// Transactions that the coordinators start each second, at most
-    #[arg(long, default_value_t = 1000, value_parser = create_count_parser())]
-    rate: usize,
+    #[arg(long, default_value = "1000", value_parser = parse_rate)]
+    rate: f64,
     /// Small segments keep the cleaner and the checkpoints busy
     #[arg(long, value_name = "SIZE", default_value = "256KiB", value_parser = parse_size)]
     segment_size: u64,
@@ -71,8 +78,8 @@ pub struct Arguments {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
-    /// Further arguments for each `xalog serve`
-    #[arg(last = true)]
+    /// A further argument for each `xalog serve`
+    #[arg(long = "serve-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     serve_arguments: Vec<String>,
 }
 
@@ -80,10 +87,6 @@ pub struct Arguments {
 #[command(hide = true)]
 pub struct CoordinatorArguments {
     load_json: String,
-}
-
-pub fn create_count_parser() -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(1..=1_000_000)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -117,14 +120,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut temporary_directory = None;
     let directory = match arguments.directory {
         Some(directory) => directory,
-        None => temporary_directory.insert(tempfile::TempDir::with_prefix("xalog-chaos-")?).path().into(),
+        None => temporary_directory.insert(create_temporary_directory(None)?).path().into(),
     };
     let options = ChaosOptions {
         executable: std::env::current_exe()?,
         directory,
         nodes,
         coordinator_count: arguments.coordinators,
-        transactions_per_second: arguments.rate as f64,
+        transactions_per_second: arguments.rate,
         fault_kinds,
         fault_count: arguments.fault_count,
         duration: arguments.duration,
@@ -136,7 +139,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     eprintln!("seed {}, directory {:?}, faults {}", options.seed, options.directory, kind_names.join(","));
 
     let progress = ProgressBar::new(options.fault_count as u64);
-    let report = run_chaos(&options, &|fault_count| progress.set_position(fault_count as u64))?;
+    // The run has to end by itself, to unmount its volumes.
+    let signal_handler = thread::spawn(|| super::block_on(run_until_signal(future::pending())));
+    let report = run_chaos(&options, &|fault_count| {
+        progress.set_position(fault_count as u64);
+        if signal_handler.is_finished() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
     progress.finish_and_clear();
     println!("{}", if arguments.json { serde_json::to_string(&report)? } else { report.to_string() });
     temporary_directory.iter_mut().for_each(|directory| directory.disable_cleanup(!report.check.is_valid()));

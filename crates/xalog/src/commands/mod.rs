@@ -11,6 +11,7 @@ mod local_nodes;
 mod recover;
 mod resolve;
 mod rows;
+mod storm;
 
 use clap::Subcommand;
 
@@ -33,6 +34,7 @@ pub enum Command {
     Rollback(decisions::DecisionArguments),
     Forget(decisions::ForgetArguments),
     Resolve(resolve::Arguments),
+    Storm(storm::Arguments),
     Chaos(chaos::Arguments),
     ChaosCoordinator(chaos::CoordinatorArguments),
     Cluster(cluster::Arguments),
@@ -54,6 +56,7 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
+            Self::Storm(arguments) => storm::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),
             Self::Cluster(arguments) => cluster::run(arguments),

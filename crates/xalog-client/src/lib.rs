@@ -12,6 +12,7 @@
 //! # }
 //! ```
 
+mod admin;
 mod branch;
 mod client;
 mod connection;
@@ -20,6 +21,7 @@ pub mod operation;
 mod options;
 mod request_table;
 
+pub use admin::AdminClient;
 pub use branch::Branch;
 pub use client::{Client, ResponseFuture};
 pub use error::ClientError;

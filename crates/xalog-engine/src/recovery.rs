@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use tokio::time::Instant;
+use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
     Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
@@ -39,12 +39,18 @@ pub const INDEX_DIRECTORY_NAME: &str = "index";
 /// Shared with whoever shows the progress of [`crate::Engine::open`].
 #[derive(Debug, Default)]
 pub struct RecoveryProgress {
+    locked: SetOnce<()>,
     pub(crate) is_rebuilding: AtomicBool,
     pub(crate) completed_bytes: AtomicU64,
     pub(crate) total_bytes: AtomicU64,
 }
 
 impl RecoveryProgress {
+    /// Returns once the directory is locked and known to hold a store of a supported format.
+    pub async fn wait_until_locked(&self) {
+        self.locked.wait().await;
+    }
+
     /// Whether the whole log is being read, because the index is missing or damaged.
     pub fn is_rebuilding(&self) -> bool {
         self.is_rebuilding.load(Ordering::Relaxed)
@@ -83,6 +89,7 @@ pub(crate) fn recover_node(
     loop {
         let log_options = LogOptions { segment_size: options.segment_size };
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
+        let _ = progress.locked.set(());
         let reserve = Reserve::open(&*environment.file_system, data_directory)?;
         let has_reserve = reserve.get_length() > 0;
         match assemble_node(&environment, data_directory, &options, progress, log, reserve, must_rebuild) {

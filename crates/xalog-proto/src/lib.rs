@@ -13,3 +13,7 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
+/// The call metadata that pins the store ID, as 32 hexadecimal digits.
+pub const STORE_ID_METADATA: &str = "xalog-store-id";
+/// The trailer in which a failed call carries its [`Error`].
+pub const ERROR_TRAILER: &str = "xalog-error-bin";

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::Args;
-use xalog_client::{Client, ClientOptions, TlsOptions};
+use xalog_client::{AdminClient, Client, ClientOptions, TlsOptions};
 
 pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
 
@@ -84,6 +84,10 @@ impl ConnectionArguments {
             request_timeout: self.timeout,
             ..self.tls.build_client_options()?
         })
+    }
+
+    pub fn create_admin_client(&self) -> anyhow::Result<AdminClient> {
+        Ok(AdminClient::new(&self.endpoint, self.build_client_options()?)?)
     }
 
     pub fn create_client(&self) -> anyhow::Result<Client> {

@@ -3,6 +3,8 @@
 use std::{fmt, io, process::ExitCode};
 
 use xalog_client::ClientError;
+use xalog_engine::StoreError;
+use xalog_log::LogError;
 use xalog_proto::ErrorCode;
 
 #[derive(Clone, Copy, Debug)]
@@ -63,9 +65,19 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
         return ExitCode::from(128 + 13);
     }
     eprintln!("error: {error:#}");
+    ExitCode::from(find_exit_status(error) as u8)
+}
+
+pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
     let status = error.chain().find_map(|cause| {
         let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
         status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
     });
-    ExitCode::from(status.unwrap_or(ExitStatus::Failure) as u8)
+    let is_corrupted = || {
+        error.chain().any(|cause| {
+            matches!(cause.downcast_ref(), Some(LogError::Corrupted { .. }))
+                || matches!(cause.downcast_ref(), Some(StoreError::Log(LogError::Corrupted { .. })))
+        })
+    };
+    status.unwrap_or_else(|| if is_corrupted() { ExitStatus::DamagedStore } else { ExitStatus::Failure })
 }

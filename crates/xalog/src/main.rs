@@ -1,7 +1,5 @@
 //! The `xalog` command line.
 
-// The shared argument types land before the subcommands that use them.
-#[allow(dead_code)]
 mod arguments;
 mod commands;
 mod exit_status;

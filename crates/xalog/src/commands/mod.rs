@@ -2,25 +2,34 @@
 
 mod bench;
 mod bench_storage;
+mod branches;
 mod chaos;
 mod cluster;
 mod completions;
 mod decisions;
 mod demo;
+mod init;
 mod local_nodes;
+mod maintenance;
 mod recover;
 mod resolve;
 mod rows;
+mod serve;
+mod status;
 mod storm;
 
 use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    Init(init::Arguments),
+    Serve(serve::Arguments),
+    Status(status::Arguments),
     Get(rows::GetArguments),
     Put(rows::PutArguments),
     Delete(rows::DeleteArguments),
     Scan(rows::ScanArguments),
+    Branches(branches::Arguments),
     Recover(recover::Arguments),
     /// Commit a branch that is in doubt, as a heuristic decision
     ///
@@ -33,6 +42,10 @@ pub enum Command {
     /// transaction is committed, the transaction is split.
     Rollback(decisions::DecisionArguments),
     Forget(decisions::ForgetArguments),
+    /// Write a checkpoint now, which shortens the next restart
+    Checkpoint(maintenance::Arguments),
+    /// Clean the log now, which frees the space of overwritten and deleted rows
+    Clean(maintenance::Arguments),
     Resolve(resolve::Arguments),
     Storm(storm::Arguments),
     Chaos(chaos::Arguments),
@@ -47,6 +60,12 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Init(arguments) => block_on(init::run(arguments)),
+            Self::Serve(arguments) => serve::run(arguments),
+            Self::Status(arguments) => block_on(status::run(arguments)),
+            Self::Branches(arguments) => block_on(branches::run(arguments)),
+            Self::Checkpoint(arguments) => block_on(maintenance::run_checkpoint(arguments)),
+            Self::Clean(arguments) => block_on(maintenance::run_clean(arguments)),
             Self::Get(arguments) => block_on(rows::run_get(arguments)),
             Self::Put(arguments) => block_on(rows::run_put(arguments)),
             Self::Delete(arguments) => block_on(rows::run_delete(arguments)),

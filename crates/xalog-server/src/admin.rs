@@ -1,0 +1,109 @@
+//! The `Admin` service.
+
+use std::sync::Arc;
+
+use tonic::{Request, Response, Status};
+use xalog_engine::{LockTarget, StoreError};
+use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
+
+use crate::{
+    metrics::Snapshot,
+    node::{Node, Phase, check_store_id},
+    status_code::{convert_to_status, create_error, create_stopping_error},
+};
+
+const DEFAULT_BRANCH_LIMIT: usize = 1000;
+
+pub(crate) struct AdminService(pub Arc<Node>);
+
+impl AdminService {
+    async fn collect_status(&self) -> Response<NodeStatus> {
+        let Snapshot { state, engine_status, metrics } = Snapshot::collect(&self.0).await;
+        Response::new(NodeStatus {
+            state: state.into(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            point: engine_status.as_ref().map(|status| HistoryPoint {
+                store_id: status.store_id.0.into(),
+                incarnation: status.incarnation,
+                synced_position: status.durable_sequence,
+            }),
+            stale_reason: engine_status.and_then(|status| status.stale_reason).unwrap_or_default(),
+            metrics: metrics.into_iter().map(|metric| (metric.name.into(), metric.value)).collect(),
+        })
+    }
+}
+
+fn convert_store_error(error: StoreError) -> Status {
+    let code = match &error {
+        _ if error.is_storage_full() => ErrorCode::StorageFull,
+        StoreError::Log(xalog_log::LogError::Corrupted { .. }) => ErrorCode::DataCorrupted,
+        _ => ErrorCode::Unavailable,
+    };
+    convert_to_status(create_error(code, error.to_string()))
+}
+
+fn convert_lock(lock: xalog_engine::LockSummary) -> LockSummary {
+    let target = match lock.target {
+        LockTarget::Key(key) => Target::Key(key),
+        LockTarget::Range { start, end } => Target::Range(KeyRange { start_key: start, end_key: end }),
+    };
+    LockSummary { target: Some(target), access: lock.access.into(), waiter_count: lock.waiter_count as u64 }
+}
+
+fn convert_branch(branch: xalog_engine::BranchSummary) -> BranchSummary {
+    BranchSummary {
+        xid: Some(branch.xid),
+        state: branch.state.into(),
+        age_ms: branch.age.as_millis() as u64,
+        client: branch.client.as_deref().unwrap_or_default().into(),
+        heuristic_reason: branch.heuristic_reason,
+        lock_count: branch.lock_count as u64,
+        write_count: branch.write_count as u64,
+        waiter_count: branch.waiter_count as u64,
+        awaited_key: branch.awaited_key,
+        locks: branch.locks.into_iter().map(convert_lock).collect(),
+    }
+}
+
+#[tonic::async_trait]
+impl Admin for AdminService {
+    async fn get_status(&self, call: Request<GetStatusRequest>) -> Result<Response<NodeStatus>, Status> {
+        if let Phase::Serving(engine) = self.0.get_phase() {
+            check_store_id(&engine, call.metadata())?;
+        }
+        Ok(self.collect_status().await)
+    }
+
+    async fn list_branches(
+        &self,
+        call: Request<ListBranchesRequest>,
+    ) -> Result<Response<ListBranchesResponse>, Status> {
+        let engine = self.0.wait_for_engine(call.metadata()).await?;
+        let ListBranchesRequest { branch_limit, lock_limit } = call.into_inner();
+        let limit = if branch_limit == 0 { DEFAULT_BRANCH_LIMIT } else { branch_limit as usize };
+        let job = tokio::task::spawn_blocking(move || engine.list_branches(limit + 1, lock_limit as usize));
+        let branches = job.await.map_err(|_| convert_to_status(create_stopping_error()))?;
+        Ok(Response::new(ListBranchesResponse {
+            is_truncated: branches.len() > limit,
+            branches: branches.into_iter().take(limit).map(convert_branch).collect(),
+        }))
+    }
+
+    async fn write_checkpoint(
+        &self,
+        call: Request<WriteCheckpointRequest>,
+    ) -> Result<Response<NodeStatus>, Status> {
+        self.0
+            .wait_for_engine(call.metadata())
+            .await?
+            .write_checkpoint()
+            .await
+            .map_err(convert_store_error)?;
+        Ok(self.collect_status().await)
+    }
+
+    async fn clean_log(&self, call: Request<CleanLogRequest>) -> Result<Response<NodeStatus>, Status> {
+        self.0.wait_for_engine(call.metadata()).await?.clean_log().await.map_err(convert_store_error)?;
+        Ok(self.collect_status().await)
+    }
+}

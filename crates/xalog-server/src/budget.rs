@@ -1,0 +1,119 @@
+//! Memory accounting for one stream, within a total for the node.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use tokio::sync::Notify;
+
+/// The limits of one kind of memory, and its use by all streams together.
+pub(crate) struct Pool {
+    stream_limit: usize,
+    total_limit: usize,
+    total_bytes: AtomicUsize,
+}
+
+impl Pool {
+    pub fn new(stream_limit: usize, total_limit: usize) -> Arc<Self> {
+        Arc::new(Self { stream_limit, total_limit, total_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.total_bytes.load(Relaxed)
+    }
+}
+
+/// One stream's share of a [`Pool`]. The limits are soft: the last reservation may exceed them.
+pub(crate) struct Budget {
+    pool: Arc<Pool>,
+    stream_bytes: AtomicUsize,
+    release_signal: Notify,
+}
+
+impl Budget {
+    pub fn new(pool: &Arc<Pool>) -> Arc<Self> {
+        Arc::new(Self {
+            pool: pool.clone(),
+            stream_bytes: AtomicUsize::new(0),
+            release_signal: Notify::new(),
+        })
+    }
+
+    /// A stream that holds nothing always has capacity, so stalled streams that exhaust the pool
+    /// cannot stop it, and a stream without capacity only ever waits for its own releases.
+    pub fn has_capacity(&self) -> bool {
+        let stream_bytes = self.stream_bytes.load(Relaxed);
+        stream_bytes == 0
+            || (stream_bytes < self.pool.stream_limit && self.pool.get_total_bytes() < self.pool.total_limit)
+    }
+
+    /// Whether this stream is over its own limit while the node holds twice its total.
+    pub fn is_overdrawn(&self) -> bool {
+        self.stream_bytes.load(Relaxed) >= self.pool.stream_limit
+            && self.pool.get_total_bytes() >= 2 * self.pool.total_limit
+    }
+
+    /// Accounts for `size` bytes whether or not there is capacity.
+    pub fn reserve_bytes(self: &Arc<Self>, size: usize) -> Reservation {
+        self.stream_bytes.fetch_add(size, Relaxed);
+        self.pool.total_bytes.fetch_add(size, Relaxed);
+        Reservation { budget: self.clone(), size }
+    }
+
+    pub async fn wait_to_reserve(self: &Arc<Self>, size: usize) -> Reservation {
+        while !self.has_capacity() {
+            self.release_signal.notified().await;
+        }
+        let reservation = self.reserve_bytes(size);
+        // One release may have made room for several waiters.
+        self.release_signal.notify_one();
+        reservation
+    }
+}
+
+pub(crate) struct Reservation {
+    budget: Arc<Budget>,
+    size: usize,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.stream_bytes.fetch_sub(self.size, Relaxed);
+        self.budget.pool.total_bytes.fetch_sub(self.size, Relaxed);
+        self.budget.release_signal.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn stalled_streams_that_exhaust_the_pool_leave_others_one_reservation_at_a_time() {
+        let pool = Pool::new(10, 15);
+        let (stalled, other) = (Budget::new(&pool), Budget::new(&pool));
+        let stalled_reservation = stalled.reserve_bytes(30);
+        assert!(!stalled.has_capacity() && stalled.is_overdrawn());
+        assert!(other.has_capacity());
+        let _reservation = other.reserve_bytes(1);
+        assert!(!other.has_capacity() && !other.is_overdrawn());
+        drop(stalled_reservation);
+        assert!(other.has_capacity());
+        assert_eq!(pool.get_total_bytes(), 1);
+    }
+
+    #[test]
+    fn one_release_admits_every_waiter_that_fits() {
+        let budget = Budget::new(&Pool::new(10, 100));
+        let reservation = budget.reserve_bytes(10);
+        let mut waiters: Vec<_> = (0..3).map(|_| budget.wait_to_reserve(5).boxed()).collect();
+        let mut poll_waiters = || waiters.iter_mut().filter_map(|waiter| waiter.now_or_never()).collect();
+        let reservations: Vec<_> = poll_waiters();
+        assert_eq!(reservations.len(), 0);
+        drop(reservation);
+        assert_eq!(poll_waiters().len(), 2);
+    }
+}

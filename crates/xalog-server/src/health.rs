@@ -1,0 +1,59 @@
+//! `grpc.health.v1.Health`. A node is `SERVING` when it has recovered and its store is not stale.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+use tonic::{Request, Response, Status};
+use tonic_health::pb::{
+    HealthCheckRequest, HealthCheckResponse, health_check_response::ServingStatus, health_server::Health,
+};
+use xalog_proto::{NodeState, resource_manager_server::SERVICE_NAME};
+
+use crate::node::Node;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct HealthService(pub Arc<Node>);
+
+async fn check_service(node: &Node, service: &str) -> ServingStatus {
+    match node.get_phase().get_state().await {
+        _ if !["", SERVICE_NAME].contains(&service) => ServingStatus::ServiceUnknown,
+        NodeState::Serving => ServingStatus::Serving,
+        _ => ServingStatus::NotServing,
+    }
+}
+
+#[tonic::async_trait]
+impl Health for HealthService {
+    async fn check(
+        &self,
+        call: Request<HealthCheckRequest>,
+    ) -> Result<Response<HealthCheckResponse>, Status> {
+        match check_service(&self.0, &call.get_ref().service).await {
+            ServingStatus::ServiceUnknown => {
+                Err(Status::not_found(format!("service must be empty or {SERVICE_NAME}")))
+            }
+            status => Ok(HealthCheckResponse { status: status.into() }.into()),
+        }
+    }
+
+    type WatchStream = stream::BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn watch(&self, call: Request<HealthCheckRequest>) -> Result<Response<Self::WatchStream>, Status> {
+        let state = (self.0.clone(), call.into_inner().service, None);
+        let changes = stream::unfold(state, async |(node, service, last_status)| {
+            loop {
+                let status = check_service(&node, &service).await;
+                if last_status != Some(status) {
+                    return Some((
+                        Ok(HealthCheckResponse { status: status.into() }),
+                        (node, service, Some(status)),
+                    ));
+                }
+                sleep(WATCH_INTERVAL).await;
+            }
+        });
+        Ok(changes.boxed().into())
+    }
+}

@@ -1,0 +1,19 @@
+//! One node's process: the gRPC services and the metrics endpoint around an engine.
+//!
+//! `docs/protocol.md` describes what clients see, and `docs/metrics.md` what Prometheus sees.
+
+mod admin;
+mod admission;
+mod budget;
+mod health;
+mod metrics;
+mod multiplex;
+mod node;
+mod prometheus;
+mod request_metrics;
+mod resource_manager;
+mod server;
+mod status_code;
+
+pub use server::{ServerError, ServerOptions, run_server};
+pub use tonic::transport::{Certificate, Identity};

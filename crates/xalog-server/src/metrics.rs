@@ -1,0 +1,92 @@
+//! The node's unlabelled figures, shared by the Prometheus endpoint and `Admin.GetStatus`.
+
+use xalog_engine::EngineStatus;
+use xalog_proto::NodeState;
+
+use crate::node::{Node, Phase};
+
+pub(crate) struct Metric {
+    /// Without the prefix `xalog_`. A name that ends in `_total` is a counter, any other a gauge.
+    pub name: &'static str,
+    pub help: &'static str,
+    pub value: f64,
+}
+
+pub(crate) struct Snapshot {
+    pub state: NodeState,
+    /// `None` until recovery has finished.
+    pub engine_status: Option<EngineStatus>,
+    pub metrics: Vec<Metric>,
+}
+
+macro_rules! list_metrics {
+    ($($name:ident = $value:expr, $help:literal;)*) => {
+        vec![$(Metric { name: stringify!($name), help: $help, value: $value as f64 }),*]
+    };
+}
+
+impl Snapshot {
+    /// Runs off the request threads, because the engine visits every prepared branch and segment.
+    pub async fn collect(node: &Node) -> Self {
+        let phase = node.get_phase();
+        let state = phase.get_state().await;
+        let mut metrics = list_metrics! {
+            serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
+            rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
+            stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
+            unsent_response_bytes = node.pools.replies.get_total_bytes(), "Responses that wait for a sync or for their client";
+        };
+        let mut engine_status = None;
+        match phase {
+            Phase::Recovering(progress) => metrics.extend(list_metrics! {
+                rebuild_completed_bytes = progress.get_completed_bytes(), "Log bytes that the rebuild has read";
+                rebuild_size_bytes = progress.get_total_bytes(), "Log bytes that the rebuild has to read";
+            }),
+            Phase::Serving(engine) => {
+                engine_status = tokio::task::spawn_blocking(move || engine.get_status()).await.ok();
+            }
+            Phase::Stopping => {}
+        }
+        metrics.extend(engine_status.iter().flat_map(list_engine_metrics));
+        Self { state, engine_status, metrics }
+    }
+}
+
+fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
+    let oldest_age = status.oldest_in_doubt_age.unwrap_or_default();
+    list_metrics! {
+        recovery_duration_seconds = status.recovery.duration.as_secs_f64(), "Time that the latest recovery took";
+        recovery_replayed_bytes = status.recovery.replayed_bytes, "Log bytes that the latest recovery read";
+        active_branches = status.active_count, "Branches that have started and not voted";
+        in_doubt_branches = status.in_doubt_count, "Prepared branches that await their decision";
+        oldest_in_doubt_age_seconds = oldest_age.as_secs_f64(), "Age of the oldest prepared branch, or 0";
+        heuristic_branches = status.heuristic_count, "Heuristic decisions that are not forgotten";
+        committed_branches_total = status.committed_count, "Branches committed";
+        rolled_back_branches_total = status.rolled_back_count, "Branches rolled back";
+        read_only_branches_total = status.read_only_count, "Branches that voted read-only";
+        released_ranges = status.released_range_count, "XID ranges whose outcomes are released";
+        branch_memory_bytes = status.branch_memory_bytes, "Memory for buffered writes, locks and waiting requests";
+        lock_waits_total = status.lock_wait_count, "Lock requests that had to wait";
+        lock_conflicts_total = status.lock_conflict_count, "Lock requests that were refused";
+        log_bytes = status.log_bytes, "Size of all segment files";
+        live_bytes = status.live_bytes, "Estimated values, in-doubt prepare records and outcomes in the log";
+        pinned_bytes = status.pinned_bytes, "Tombstones and released decisions that cannot be dropped yet";
+        segments = status.segment_count, "Segments in the log";
+        damaged_segments = status.damaged_segment_count, "Segments in which the cleaner found corruption";
+        damaged_reads_total = status.damaged_read_count, "Reads that failed with DATA_CORRUPTED";
+        log_written_bytes_total = status.log.written_bytes, "Bytes appended to the log, without the cleaner's";
+        volume_available_bytes = status.available_bytes, "Free space on the data directory's volume";
+        reserve_bytes = status.reserve_bytes, "Space held back for decisions and cleaning on a full volume";
+        storage_full = u8::from(status.is_storage_full), "1 while new writes get STORAGE_FULL";
+        checkpoints_total = status.checkpoint_count, "Checkpoints published";
+        checkpoint_lag_bytes = status.replay_bytes, "Log bytes that a restart would replay now";
+        index_bytes = status.index.disk_bytes + status.index.obsolete_bytes, "Size of all index tables";
+        index_cache_bytes = status.index.cache_bytes, "Index blocks in the cache";
+        index_block_reads_total = status.index.block_read_count, "Index blocks read because the cache lacked them";
+        index_written_bytes_total = status.index.written_bytes, "Bytes written by index flushes and compactions";
+        cleaned_segments_total = status.cleaned_segment_count, "Segments that the cleaner has emptied";
+        cleaner_written_bytes_total = status.cleaner_written_bytes, "Live bytes that the cleaner has copied";
+        throttled = u8::from(status.is_throttled), "1 while new branches wait for background work to catch up";
+        throttles_total = status.throttle_count, "Times that throttling began";
+    }
+}

@@ -1,0 +1,287 @@
+//! The `Multiplex` stream.
+//!
+//! The response stream drives everything: polling it reads requests, runs them inline and yields the
+//! replies that are durable, so a request that does not wait crosses no thread. The transport stops
+//! polling when the client stops reading, which is the flow control.
+//!
+//! A request that has to wait becomes a task. Tasks run even while the stream is stalled, because a
+//! waiter that nobody polls would keep its locks, or its position in a lock queue, from other clients.
+
+use std::{
+    collections::VecDeque,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Instant,
+};
+
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use tokio::task::{JoinSet, coop};
+use tokio_util::sync::WaitForCancellationFutureOwned;
+use tonic::{Status, Streaming};
+use xalog_engine::Reply;
+use xalog_proto::{ErrorCode, MultiplexRequest, MultiplexResponse, ReadRequest, Request, Response};
+
+use crate::{
+    admission::PendingBudgets,
+    budget::{Budget, Reservation},
+    node::{Node, OpenEngine},
+    request_metrics::{Call, RequestRecorder},
+    status_code::{convert_to_status, create_error, create_stopping_error},
+};
+
+/// Replies of one stream that may wait for the log's sync.
+const MAX_HELD_REPLY_COUNT: usize = 16_384;
+/// Smaller replies are bounded by their count alone, which keeps shared counters off the fast path.
+const MIN_RESERVED_REPLY_SIZE: usize = 256;
+
+/// What the stream shares with its tasks.
+struct Session {
+    engine: Arc<OpenEngine>,
+    client: Arc<str>,
+    reply_budget: Arc<Budget>,
+}
+
+/// The identity of a request, from its arrival to its response.
+#[derive(Clone, Copy)]
+struct RequestHeader {
+    request_id: u64,
+    call: Option<Call>,
+    arrival_time: Instant,
+}
+
+struct HeldReply {
+    header: RequestHeader,
+    reply: Reply,
+    _reservation: Option<Reservation>,
+}
+
+impl Session {
+    fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
+        let size = reply.response.encoded_len();
+        let reservation = (size >= MIN_RESERVED_REPLY_SIZE).then(|| self.reply_budget.reserve_bytes(size));
+        HeldReply { header, reply, _reservation: reservation }
+    }
+
+    /// Accounts for the reply of a request that waited. Its size was unknown when the request was
+    /// admitted, so thousands of large ones can finish while the client reads none.
+    async fn reserve_late_reply(
+        &self,
+        header: RequestHeader,
+        reply: Reply,
+        read: Option<ReadRequest>,
+    ) -> HeldReply {
+        let size = reply.response.encoded_len();
+        if size < MIN_RESERVED_REPLY_SIZE || self.reply_budget.has_capacity() {
+            return self.reserve_reply(header, reply);
+        }
+        if let Some(read) = read {
+            // A read has no effect, so it can run again once the client has caught up.
+            drop(reply);
+            let _reservation = self.reply_budget.wait_to_reserve(size).await;
+            let reply = self.engine.handle(Request::Read(read), &self.client).await;
+            return self.reserve_reply(header, reply);
+        }
+        if !self.reply_budget.is_overdrawn() {
+            return self.reserve_reply(header, reply);
+        }
+        let message = format!("a response of {size} bytes was discarded: too many responses are unread");
+        let response = Response::Error(create_error(ErrorCode::Unavailable, message));
+        self.reserve_reply(header, Reply { response, durable_at: 0 })
+    }
+}
+
+struct DurableWaiter {
+    sequence: u64,
+    is_durable: BoxFuture<'static, bool>,
+}
+
+pub struct MultiplexStream {
+    session: Arc<Session>,
+    /// `None` once no more requests are read. The stream ends when the rest are answered.
+    requests: Option<Streaming<MultiplexRequest>>,
+    final_status: Option<Status>,
+    stop_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
+    pending_budgets: PendingBudgets,
+    /// Aborted when the stream is dropped.
+    tasks: JoinSet<Option<HeldReply>>,
+    /// Ordered by `durable_at`.
+    held_replies: VecDeque<HeldReply>,
+    durable_sequence: u64,
+    /// Waits for the first of `held_replies`.
+    durable_waiter: Option<DurableWaiter>,
+    recorder: RequestRecorder,
+}
+
+impl MultiplexStream {
+    pub(crate) fn new(
+        node: &Node,
+        engine: Arc<OpenEngine>,
+        client: Arc<str>,
+        requests: Streaming<MultiplexRequest>,
+    ) -> Self {
+        Self {
+            requests: Some(requests),
+            final_status: None,
+            stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
+            pending_budgets: PendingBudgets::new(&node.pools),
+            tasks: JoinSet::new(),
+            held_replies: VecDeque::new(),
+            durable_sequence: engine.get_durable_sequence(),
+            durable_waiter: None,
+            recorder: node.request_metrics.create_recorder(),
+            session: Arc::new(Session { engine, client, reply_budget: Budget::new(&node.pools.replies) }),
+        }
+    }
+
+    fn start_request(&mut self, message: MultiplexRequest) {
+        let call = message.request.as_ref().map(Call::from);
+        let header = RequestHeader { request_id: message.request_id, call, arrival_time: Instant::now() };
+        let Some(mut request) = message.request else {
+            let message = "MultiplexRequest.request is unset, or is a call that this node does not know";
+            let response = Response::Error(create_error(ErrorCode::InvalidArgument, message));
+            return self.hold_reply(self.session.reserve_reply(header, Reply { response, durable_at: 0 }));
+        };
+        let starts_branch = matches!(&request, Request::Execute(request) if request.branch_token.is_empty());
+        let admission = self.pending_budgets.admit_request(&mut request);
+        let read = if let Request::Read(read) = &request { Some(read.clone()) } else { None };
+        let session = self.session.clone();
+        let mut reply = Box::pin(async move { session.engine.handle(request, &session.client).await });
+        // A pending future is polled again by its task, so this poll needs no waker.
+        match reply.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(reply) => self.hold_reply(self.session.reserve_reply(header, reply)),
+            Poll::Pending => {
+                if starts_branch && self.session.engine.is_throttled() {
+                    // A pipelined load is paused here, long before the engine would have to refuse it.
+                    let (session, reservation) = (self.session.clone(), admission.reserve_for_pause());
+                    self.tasks.spawn(async move {
+                        let _reservation = reservation;
+                        session.engine.wait_until_unthrottled().await;
+                        None
+                    });
+                }
+                let (session, reservation) = (self.session.clone(), admission.reserve_memory());
+                self.tasks.spawn(async move {
+                    let _reservation = reservation;
+                    Some(session.reserve_late_reply(header, reply.await, read).await)
+                });
+            }
+        }
+    }
+
+    fn hold_reply(&mut self, held: HeldReply) {
+        let is_earlier = |other: &HeldReply| other.reply.durable_at <= held.reply.durable_at;
+        if self.held_replies.back().is_none_or(is_earlier) {
+            self.held_replies.push_back(held);
+        } else {
+            self.held_replies.insert(self.held_replies.partition_point(is_earlier), held);
+        }
+    }
+
+    fn take_durable_reply(&mut self) -> Option<MultiplexResponse> {
+        let durable_at = self.held_replies.front()?.reply.durable_at;
+        if durable_at > self.durable_sequence {
+            self.durable_sequence = self.session.engine.get_durable_sequence();
+        }
+        let HeldReply { header, reply, .. } =
+            self.held_replies.pop_front_if(|_| durable_at <= self.durable_sequence)?;
+        self.recorder.record_response(header.call, header.arrival_time, &reply.response);
+        Some(MultiplexResponse {
+            request_id: header.request_id,
+            response: Some(reply.response),
+            synced_position: self.durable_sequence,
+        })
+    }
+
+    fn stop_requests(&mut self) {
+        self.requests = None;
+        self.stop_signal = None;
+        self.tasks = JoinSet::new();
+        self.final_status = Some(convert_to_status(create_stopping_error()));
+    }
+
+    /// Each of the `poll_` methods returns whether it changed the state.
+    fn poll_tasks(&mut self, context: &mut Context<'_>) -> bool {
+        match self.tasks.poll_join_next(context) {
+            Poll::Ready(Some(Ok(Some(held)))) => self.hold_reply(held),
+            Poll::Ready(Some(Ok(None))) => {}
+            // Only a runtime that is shutting down cancels a task.
+            Poll::Ready(Some(Err(_))) => self.stop_requests(),
+            Poll::Ready(None) | Poll::Pending => return false,
+        }
+        true
+    }
+
+    fn poll_requests(&mut self, context: &mut Context<'_>) -> bool {
+        // Each condition clears when a reply is sent or a task ends, and both wake this stream.
+        let has_capacity = self.held_replies.len() < MAX_HELD_REPLY_COUNT
+            && self.session.reply_budget.has_capacity()
+            && self.pending_budgets.can_accept_request();
+        let Some(requests) = self.requests.as_mut().filter(|_| has_capacity) else { return false };
+        // A long burst yields now and then, so that its first responses are written meanwhile.
+        let Poll::Ready(task_budget) = coop::poll_proceed(context) else { return false };
+        match requests.poll_next_unpin(context) {
+            Poll::Pending => return false,
+            Poll::Ready(Some(Ok(message))) => {
+                task_budget.made_progress();
+                self.start_request(message);
+            }
+            Poll::Ready(end) => {
+                self.requests = None;
+                self.final_status = end.and_then(Result::err);
+            }
+        }
+        true
+    }
+
+    fn poll_stop_signal(&mut self, context: &mut Context<'_>) -> bool {
+        let is_stopping =
+            self.stop_signal.as_mut().is_some_and(|signal| signal.poll_unpin(context).is_ready());
+        if is_stopping {
+            self.stop_requests();
+        }
+        is_stopping
+    }
+
+    fn poll_durability(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(sequence) = self.held_replies.front().map(|held| held.reply.durable_at) else {
+            return false;
+        };
+        self.durable_waiter.take_if(|waiter| waiter.sequence != sequence);
+        let waiter = self.durable_waiter.get_or_insert_with(|| {
+            let session = self.session.clone();
+            let is_durable = async move { session.engine.wait_until_durable(sequence).await.is_ok() }.boxed();
+            DurableWaiter { sequence, is_durable }
+        });
+        let Poll::Ready(is_durable) = waiter.is_durable.poll_unpin(context) else { return false };
+        self.durable_waiter = None;
+        if !is_durable {
+            self.held_replies.clear();
+            self.stop_requests();
+        }
+        true
+    }
+}
+
+impl Stream for MultiplexStream {
+    type Item = Result<MultiplexResponse, Status>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = self.get_mut();
+        loop {
+            if let Some(response) = this.take_durable_reply() {
+                return Poll::Ready(Some(Ok(response)));
+            }
+            if this.requests.is_none() && this.tasks.is_empty() && this.held_replies.is_empty() {
+                return Poll::Ready(this.final_status.take().map(Err));
+            }
+            let has_changed = this.poll_tasks(context)
+                || this.poll_requests(context)
+                || this.poll_stop_signal(context)
+                || this.poll_durability(context);
+            if !has_changed {
+                return Poll::Pending;
+            }
+        }
+    }
+}

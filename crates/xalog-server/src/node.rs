@@ -1,0 +1,117 @@
+//! The state that all services share.
+
+use std::{ops::Deref, sync::Arc, time::Duration};
+
+use tokio::{sync::watch, time::timeout};
+use tokio_util::sync::CancellationToken;
+use tonic::{Status, metadata::MetadataMap};
+use xalog_engine::{Engine, RecoveryProgress};
+use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
+
+use crate::{
+    admission::Pools,
+    request_metrics::RequestMetrics,
+    status_code::{convert_to_status, create_error, create_stopping_error},
+};
+
+/// How long a call waits for recovery before it gets `UNAVAILABLE`.
+const RECOVERY_WAIT: Duration = Duration::from_secs(5);
+
+/// One incarnation of the store. A process has several if it has to rebuild its index.
+pub(crate) struct OpenEngine {
+    pub engine: Engine,
+    /// Cancelled before the engine closes. It ends the streams, so none outlives its incarnation.
+    pub stop_token: CancellationToken,
+}
+
+impl Deref for OpenEngine {
+    type Target = Engine;
+
+    fn deref(&self) -> &Engine {
+        &self.engine
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Phase {
+    Recovering(Arc<RecoveryProgress>),
+    Serving(Arc<OpenEngine>),
+    Stopping,
+}
+
+impl Phase {
+    pub async fn get_state(&self) -> NodeState {
+        match self {
+            Self::Recovering(progress) if progress.is_rebuilding() => NodeState::Rebuilding,
+            Self::Recovering(_) => NodeState::Recovering,
+            // Unlike the engine's status, this probe takes no mutex that requests need.
+            Self::Serving(engine) => {
+                match engine.handle(Request::GetStoreInfo(Default::default()), &Arc::default()).await.response
+                {
+                    Response::Error(error) if error.code() == ErrorCode::StaleStore => NodeState::Stale,
+                    Response::Error(_) => NodeState::Stopping,
+                    _ => NodeState::Serving,
+                }
+            }
+            Self::Stopping => NodeState::Stopping,
+        }
+    }
+}
+
+pub(crate) struct Node {
+    pub phase: watch::Sender<Phase>,
+    pub pools: Pools,
+    pub request_metrics: RequestMetrics,
+}
+
+impl Node {
+    pub fn new() -> Self {
+        Self {
+            phase: watch::Sender::new(Phase::Recovering(Arc::default())),
+            pools: Pools::default(),
+            request_metrics: RequestMetrics::default(),
+        }
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.phase.borrow().clone()
+    }
+
+    /// Returns the engine for a call, after checking the store ID in its `metadata`.
+    pub async fn wait_for_engine(&self, metadata: &MetadataMap) -> Result<Arc<OpenEngine>, Status> {
+        if matches!(*self.phase.borrow(), Phase::Recovering(_)) {
+            let mut receiver = self.phase.subscribe();
+            let _ = timeout(RECOVERY_WAIT, receiver.wait_for(|phase| !matches!(phase, Phase::Recovering(_))))
+                .await;
+        }
+        match self.get_phase() {
+            Phase::Serving(engine) => check_store_id(&engine, metadata).map(|()| engine),
+            Phase::Recovering(_) => {
+                Err(convert_to_status(create_error(ErrorCode::Unavailable, "the node is recovering")))
+            }
+            Phase::Stopping => Err(convert_to_status(create_stopping_error())),
+        }
+    }
+}
+
+pub(crate) fn check_store_id(engine: &Engine, metadata: &MetadataMap) -> Result<(), Status> {
+    for value in metadata.get_all(STORE_ID_METADATA) {
+        let store_id = engine.get_store_id();
+        let error = match <[u8; 16] as hex::FromHex>::from_hex(value.as_bytes()) {
+            Ok(expected_id) if expected_id == store_id.0 => continue,
+            Ok(expected_id) => {
+                let expected_id = hex::encode(expected_id);
+                create_error(
+                    ErrorCode::StaleStore,
+                    format!("this is store {store_id}, but the caller expects store {expected_id}"),
+                )
+            }
+            Err(error) => create_error(
+                ErrorCode::InvalidArgument,
+                format!("metadata {STORE_ID_METADATA} is not 32 hexadecimal digits: {error}"),
+            ),
+        };
+        return Err(convert_to_status(error));
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! The HTTP endpoint: `/metrics` in the OpenMetrics text format, and `/health`.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::get,
+};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+use tokio::net::TcpListener;
+use xalog_log::SYNC_LATENCY_BOUNDS_US;
+use xalog_proto::NodeState;
+
+use crate::{
+    metrics::{Metric, Snapshot},
+    node::Node,
+    request_metrics::{Call, LATENCY_BOUNDS_US},
+};
+
+const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) async fn serve_http(listener: TcpListener, node: Arc<Node>) -> std::io::Result<()> {
+    let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
+    axum::serve(listener, router.with_state(node)).await
+}
+
+async fn get_health(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let state = node.get_phase().get_state().await;
+    let code = if state == NodeState::Serving { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    (code, format!("{state:?}\n").to_lowercase())
+}
+
+async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    let mut registry = Registry::with_prefix("xalog");
+    registry.register_collector(Box::new(Scrape { snapshot: Snapshot::collect(&node).await, node }));
+    let mut body = String::new();
+    text::encode(&mut body, &registry).expect("writing to a string cannot fail");
+    ([(CONTENT_TYPE, OPEN_METRICS_TYPE)], body)
+}
+
+struct Scrape {
+    snapshot: Snapshot,
+    node: Arc<Node>,
+}
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Scrape")
+    }
+}
+
+/// `counts` has one more element than `bounds_us`, for everything slower.
+fn encode_latencies(
+    mut encoder: MetricEncoder<'_>,
+    bounds_us: &[u64],
+    counts: &[u64],
+    sum: Duration,
+) -> fmt::Result {
+    let bounds = bounds_us.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+    let buckets: Vec<(f64, u64)> = bounds.zip(counts.iter().copied()).collect();
+    encoder.encode_histogram::<NoLabelSet>(sum.as_secs_f64(), counts.iter().sum(), &buckets, None)
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        for Metric { name, help, value } in &self.snapshot.metrics {
+            match name.strip_suffix("_total") {
+                Some(name) => encoder
+                    .encode_descriptor(name, help, None, MetricType::Counter)?
+                    .encode_counter::<NoLabelSet, _, u64>(value, None)?,
+                None => {
+                    encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(value)?
+                }
+            }
+        }
+        if let Some(status) = &self.snapshot.engine_status {
+            let help = "Time to write and sync one batch of the log";
+            let histogram =
+                encoder.encode_descriptor("sync_duration_seconds", help, None, MetricType::Histogram)?;
+            encode_latencies(
+                histogram,
+                &SYNC_LATENCY_BOUNDS_US,
+                &status.log.sync_latency_counts,
+                status.log.sync_time,
+            )?;
+        }
+        let help = "Time from reading a request to releasing its response, lock waits and the sync included";
+        let mut family =
+            encoder.encode_descriptor("request_duration_seconds", help, None, MetricType::Histogram)?;
+        for &call in Call::ALL {
+            let (counts, sum) = self.node.request_metrics.get_latencies(call);
+            encode_latencies(
+                family.encode_family(&[("call", format!("{call:?}"))])?,
+                &LATENCY_BOUNDS_US,
+                &counts,
+                sum,
+            )?;
+        }
+        let mut family =
+            encoder.encode_descriptor("request_errors", "Requests refused", None, MetricType::Counter)?;
+        for (code, count) in self.node.request_metrics.get_error_counts() {
+            let labels = [("code", code.as_str_name().trim_start_matches("ERROR_CODE_"))];
+            family.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&count, None)?;
+        }
+        Ok(())
+    }
+}

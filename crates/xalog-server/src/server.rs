@@ -1,0 +1,225 @@
+//! The listeners, and the life cycle of the engine within the process.
+
+use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    task::{JoinHandle, spawn_blocking},
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::{
+    Certificate, Identity, ServerTlsConfig,
+    server::{Router, TcpIncoming},
+};
+use tonic_health::pb::health_server::HealthServer;
+use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreError};
+use xalog_proto::{
+    MAX_REQUEST_SIZE, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
+};
+
+use crate::{
+    admin::AdminService,
+    health::HealthService,
+    node::{Node, OpenEngine, Phase},
+    prometheus,
+    resource_manager::ResourceManagerService,
+};
+
+/// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
+/// stream does not stall the others on its connection.
+const STREAM_WINDOW_SIZE: u32 = 2 << 20;
+const CONNECTION_WINDOW_SIZE: u32 = 4 * STREAM_WINDOW_SIZE;
+const MAX_FRAME_SIZE: u32 = 256 << 10;
+/// A connection that stays silent for both, as that of a vanished client does, is closed.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// At shutdown, the time for sending finished responses, and then for closing the engine.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct ServerOptions {
+    pub data_directory: PathBuf,
+    pub engine: EngineOptions,
+    pub listen_address: SocketAddr,
+    /// Plain HTTP: `/metrics` and `/health`.
+    pub metrics_address: Option<SocketAddr>,
+    /// The node's identity, and the authorities of which every client needs a certificate.
+    pub tls: Option<(Identity, Certificate)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("cannot listen on {0}")]
+    Listen(SocketAddr, #[source] io::Error),
+    #[error("invalid TLS certificate, key or CA")]
+    Tls(#[source] tonic::transport::Error),
+    #[error("cannot open the store")]
+    Open(#[source] StoreError),
+    #[error("the node failed")]
+    Failed(#[source] Failure),
+}
+
+fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr), ServerError> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let local_address = socket.local_addr()?;
+        Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+    };
+    bind().map_err(|error| ServerError::Listen(address, error))
+}
+
+fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Result<Router, ServerError> {
+    let mut builder = tonic::transport::Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_SIZE)
+        .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
+        .max_frame_size(MAX_FRAME_SIZE)
+        .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
+        .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT));
+    if let Some((identity, ca)) = tls {
+        let tls = ServerTlsConfig::new().identity(identity).client_ca_root(ca).timeout(TLS_HANDSHAKE_TIMEOUT);
+        builder = builder.tls_config(tls).map_err(ServerError::Tls)?;
+    }
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(xalog_proto::FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let resource_manager = ResourceManagerServer::new(ResourceManagerService::new(node.clone()));
+    Ok(builder
+        .add_service(resource_manager.max_decoding_message_size(MAX_REQUEST_SIZE))
+        .add_service(AdminServer::new(AdminService(node.clone())))
+        .add_service(HealthServer::new(HealthService(node.clone())))
+        .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in")))
+}
+
+/// An engine that is being opened on a blocking thread.
+struct Recovery {
+    progress: Arc<RecoveryProgress>,
+    task: JoinHandle<Result<Engine, StoreError>>,
+}
+
+impl Recovery {
+    fn start(node: &Node, options: &ServerOptions) -> Self {
+        let progress = Arc::<RecoveryProgress>::default();
+        node.phase.send_replace(Phase::Recovering(progress.clone()));
+        let (directory, options, shared) =
+            (options.data_directory.clone(), options.engine.clone(), progress.clone());
+        let task = spawn_blocking(move || Engine::open(Environment::from_os(), &directory, options, &shared));
+        Self { progress, task }
+    }
+
+    async fn wait_for_engine(&mut self) -> Result<Engine, ServerError> {
+        loop {
+            if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut self.task).await {
+                return result.expect("recovery panicked").map_err(ServerError::Open);
+            }
+            if self.progress.is_rebuilding() {
+                let (completed_bytes, total_bytes) =
+                    (self.progress.get_completed_bytes(), self.progress.get_total_bytes());
+                let percent = 100 * completed_bytes / total_bytes.max(1);
+                tracing::info!(percent, completed_bytes, total_bytes, "rebuilding the index from the log");
+            } else {
+                tracing::info!("replaying the log");
+            }
+        }
+    }
+}
+
+/// Serves until `shutdown` completes or the engine fails. Calls `on_listening` with the gRPC
+/// address once it is bound and the store is locked, which is before recovery ends.
+pub async fn run_server(
+    mut options: ServerOptions,
+    on_listening: impl FnOnce(SocketAddr),
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServerError> {
+    let node = Arc::new(Node::new());
+    let router = build_router(&node, options.tls.take())?;
+    let (listener, address) = bind_listener(options.listen_address)?;
+    if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
+        tracing::info!(%address, "serving /metrics and /health");
+        tokio::spawn(prometheus::serve_http(listener, node.clone()));
+    }
+    let connections = TcpIncoming::from(listener).with_nodelay(Some(true)).then(|result| async {
+        // Without a delay, running out of file descriptors would spin the accept loop.
+        if let Err(error) = &result {
+            tracing::warn!(%error, "cannot accept a connection");
+            sleep(ACCEPT_RETRY_DELAY).await;
+        }
+        result
+    });
+    let drain_token = CancellationToken::new();
+    let transport =
+        tokio::spawn(router.serve_with_incoming_shutdown(connections, drain_token.clone().cancelled_owned()));
+
+    let result = tokio::select! {
+        biased;
+        () = shutdown => Ok(()),
+        Err(error) = run_engine(&node, &options, || on_listening(address)) => Err(error),
+    };
+    let phase = node.phase.send_replace(Phase::Stopping);
+    drain_token.cancel();
+    // Stopping is as safe as a crash at any point, so nothing here waits without a bound.
+    if let Phase::Serving(engine) = phase {
+        engine.stop_token.cancel();
+        let _ = timeout(DRAIN_TIMEOUT, transport).await;
+        let _ = timeout(CLOSE_TIMEOUT, engine.close()).await;
+    }
+    result
+}
+
+/// Opens the engine, and again after damage to its index. Returns the failure that ends the process.
+async fn run_engine(
+    node: &Node,
+    options: &ServerOptions,
+    on_locked: impl FnOnce(),
+) -> Result<Infallible, ServerError> {
+    let mut recovery = Recovery::start(node, options);
+    let progress = recovery.progress.clone();
+    // A missing, newer or locked store ends the join with its error, so it is never announced.
+    let announce = progress.wait_until_locked().map(|()| on_locked()).map(Ok);
+    let ((), mut engine) = tokio::try_join!(announce, recovery.wait_for_engine())?;
+    loop {
+        let stop_token = CancellationToken::new();
+        node.phase.send_replace(Phase::Serving(Arc::new(OpenEngine {
+            engine: engine.clone(),
+            stop_token: stop_token.clone(),
+        })));
+        log_start(&engine);
+        match engine.wait_for_failure().await {
+            Failure::IndexDamaged(reason) => {
+                tracing::error!(reason, "the index is damaged; reopening the store to rebuild it")
+            }
+            failure => return Err(ServerError::Failed(failure)),
+        }
+        node.phase.send_replace(Phase::Recovering(Arc::default()));
+        stop_token.cancel();
+        engine.close().await;
+        drop(engine);
+        engine = Recovery::start(node, options).wait_for_engine().await?;
+    }
+}
+
+fn log_start(engine: &Engine) {
+    let status = engine.get_status();
+    tracing::info!(
+        store_id = %status.store_id,
+        incarnation = status.incarnation,
+        in_doubt_count = status.in_doubt_count,
+        recovery_ms = status.recovery.duration.as_millis() as u64,
+        replayed_bytes = status.recovery.replayed_bytes,
+        was_rebuilt = status.recovery.was_rebuilt,
+        "serving"
+    );
+    if let Some(reason) = status.stale_reason {
+        tracing::error!(reason, "the store is stale, and refuses every request");
+    }
+}

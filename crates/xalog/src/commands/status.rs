@@ -1,0 +1,147 @@
+use bytesize::ByteSize;
+use clap::Args;
+use futures::future::join_all;
+use serde_json::{Value, json};
+use xalog_client::{AdminClient, ClientError};
+use xalog_proto::{NodeState, NodeStatus};
+
+use crate::{
+    arguments::ConnectionArguments,
+    exit_status::ExitStatus,
+    output::{escape_bytes, format_duration_ms, print_line, print_table},
+};
+
+/// Show the state of one node or many
+///
+/// The exit status is 0 only if every node is serving.
+#[derive(Args)]
+pub struct Arguments {
+    /// Several nodes, instead of --endpoint
+    #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    endpoints: Vec<String>,
+    /// Print a JSON array with every metric of each node
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub fn get_metric(status: &NodeStatus, name: &str) -> f64 {
+    status.metrics.get(name).copied().unwrap_or_default()
+}
+
+pub fn format_bytes(byte_count: f64) -> String {
+    ByteSize(byte_count as u64).to_string().replace(' ', "")
+}
+
+fn format_node_state(status: &NodeStatus) -> String {
+    format!("{:?}", status.state()).to_lowercase()
+}
+
+pub fn format_json(endpoint: &str, status: &NodeStatus) -> Value {
+    let point = status.point.as_ref();
+    let mut object = json!({
+        "endpoint": endpoint,
+        "state": format_node_state(status),
+        "version": status.version,
+        "store_id": point.map(|point| hex::encode(&point.store_id)),
+        "incarnation": point.map(|point| point.incarnation),
+        "synced_position": point.map(|point| point.synced_position),
+        "stale_reason": (status.state() == NodeState::Stale).then_some(&status.stale_reason),
+    });
+    for (name, &value) in &status.metrics {
+        object[name] = if name.ends_with("_seconds") { value.into() } else { (value as u64).into() };
+    }
+    object
+}
+
+/// What needs an operator's attention.
+fn list_notes(status: &NodeStatus) -> String {
+    let get_value = |name| get_metric(status, name);
+    let rebuilt_percent =
+        100.0 * get_value("rebuild_completed_bytes") / get_value("rebuild_size_bytes").max(1.0);
+    let notes = [
+        ("rebuilding", format!("{rebuilt_percent:.0}% of the log read")),
+        ("stale", escape_bytes(status.stale_reason.as_bytes())),
+        ("storage_full", "storage is full".into()),
+        ("throttled", "throttled".into()),
+        ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),
+        ("damaged_segments", format!("damaged segments: {}", get_value("damaged_segments"))),
+        ("damaged_reads_total", format!("damaged reads: {}", get_value("damaged_reads_total"))),
+    ];
+    let notes: Vec<String> =
+        notes.into_iter().filter(|(name, _)| get_value(name) > 0.0).map(|(_, note)| note).collect();
+    notes.join("; ")
+}
+
+fn format_row(endpoint: &str, result: &Result<NodeStatus, ClientError>) -> [String; 10] {
+    let (state, notes) = match result {
+        Ok(status) => (format_node_state(status), list_notes(status)),
+        Err(error) => (format_error_state(error).into(), error.to_string()),
+    };
+    let status = result.as_ref().ok();
+    let format_metric = |name: &str, format: fn(f64) -> String| {
+        status.and_then(|status| status.metrics.get(name)).map(|&value| format(value)).unwrap_or_default()
+    };
+    [
+        endpoint.into(),
+        state,
+        status
+            .and_then(|status| status.point.as_ref())
+            .map(|point| hex::encode(&point.store_id))
+            .unwrap_or_default(),
+        format_metric("active_branches", |count| count.to_string()),
+        format_metric("in_doubt_branches", |count| count.to_string()),
+        format_metric("oldest_in_doubt_age_seconds", |seconds| format_duration_ms((seconds * 1000.0) as u64)),
+        format_metric("log_bytes", format_bytes),
+        format_metric("live_bytes", format_bytes),
+        format_metric("volume_available_bytes", format_bytes),
+        notes,
+    ]
+}
+
+fn format_error_state(error: &ClientError) -> &'static str {
+    if error.get_node_error().is_some() { "refused" } else { "unreachable" }
+}
+
+fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStatus> {
+    match result.as_ref().map(NodeStatus::state) {
+        Ok(NodeState::Serving) => None,
+        Ok(NodeState::Stale) => Some(ExitStatus::DamagedStore),
+        Ok(_) => Some(ExitStatus::Retryable),
+        Err(error @ ClientError::Node(_)) => Some(error.into()),
+        Err(_) => Some(ExitStatus::Unreachable),
+    }
+}
+
+pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> anyhow::Result<()> {
+    endpoints.retain(|endpoint| !endpoint.trim().is_empty());
+    if endpoints.is_empty() {
+        endpoints = connection.endpoint.split(',').map(String::from).collect();
+    }
+    let options = connection.build_client_options()?;
+    let clients = endpoints.iter().map(|endpoint| AdminClient::new(endpoint, options.clone()));
+    let clients = clients.collect::<Result<Vec<_>, _>>()?;
+    let results = join_all(clients.iter().map(AdminClient::get_status)).await;
+    let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(&results);
+    if json {
+        print_line(Value::from_iter(nodes.map(|(endpoint, result)| match result {
+            Ok(status) => format_json(endpoint, status),
+            Err(error) => json!({ "endpoint": endpoint, "state": format_error_state(error), "error": error.to_string() }),
+        })))?;
+    } else {
+        let header =
+            ["ENDPOINT", "STATE", "STORE_ID", "ACTIVE", "IN_DOUBT", "OLDEST", "LOG", "LIVE", "FREE", "NOTES"];
+        print_table(
+            header,
+            &nodes.map(|(endpoint, result)| format_row(endpoint, result)).collect::<Vec<_>>(),
+        )?;
+    }
+    let failures: Vec<ExitStatus> = results.iter().filter_map(find_exit_status).collect();
+    match failures.iter().max_by_key(|&&status| status as u8) {
+        Some(status) => {
+            Err(status.with_message(format!("not serving: {} of {} nodes", failures.len(), results.len())))
+        }
+        None => Ok(()),
+    }
+}

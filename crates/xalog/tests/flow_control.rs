@@ -1,0 +1,126 @@
+//! Clients that pipeline, wait for locks in large numbers, stop reading or vanish.
+
+mod support;
+
+use std::{fs, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use support::*;
+use tonic::Streaming;
+use xalog_client::operation::{get, put};
+use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
+
+/// Sends `requests` on a connection of their own, and leaves the stream open.
+async fn open_stream(node: &TestNode, requests: Vec<Request>) -> Streaming<MultiplexResponse> {
+    let messages = requests
+        .into_iter()
+        .zip(0..)
+        .map(|(request, request_id)| MultiplexRequest { request_id, request: Some(request) });
+    let mut stub = ResourceManagerClient::new(node.connect_channel().await);
+    stub.multiplex(stream::iter(messages).chain(stream::pending())).await.unwrap().into_inner()
+}
+
+fn read_peak_memory_mib(node: &TestNode) -> u64 {
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", node.process.get_process_id().unwrap())).unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1024
+}
+
+async fn receive_values(responses: &mut Streaming<MultiplexResponse>, count: usize, expected: &[u8]) {
+    for _ in 0..count {
+        match responses.message().await.unwrap().unwrap().response.unwrap() {
+            Response::Read(response) => assert!(response.results[0].value() == expected),
+            response => panic!("{response:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_decision_gets_through_behind_more_waiters_than_the_stream_may_hold() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    prepare_branch(&client, "holder", vec![put("key", "new")]).await;
+    let waiters: Vec<_> = (0..40_000).map(|_| client.read(create_get("key", LONG_TIMEOUT * 10))).collect();
+    client.commit(create_commit("holder")).await.unwrap();
+    let (answered, refused): (Vec<_>, Vec<_>) = join_all(waiters).await.into_iter().partition(Result::is_ok);
+    assert!(answered.len() >= 30_000 && !refused.is_empty(), "{} were answered", answered.len());
+    assert!(answered.into_iter().all(|response| response.unwrap().results[0].value() == b"new"));
+    refused.into_iter().for_each(|result| drop(assert_refused(result, ErrorCode::LockConflict)));
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_is_slowed_and_blocks_nobody() {
+    const READ_COUNT: usize = 2000;
+    let node = TestNode::start_with(&["--threads", "2"]);
+    let client = node.create_client();
+    let value = vec![7; 1 << 20];
+    try_put(&client, "large", value.clone()).await.unwrap();
+    let mut responses =
+        open_stream(&node, vec![Request::Read(create_get("large", LONG_TIMEOUT)); READ_COUNT]).await;
+    receive_values(&mut responses, 1, &value).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    create_branch(&client, "writer")
+        .with_lock_timeout(LONG_TIMEOUT)
+        .execute_and_commit(vec![put("large", value.clone())])
+        .await
+        .unwrap();
+    receive_values(&mut responses, READ_COUNT - 1, &value).await;
+    assert!(read_peak_memory_mib(&node) < 512, "{} MiB", read_peak_memory_mib(&node));
+}
+
+#[tokio::test]
+async fn large_responses_to_lock_waiters_do_not_accumulate() {
+    const READ_COUNT: usize = 2000;
+    let node = TestNode::start_with(&["--threads", "2"]);
+    let client = node.create_client();
+    let value = vec![7; 1 << 20];
+    prepare_branch(&client, "holder", vec![put("large", value.clone())]).await;
+    let mut requests = vec![Request::Read(create_get("large", LONG_TIMEOUT)); READ_COUNT];
+    requests.push(Request::GetStoreInfo(GetStoreInfoRequest::default()));
+    let mut responses = open_stream(&node, requests).await;
+    // The answer to the last request shows that all the reads are waiting.
+    assert_eq!(responses.message().await.unwrap().unwrap().request_id, READ_COUNT as u64);
+    client.commit(create_commit("holder")).await.unwrap();
+    // This write queues behind every read, so they have all run although their client reads nothing.
+    create_branch(&client, "writer")
+        .with_lock_timeout(LONG_TIMEOUT)
+        .execute_and_commit(vec![put("large", value.clone())])
+        .await
+        .unwrap();
+    receive_values(&mut responses, READ_COUNT, &value).await;
+    assert!(read_peak_memory_mib(&node) < 512, "{} MiB", read_peak_memory_mib(&node));
+}
+
+#[tokio::test]
+async fn closing_a_stream_drops_its_waiting_requests_and_keeps_its_other_branches() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    let create_request = |name, operations, completion| {
+        let timeout_ms = Some(u32::MAX);
+        let request = create_execute(name, operations, completion);
+        Request::Execute(ExecuteRequest {
+            lock_timeout_ms: timeout_ms,
+            branch_timeout_ms: timeout_ms,
+            ..request
+        })
+    };
+    let requests = vec![
+        create_request("prepared", vec![put("a", "1")], Completion::Prepare),
+        create_request("waiting", vec![put("b", "1"), get("a")], Completion::Prepare),
+        create_request("active", vec![put("c", "1")], Completion::Unspecified),
+    ];
+    let mut responses = open_stream(&node, requests).await;
+    for _ in 0..2 {
+        assert!(matches!(responses.message().await.unwrap().unwrap().response, Some(Response::Execute(_))));
+    }
+    drop(responses);
+    let get_state = async |name| {
+        client.get_branch(GetBranchRequest { xid: Some(create_xid(name)) }).await.unwrap().state()
+    };
+    wait_until("the waiting branch ends", async || get_state("waiting").await == BranchState::RolledBack)
+        .await;
+    assert_eq!(get_state("prepared").await, BranchState::Prepared);
+    assert_eq!(get_state("active").await, BranchState::Active);
+    try_put(&client, "b", "2").await.unwrap();
+}

@@ -1,0 +1,91 @@
+# Prometheus alert rules. They expect the nodes in a scrape job named xalog.
+groups:
+  - name: xalog
+    rules:
+      - alert: XalogNodeDown
+        expr: up{job="xalog"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          description: Its prepared branches keep their transactions waiting. Restart it on the same disk; never run xalog init.
+      - alert: XalogNodeNotServing
+        expr: xalog_serving == 0 unless xalog_stale == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is still recovering"
+          description: xalog status shows whether it is rebuilding its index, and how far it is.
+      - alert: XalogStoreStale
+        expr: xalog_stale == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks records that it acknowledged"
+          description: It runs on an old copy of its disk and refuses every request.
+      - alert: XalogBranchInDoubt
+        expr: xalog_oldest_in_doubt_age_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a branch in doubt for over a minute"
+          description: xalog branches lists it with its waiters. Check its transaction manager.
+      - alert: XalogBranchStuckInDoubt
+        expr: xalog_oldest_in_doubt_age_seconds > 900
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a branch in doubt for over 15 minutes"
+          description: Its keys stay locked until it is decided. Recover its transaction manager before deciding it by hand.
+      - alert: XalogHeuristicDecision
+        expr: xalog_heuristic_branches > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a heuristic decision that is not acknowledged"
+          description: xalog recover lists it. Compare it with the transaction's other branches before forgetting it.
+      - alert: XalogStorageFull
+        expr: xalog_storage_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new writes"
+          description: Only the reserve is left. Decisions and reads still work, and writes resume when space is freed.
+      - alert: XalogStorageFilling
+        expr: predict_linear(xalog_volume_available_bytes[1h], 12 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its volume within 12 hours"
+          description: Compare xalog_log_bytes with xalog_live_bytes, and grow the volume or delete rows.
+      - alert: XalogCorruption
+        expr: xalog_damaged_segments > 0 or increase(xalog_damaged_reads_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found corruption in its log"
+          description: Its messages name the file and the offset.
+      - alert: XalogSlowSyncs
+        expr: histogram_quantile(0.99, rate(xalog_sync_duration_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 50 ms for 1% of its syncs"
+          description: Every prepare and commit waits for a sync. Check the disk.
+      - alert: XalogLockConflicts
+        expr: rate(xalog_lock_conflicts_total[5m]) > 1 + 0.05 * rate(xalog_committed_branches_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses many lock requests"
+          description: xalog branches shows which keys have waiters.
+      - alert: XalogThrottled
+        expr: avg_over_time(xalog_throttled[10m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} delays new branches"
+          description: The log, checkpoints or cleaning cannot keep up with the writes.
+      - alert: XalogOverloaded
+        expr: rate(xalog_request_errors_total{code="OVERLOADED"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests as OVERLOADED"
+          description: The error that clients get names the limit.

@@ -12,8 +12,8 @@ use xalog_client::{
     operation::{check, delete, get, get_for_update, put},
 };
 use xalog_proto::{
-    CommitRequest, GetBranchRequest, Operation, ReadRequest, RecoverRequest, Request, RollbackRequest, Xid,
-    operation::Kind,
+    CommitRequest, ForgetRequest, GetBranchRequest, Operation, ReadRequest, RecoverRequest, Request,
+    RollbackRequest, Xid, operation::Kind,
 };
 
 use super::{
@@ -55,6 +55,8 @@ struct DirectClient {
     generator: OperationGenerator,
     shutdown: CancellationToken,
     xids: Vec<Xid>,
+    /// The latest heuristic decision, which the next one replaces.
+    unforgotten_xid: Option<Xid>,
 }
 
 /// Returns the XIDs that it used, all of them decided.
@@ -71,6 +73,7 @@ pub async fn run_direct_client(
         generator: if let Role::Staller(_) = role { generator.avoid_hot_keys() } else { generator },
         shutdown,
         xids: Vec::new(),
+        unforgotten_xid: None,
     };
     // A refusal or a timeout is not an error here: the history has it, and the checker judges it.
     while !direct.shutdown.is_cancelled() {
@@ -132,7 +135,7 @@ impl DirectClient {
         };
         let mut branch = self.create_branch();
         if branch.execute_and_commit(vec![check(key, Some(old_value)), write]).await.is_err() {
-            self.decide_branch(&branch, false).await?;
+            self.decide_branch(&branch, false, None).await?;
         }
         Ok(())
     }
@@ -154,7 +157,7 @@ impl DirectClient {
             },
             _ => {}
         }
-        self.decide_branch(&branch, false).await
+        self.decide_branch(&branch, false, None).await
     }
 
     async fn stall_branch(&mut self, max_duration: Duration) -> Result<()> {
@@ -171,7 +174,12 @@ impl DirectClient {
             sleep(self.generator.choose_duration(2 * MAX_THINK_TIME)).await;
         }
         let should_commit = is_prepared && self.generator.random.random_ratio(3, 4);
-        self.decide_branch(&branch, should_commit).await
+        let is_heuristic = is_prepared && self.generator.random.random_ratio(1, 3);
+        self.decide_branch(&branch, should_commit, is_heuristic.then(|| "chaos".into())).await?;
+        if is_heuristic && let Some(xid) = self.unforgotten_xid.replace(branch.get_xid().clone()) {
+            send_until_answered(|| self.client.forget(ForgetRequest { xid: Some(xid.clone()) })).await??;
+        }
+        Ok(())
     }
 
     /// Requests a lock that conflicts with one of `operations`.
@@ -188,15 +196,20 @@ impl DirectClient {
             };
         let mut branch = self.create_branch();
         let _ = branch.execute(vec![operation]).await;
-        self.decide_branch(&branch, false).await
+        self.decide_branch(&branch, false, None).await
     }
 
     /// Resends the decision until the node accepts or finally refuses it.
-    async fn decide_branch(&self, branch: &Branch, should_commit: bool) -> Result<()> {
+    async fn decide_branch(
+        &self,
+        branch: &Branch,
+        should_commit: bool,
+        heuristic_reason: Option<String>,
+    ) -> Result<()> {
         let xid = Some(branch.get_xid().clone());
         let request = match should_commit {
-            true => Request::Commit(CommitRequest { xid, heuristic_reason: None }),
-            false => Request::Rollback(RollbackRequest { xid, heuristic_reason: None }),
+            true => Request::Commit(CommitRequest { xid, heuristic_reason }),
+            false => Request::Rollback(RollbackRequest { xid, heuristic_reason }),
         };
         send_until_answered(|| self.client.send_request(request.clone())).await.map(drop)
     }

@@ -58,6 +58,7 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         }
         Request::Commit(commit) => return write!(formatter, "Commit {}", format_xid(&commit.xid)),
         Request::Rollback(rollback) => return write!(formatter, "Rollback {}", format_xid(&rollback.xid)),
+        Request::Forget(forget) => return write!(formatter, "Forget {}", format_xid(&forget.xid)),
         Request::GetBranch(query) => return write!(formatter, "GetBranch {}", format_xid(&query.xid)),
         Request::ReleaseOutcomes(range) => {
             let (start_id, end_id) = (hex::encode(&range.start_id), hex::encode(&range.end_id));
@@ -92,6 +93,9 @@ fn write_response(formatter: &mut Formatter<'_>, response: &Response) -> fmt::Re
         Response::Read(read) => write_results(formatter, &read.results),
         Response::Recover(page) => {
             write!(formatter, "next_page_token={}", hex::encode(&page.next_page_token))?;
+            for branch in &page.heuristic_branches {
+                write!(formatter, " heuristic {}", format_xid(&branch.xid))?;
+            }
             page.branches.iter().try_for_each(|branch| write!(formatter, " {}", format_xid(&branch.xid)))
         }
         Response::GetBranch(branch) => write!(formatter, "{:?}", branch.state()),

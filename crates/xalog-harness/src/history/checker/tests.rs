@@ -253,6 +253,29 @@ fn listing_must_return_the_coordinator_context() {
 }
 
 #[test]
+fn heuristic_decision_must_be_listed_until_it_is_forgotten() {
+    let check_listing = |is_forgotten, is_listed: bool, expected| {
+        let mut script = start_with_prepared_branch();
+        let request = CommitRequest { xid: create_xid("x"), heuristic_reason: Some("reason".into()) };
+        let response = CommitResponse { state: Committed.into(), heuristic: true };
+        script.call(Request::Commit(request), Response::Commit(response));
+        if is_forgotten {
+            script.call(
+                Request::Forget(ForgetRequest { xid: create_xid("x") }),
+                Response::Forget(ForgetResponse {}),
+            );
+        }
+        let listed = is_listed.then(|| HeuristicBranch { xid: create_xid("x"), ..Default::default() });
+        let page = RecoverResponse { heuristic_branches: listed.into_iter().collect(), ..Default::default() };
+        script.call(Request::Recover(RecoverRequest::default()), Response::Recover(page)).expect(expected);
+    };
+    check_listing(false, true, &[]);
+    check_listing(true, false, &[]);
+    check_listing(false, false, &[WrongListing]);
+    check_listing(true, true, &[WrongListing]);
+}
+
+#[test]
 fn node_must_not_decide_or_prepare_by_itself() {
     start_with_prepared_branch().send(create_rollback("x")).get_branch("x", RolledBack).expect(&[]);
     start_with_prepared_branch().get_branch("x", RolledBack).expect(&[UnrequestedDecision]);

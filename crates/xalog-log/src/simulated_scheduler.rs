@@ -51,8 +51,9 @@ struct SchedulerState {
     random: SmallRng,
     delays: Delays,
     unix_time_at_start_ms: i64,
-    /// Counts the tasks that have reached each hold. It has no receiver once the hold is released.
-    holds: BTreeMap<&'static str, watch::Sender<usize>>,
+    /// The last visit that each hold lets pass, and a count of the tasks that it has suspended. The
+    /// channel has no receiver once the hold is released.
+    holds: BTreeMap<&'static str, (u64, watch::Sender<usize>)>,
     visit_counts: BTreeMap<&'static str, u64>,
 }
 
@@ -98,8 +99,15 @@ impl SimulatedScheduler {
 
     /// Suspends every task that reaches `point` until the result is released or dropped.
     pub fn hold_point(&self, point: &'static str) -> Hold {
+        self.hold_point_after(point, 0)
+    }
+
+    /// As [`Self::hold_point`], but lets the next `skip_count` visits pass.
+    pub fn hold_point_after(&self, point: &'static str, skip_count: u64) -> Hold {
         let (sender, arrival_count) = watch::channel(0);
-        self.state.lock().holds.insert(point, sender);
+        let mut state = self.state.lock();
+        let visit_count = state.visit_counts.get(point).copied().unwrap_or(0);
+        state.holds.insert(point, (visit_count + skip_count, sender));
         Hold { point, arrival_count }
     }
 
@@ -145,8 +153,12 @@ impl Scheduler for SimulatedScheduler {
 
     fn get_delay(&self, point: &'static str) -> Option<BoxFuture<'static, ()>> {
         let state = &mut *self.state.lock();
-        *state.visit_counts.entry(point).or_default() += 1;
-        if let Some(hold) = state.holds.get(point).filter(|hold| !hold.is_closed()).cloned() {
+        let visit_count = state.visit_counts.entry(point).or_default();
+        *visit_count += 1;
+        if let Some((last_free_visit, hold)) = state.holds.get(point).cloned()
+            && *visit_count > last_free_visit
+            && !hold.is_closed()
+        {
             hold.send_modify(|arrival_count| *arrival_count += 1);
             return Some(Box::pin(async move { hold.closed().await }));
         }

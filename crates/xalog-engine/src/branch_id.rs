@@ -74,6 +74,10 @@ impl BranchId {
         &self.0[..PREFIX_LENGTH + usize::from(self.0[self.0.len() - 1])]
     }
 
+    fn get_qualifier(&self) -> &[u8] {
+        &self.0[self.get_transaction_key().len()..self.0.len() - 1]
+    }
+
     pub fn to_xid(&self) -> Xid {
         let transaction_key = self.get_transaction_key();
         Xid {
@@ -81,7 +85,7 @@ impl BranchId {
                 self.0[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"),
             ),
             global_transaction_id: transaction_key[PREFIX_LENGTH..].to_vec(),
-            branch_qualifier: self.0[transaction_key.len()..self.0.len() - 1].to_vec(),
+            branch_qualifier: self.get_qualifier().to_vec(),
         }
     }
 }
@@ -95,7 +99,8 @@ pub(crate) fn get_transaction_key(key: &[u8]) -> Option<&[u8]> {
 /// By format ID, then global transaction ID, then branch qualifier.
 impl Ord for BranchId {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.get_transaction_key().cmp(other.get_transaction_key()).then_with(|| self.0.cmp(&other.0))
+        let transaction_order = self.get_transaction_key().cmp(other.get_transaction_key());
+        transaction_order.then_with(|| self.get_qualifier().cmp(other.get_qualifier()))
     }
 }
 

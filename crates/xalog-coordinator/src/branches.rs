@@ -3,6 +3,7 @@
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
+use tokio::time::timeout;
 use xalog_client::{ClientError, ResponseFuture};
 use xalog_proto::{
     BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
@@ -10,8 +11,10 @@ use xalog_proto::{
 
 use crate::{
     Coordinator, Decision, TransactionError,
+    coordinator::Shared,
     decision::build_decision_request,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
+    key_queue::KeyClaims,
     store::{Store, Stream},
 };
 
@@ -38,9 +41,13 @@ pub enum LockPolicy {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ExecuteOptions {
-    /// `None` chooses by the number of participants.
+    /// `None` is the default policy.
     pub lock_policy: Option<LockPolicy>,
     pub branch_timeout: Option<Duration>,
+    /// An earlier attempt met a lock conflict on a node, so the default policy is the ordered one.
+    pub is_contended: bool,
+    /// The sequence number of the first attempt, so that a retry keeps its age in the key queues.
+    pub priority: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,19 +81,22 @@ pub(crate) struct BranchSet {
     pub handles: SmallVec<[BranchHandle; 4]>,
     /// The transaction is committed or left undecided, so dropping this value must not end it.
     pub keeps_entry: bool,
+    pub key_claims: KeyClaims,
 }
 
 impl Drop for BranchSet {
     fn drop(&mut self) {
-        if self.keeps_entry {
-            return;
-        }
         let shared = self.coordinator.get_shared();
+        if self.keeps_entry {
+            return shared.key_queues.release_keys(&mut self.key_claims);
+        }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.
         if !shared.is_closed() && tokio::runtime::Handle::try_current().is_ok() {
             drop(self.send_decision(Decision::Rollback));
         }
+        let shared = self.coordinator.get_shared();
+        shared.key_queues.release_keys(&mut self.key_claims);
         shared.table.lock_shard(self.id).finish_transaction(self.id);
     }
 }
@@ -106,14 +116,17 @@ impl BranchSet {
     }
 
     /// Sends `decision` to every open branch. Returns each one's handle index and response.
-    pub fn send_decision(&self, decision: Decision) -> SmallVec<[(usize, ResponseFuture<Response>); 4]> {
+    pub fn send_decision(&mut self, decision: Decision) -> SmallVec<[(usize, ResponseFuture<Response>); 4]> {
         let open_indexes =
             (0..self.handles.len()).filter(|&index| self.handles[index].status == BranchStatus::Open);
         let send_request = |index| {
             let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
             (index, self.get_stream(index).decision_client.send_request(request))
         };
-        open_indexes.map(send_request).collect()
+        let responses = open_indexes.map(send_request).collect();
+        // The next transaction's requests follow the decision, so they need not wait for its response.
+        self.coordinator.get_shared().key_queues.release_keys(&mut self.key_claims);
+        responses
     }
 
     /// Returns the handle index for each branch.
@@ -147,6 +160,17 @@ impl BranchSet {
         Ok(handle_indexes)
     }
 
+    async fn claim_keys(&mut self, branches: &[Branch], priority: u64) -> Result<(), TransactionError> {
+        let Shared { key_queues, options, .. } = self.coordinator.get_shared();
+        let hashes = key_queues.hash_exclusive_keys(branches);
+        if key_queues.try_claim_keys(&mut self.key_claims, &hashes, priority) {
+            return Ok(());
+        }
+        let claim =
+            timeout(options.lock_timeout, key_queues.claim_keys(&mut self.key_claims, &hashes, priority));
+        Box::pin(claim).await.map_err(|_| TransactionError::KeyTimeout(options.lock_timeout))
+    }
+
     fn build_context(&self) -> Vec<u8> {
         encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
     }
@@ -169,12 +193,17 @@ impl BranchSet {
         completion: Completion,
         options: ExecuteOptions,
     ) -> Result<BranchResults, TransactionError> {
+        let is_first_call = self.handles.is_empty();
         let handle_indexes = self.add_participants(&branches).await?;
+        // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
+        if is_first_call && options.lock_policy.is_none() {
+            self.claim_keys(&branches, options.priority).await?;
+        }
         let defaults = &self.coordinator.get_shared().options;
         let (is_ordered, lock_timeout) = match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
-            None if self.handles.len() == 1 => (false, defaults.lock_timeout),
+            None if options.is_contended || self.handles.len() == 1 => (true, defaults.lock_timeout),
             None => (false, defaults.parallel_lock_timeout),
         };
         let mut send_execute =

@@ -1,4 +1,4 @@
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use xalog_client::ClientError;
 use xalog_log::LogError;
@@ -60,6 +60,9 @@ pub enum TransactionError {
     /// transaction is rolled back.
     #[error("node {node_index} is unavailable: {reason}")]
     Unavailable { node_index: usize, reason: String },
+    /// Nothing was sent. The code is `LOCK_CONFLICT`, as if a node had refused.
+    #[error("other transactions of this coordinator held a key for the whole lock timeout of {0:?}")]
+    KeyTimeout(Duration),
     /// The transaction is rolled back.
     #[error("{0}")]
     InvalidUse(String),
@@ -87,7 +90,7 @@ impl TransactionError {
                         _ => false,
                     })
             }
-            Self::Unavailable { .. } => true,
+            Self::Unavailable { .. } | Self::KeyTimeout(_) => true,
             _ => false,
         }
     }
@@ -104,6 +107,7 @@ impl TransactionError {
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {
             Self::Node { source, .. } => source.get_code(),
+            Self::KeyTimeout(_) => Some(ErrorCode::LockConflict),
             _ => None,
         }
     }

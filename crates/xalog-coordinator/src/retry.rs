@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xalog_proto::ErrorCode;
 
-use crate::{Coordinator, LockPolicy, Transaction, TransactionError};
+use crate::{Coordinator, Transaction, TransactionError};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
@@ -19,7 +19,7 @@ pub struct Retried<T> {
 
 impl Coordinator {
     /// Calls `attempt` with a new transaction until it succeeds, fails for good, or `retry_timeout`
-    /// has passed. After a lock conflict, attempts take their nodes in order and wait longer.
+    /// has passed. After a lock conflict on a node, attempts take their nodes in order and wait longer.
     pub async fn run_with_retries<T, F: Future<Output = Result<T, TransactionError>>>(
         &self,
         mut attempt: impl FnMut(Transaction) -> F,
@@ -27,17 +27,18 @@ impl Coordinator {
         let options = &self.get_shared().options;
         let start_time = Instant::now();
         let (mut retry_count, mut backoff, mut is_contended) = (0, MIN_BACKOFF, false);
+        let mut priority = None;
         loop {
             let mut transaction = self.begin();
-            if is_contended {
-                transaction.set_lock_policy(LockPolicy::Ordered { lock_timeout: options.lock_timeout });
-            }
+            transaction.options.is_contended = is_contended;
+            transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
             let error = match attempt(transaction).await {
                 Err(error) if error.is_retryable() && start_time.elapsed() < options.retry_timeout => error,
                 result => return Retried { result, retry_count },
             };
             retry_count += 1;
-            if error.get_code() == Some(ErrorCode::LockConflict) && !is_contended {
+            let is_node_conflict = matches!(&error, TransactionError::Node { source, .. } if source.get_code() == Some(ErrorCode::LockConflict));
+            if is_node_conflict && !is_contended {
                 is_contended = true;
             } else {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -20,7 +20,7 @@ const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Transaction {
     owner: CoordinatorId,
     id: TransactionId,
-    options: ExecuteOptions,
+    pub(crate) options: ExecuteOptions,
     /// A call takes this and returns it only on success, so a dropped future rolls back.
     branch_set: Option<BranchSet>,
 }
@@ -33,11 +33,12 @@ impl Transaction {
             id,
             handles: Default::default(),
             keeps_entry: false,
+            key_claims: Default::default(),
         };
         Self {
             owner: coordinator.get_id(),
             id,
-            options: ExecuteOptions::default(),
+            options: ExecuteOptions { priority: id.sequence, ..ExecuteOptions::default() },
             branch_set: Some(branch_set),
         }
     }
@@ -47,8 +48,9 @@ impl Transaction {
         self.owner.encode_xid(self.id)
     }
 
-    /// Applies to the calls that follow. By default they are parallel, with `lock_timeout` while the
-    /// transaction has one participant and `parallel_lock_timeout` after that.
+    /// Applies to the calls that follow. By default the first call waits for this coordinator's other
+    /// transactions on the same keys, and calls are parallel, with `parallel_lock_timeout` if the
+    /// transaction has several participants. With a policy set, all waiting happens on the nodes.
     pub fn set_lock_policy(&mut self, lock_policy: LockPolicy) {
         self.options.lock_policy = Some(lock_policy);
     }

@@ -74,7 +74,8 @@ impl<'a> RecoveryWorker<'a> {
         }
         // One branch that keeps failing must not stop the release of the others.
         let queue_result = self.process_queue().await;
-        queue_result.and(self.released_ranges.release_outcomes(self.shared.id, self.store).await)
+        let Some(ranges) = self.store.releasable_ranges.lock().take() else { return queue_result };
+        queue_result.and(self.released_ranges.release_outcomes(self.shared.id, self.store, ranges).await)
     }
 
     fn enqueue_here(&self, id: TransactionId) {

@@ -43,8 +43,11 @@ fn are_earlier_epochs_known(shared: &Shared) -> bool {
             .all(|store| store.served_scan_count.load(Ordering::SeqCst) > 0)
 }
 
-/// Hands each store the ranges below `end` that contain no unfinished transaction of that store.
-pub(crate) fn publish_releasable_ranges(shared: &Shared, end: TransactionId) {
+/// For each store, the ranges below `end` that contain none of its unfinished transactions.
+fn list_releasable_ranges(
+    shared: &Shared,
+    end: TransactionId,
+) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
     let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
     let mut running_ids = Vec::new();
     let mut ids_by_store: HashMap<StoreKey, Vec<TransactionId>> = HashMap::default();
@@ -53,14 +56,25 @@ pub(crate) fn publish_releasable_ranges(shared: &Shared, end: TransactionId) {
         Phase::Running => running_ids.push(id),
         _ => entry.participants.iter().for_each(|each| ids_by_store.entry(each.store).or_default().push(id)),
     });
-    for store in shared.stores.list_stores().iter().filter(|store| store.is_connected()) {
+    let add_ranges = |store: Arc<Store>| {
         let mut excluded_ids = ids_by_store.remove(&store.key).unwrap_or_default();
         excluded_ids.extend(&running_ids);
         excluded_ids.sort_unstable();
         let ranges = split_range(TransactionId { epoch: first_epoch, sequence: 0 }..end, &excluded_ids);
-        *store.releasable_ranges.lock() = Some(ranges);
-        store.work_signal.notify_one();
-    }
+        (store, ranges)
+    };
+    shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
+}
+
+/// Does not wait for the timer. This also ends the active branches that earlier processes left.
+pub(crate) async fn release_earlier_epochs(shared: &Shared) {
+    let end = TransactionId { epoch: shared.table.epoch, sequence: 0 };
+    let releases = list_releasable_ranges(shared, end).into_iter().map(|(store, ranges)| async move {
+        if let Err(error) = ReleasedRanges::default().release_outcomes(shared.id, &store, ranges).await {
+            tracing::warn!(store = %store.key, %error, "cannot release the outcomes of earlier epochs");
+        }
+    });
+    futures::future::join_all(releases).await;
 }
 
 /// Stays one interval behind the newest ID, so that only slow transactions split a range.
@@ -68,7 +82,10 @@ pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
     loop {
         let end = shared.table.get_next_id();
         tokio::time::sleep(interval).await;
-        publish_releasable_ranges(&shared, end);
+        for (store, ranges) in list_releasable_ranges(&shared, end) {
+            *store.releasable_ranges.lock() = Some(ranges);
+            store.work_signal.notify_one();
+        }
     }
 }
 
@@ -82,9 +99,13 @@ impl ReleasedRanges {
         self.0.get(index).is_some_and(|released| released.start <= range.start)
     }
 
-    /// Sends the store's releasable ranges that it has not acknowledged yet.
-    pub async fn release_outcomes(&mut self, owner: CoordinatorId, store: &Store) -> Result<(), ClientError> {
-        let Some(ranges) = store.releasable_ranges.lock().take() else { return Ok(()) };
+    /// Sends those of `ranges` that the store has not acknowledged yet.
+    pub async fn release_outcomes(
+        &mut self,
+        owner: CoordinatorId,
+        store: &Store,
+        ranges: Vec<Range<TransactionId>>,
+    ) -> Result<(), ClientError> {
         let send_request = |range: &Range<TransactionId>| {
             store.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
                 format_id: FORMAT_ID,

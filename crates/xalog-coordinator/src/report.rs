@@ -11,8 +11,8 @@ use tokio::time::{sleep, timeout};
 use xalog_proto::{BranchState, Xid};
 
 use crate::{
-    Coordinator, Decision, OutcomeConflict, StoreKey, coordinator::Shared, id::TransactionId, store::Store,
-    table::Phase,
+    Coordinator, Decision, OutcomeConflict, StoreKey, coordinator::Shared, id::TransactionId,
+    release::release_earlier_epochs, store::Store, table::Phase,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -180,6 +180,9 @@ impl Coordinator {
                 || shared.stores.queued_count.load(Ordering::SeqCst) > 0
             {
                 sleep(POLL_INTERVAL).await;
+            }
+            if shared.options.release_interval.is_some() {
+                release_earlier_epochs(shared).await;
             }
         };
         let _ = timeout(max_wait, wait_until_idle).await;

@@ -150,8 +150,7 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let endpoints = choose_endpoints(&arguments).await?;
     let options = CoordinatorOptions {
-        // The outcomes stay for the operator to inspect. The coordinator's next run releases them.
-        release_interval: None,
+        
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,
@@ -169,7 +168,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     if !report.conflicts.is_empty() {
         return Err(ExitStatus::NotAtomic.with_message(format!(
-            "branches that contradict their transaction's decision: {}; repair their rows, then run `xalog forget` for each",
+            "branches that contradict their transaction's decision: {}; repair their rows, then run `xalog forget` for each that is heuristic",
             report.conflicts.len()
         )));
     }

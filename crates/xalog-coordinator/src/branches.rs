@@ -46,7 +46,7 @@ pub(crate) struct ExecuteOptions {
     pub branch_timeout: Option<Duration>,
     /// An earlier attempt met a lock conflict on a node, so the default policy is the ordered one.
     pub is_contended: bool,
-    /// The sequence number of the first attempt, so that a retry keeps its age in the key queues.
+    /// That of the first attempt, so that a retry keeps its age in the key queues.
     pub priority: u64,
 }
 
@@ -160,9 +160,11 @@ impl BranchSet {
         Ok(handle_indexes)
     }
 
+    /// Only for the first call, whose branches are in the order of the handles.
     async fn claim_keys(&mut self, branches: &[Branch], priority: u64) -> Result<(), TransactionError> {
         let Shared { key_queues, options, .. } = self.coordinator.get_shared();
-        let hashes = key_queues.hash_exclusive_keys(branches);
+        let hashes = key_queues
+            .hash_exclusive_keys(branches, (0..branches.len()).map(|index| self.get_store(index).key));
         if key_queues.try_claim_keys(&mut self.key_claims, &hashes, priority) {
             return Ok(());
         }

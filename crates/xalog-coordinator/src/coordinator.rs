@@ -32,7 +32,7 @@ pub(crate) struct Shared {
     pub options: CoordinatorOptions,
     pub log: Log,
     pub table: TransactionTable,
-    pub key_queues: KeyQueues,
+    pub key_queues: Arc<KeyQueues>,
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
@@ -165,12 +165,13 @@ impl Coordinator {
         let (table, stores) = restore_state(state);
         let shared = Arc::new(Shared {
             id,
+            key_queues: options.key_queues.clone().unwrap_or_default(),
             options,
             log,
             table,
             nodes,
             stores,
-            key_queues: KeyQueues::new(),
+
             findings: Findings::default(),
             compaction_lock: Arc::default(),
             has_log_failed: AtomicBool::new(false),

@@ -6,7 +6,9 @@
 
 use std::{
     collections::{VecDeque, hash_map},
+    fmt,
     hash::BuildHasher,
+    time::Instant,
 };
 
 use foldhash::{HashMap, quality::RandomState};
@@ -15,7 +17,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use xalog_proto::{Operation, operation::Kind};
 
-use crate::Branch;
+use crate::{Branch, StoreKey};
 
 const SHARD_COUNT: u64 = 256;
 /// A call with more operations is a bulk load, whose keys would cost more to track than they save.
@@ -23,11 +25,10 @@ const MAX_OPERATION_COUNT: usize = 256;
 /// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
 const MAX_YIELDING_WAIT_COUNT: u32 = 16;
 
-/// Hashes of (node index, key), sorted and distinct.
+/// Hashes of (store, key), sorted and distinct.
 pub(crate) type KeyHashes = SmallVec<[u64; 12]>;
 
 struct Waiter {
-    /// Lower is older, and goes first.
     priority: u64,
     grant: oneshot::Sender<()>,
 }
@@ -37,7 +38,9 @@ struct Waiter {
 #[repr(align(128))]
 struct Shard(Mutex<HashMap<u64, VecDeque<Waiter>>>);
 
-pub(crate) struct KeyQueues {
+/// Coordinators that use the same nodes from one process should share one value.
+pub struct KeyQueues {
+    start_time: Instant,
     hasher: RandomState,
     shards: Box<[Shard]>,
 }
@@ -60,17 +63,39 @@ fn get_exclusive_key(operation: &Operation) -> Option<&[u8]> {
     }
 }
 
+impl Default for KeyQueues {
+    fn default() -> Self {
+        Self {
+            start_time: Instant::now(),
+            hasher: RandomState::default(),
+            shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
+        }
+    }
+}
+
+impl fmt::Debug for KeyQueues {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("KeyQueues").finish_non_exhaustive()
+    }
+}
+
 impl KeyQueues {
-    pub fn new() -> Self {
-        Self { hasher: RandomState::default(), shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect() }
+    /// The current time as a priority. Lower is older, and goes first.
+    pub(crate) fn create_priority(&self) -> u64 {
+        self.start_time.elapsed().as_nanos() as u64
     }
 
-    pub fn hash_exclusive_keys(&self, branches: &[Branch]) -> KeyHashes {
+    /// `stores` has the store of each branch.
+    pub(crate) fn hash_exclusive_keys(
+        &self,
+        branches: &[Branch],
+        stores: impl Iterator<Item = StoreKey>,
+    ) -> KeyHashes {
         let mut hashes = KeyHashes::new();
         if branches.iter().map(|branch| branch.operations.len()).sum::<usize>() <= MAX_OPERATION_COUNT {
-            for branch in branches {
+            for (branch, store) in branches.iter().zip(stores) {
                 let keys = branch.operations.iter().filter_map(get_exclusive_key);
-                hashes.extend(keys.map(|key| self.hasher.hash_one((branch.node_index, key))));
+                hashes.extend(keys.map(|key| self.hasher.hash_one((u64::from_ne_bytes(store.0), key))));
             }
         }
         hashes.sort_unstable();
@@ -114,7 +139,7 @@ impl KeyQueues {
 
     /// Claims `hashes` in order up to the first key that is taken, and joins that key's queue.
     /// Returns whether every key is claimed.
-    pub fn try_claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) -> bool {
+    pub(crate) fn try_claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) -> bool {
         for &hash in hashes {
             if !claims.claimed.contains(&hash) {
                 match self.claim_key(hash, priority) {
@@ -130,7 +155,7 @@ impl KeyQueues {
     }
 
     /// Continues after `try_claim_keys` has failed, until every key is claimed.
-    pub async fn claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) {
+    pub(crate) async fn claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) {
         let mut wait_count = 0;
         while let Some((awaited_hash, grant)) = &mut claims.awaited {
             wait_count += 1;
@@ -149,7 +174,7 @@ impl KeyQueues {
         }
     }
 
-    pub fn release_keys(&self, claims: &mut KeyClaims) {
+    pub(crate) fn release_keys(&self, claims: &mut KeyClaims) {
         if let Some((hash, mut grant)) = claims.awaited.take() {
             grant.close();
             if grant.try_recv().is_ok() {
@@ -181,7 +206,7 @@ mod tests {
 
     #[test]
     fn waiting_transaction_holds_no_other_key() {
-        let queues = KeyQueues::new();
+        let queues = KeyQueues::default();
         let [mut holder, mut waiter, mut bystander] = [(); 3].map(|()| KeyClaims::default());
         assert!(queues.try_claim_keys(&mut holder, &[2], 0));
         assert!(!queues.try_claim_keys(&mut waiter, &[1, 2], 1));
@@ -196,7 +221,7 @@ mod tests {
 
     #[test]
     fn transaction_gets_two_keys_that_are_never_free_together() {
-        let queues = KeyQueues::new();
+        let queues = KeyQueues::default();
         let mut holders = [(); 2].map(|()| KeyClaims::default());
         let mut waiter = KeyClaims::default();
         assert!(
@@ -217,7 +242,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
     async fn claims_are_exclusive_and_cancelled_waits_leak_nothing() {
-        let queues = Arc::new(KeyQueues::new());
+        let queues = Arc::new(KeyQueues::default());
         let is_in_use: Arc<[AtomicBool; 6]> = Arc::default();
         let tasks = (0..16).map(|seed| {
             let (queues, is_in_use) = (queues.clone(), is_in_use.clone());

@@ -43,6 +43,7 @@ pub use decision::{DecidedTransaction, Delivery, PreparedTransaction};
 pub use error::{OpenError, OutcomeConflict, TransactionError};
 pub use id::{CoordinatorId, FORMAT_ID, ParseIdError, StoreKey};
 pub use inquiry::Decision;
+pub use key_queue::KeyQueues;
 pub use options::CoordinatorOptions;
 pub use report::{RecoveryReport, UnreachableNode, UnresolvedTransaction};
 pub use retry::Retried;

@@ -1,8 +1,8 @@
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use xalog_client::TlsOptions;
 
-use crate::{CoordinatorId, OpenError, StoreKey};
+use crate::{CoordinatorId, KeyQueues, OpenError, StoreKey};
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
@@ -21,6 +21,9 @@ pub struct CoordinatorOptions {
     pub lock_timeout: Duration,
     /// The default policy's lock timeout where it can.
     pub parallel_lock_timeout: Duration,
+    /// Shared with other coordinators of this process, so that their transactions wait for each
+    /// other here instead of on the nodes.
+    pub key_queues: Option<Arc<KeyQueues>>,
     /// `run_with_retries` starts no attempt later than this after the first.
     pub retry_timeout: Duration,
     /// The decision log is compacted a segment at a time.
@@ -50,6 +53,7 @@ impl Default for CoordinatorOptions {
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,
             tls: None,
+            key_queues: None,
             coordinator_id: None,
             retired_stores: Vec::new(),
             repin_endpoints: false,

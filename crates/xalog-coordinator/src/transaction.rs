@@ -38,7 +38,10 @@ impl Transaction {
         Self {
             owner: coordinator.get_id(),
             id,
-            options: ExecuteOptions { priority: id.sequence, ..ExecuteOptions::default() },
+            options: ExecuteOptions {
+                priority: coordinator.get_shared().key_queues.create_priority(),
+                ..ExecuteOptions::default()
+            },
             branch_set: Some(branch_set),
         }
     }

@@ -141,6 +141,7 @@ impl LoadGenerator {
             threads: Vec::new(),
         };
         let thread_count = options.get_coordinator_count(workload);
+        let key_queues = Arc::default();
         let mut ready_receivers = Vec::new();
         for thread_index in 0..thread_count {
             let (ready_sender, ready_receiver) = oneshot::channel();
@@ -153,6 +154,7 @@ impl LoadGenerator {
                 options: options.clone(),
                 thread_index,
                 thread_count,
+                key_queues: Arc::clone(&key_queues),
             };
             let run_thread =
                 move || drop(result_sender.send(load_thread.run_load(ready_sender, start_receiver)));

@@ -16,7 +16,7 @@ use tokio::{
     time::timeout,
 };
 use xalog_client::operation;
-use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, Delivery, Retried};
+use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, Delivery, KeyQueues, Retried};
 
 use super::{
     booking_runner::run_booking,
@@ -40,6 +40,7 @@ pub(super) struct LoadThread {
     pub options: LoadOptions,
     pub thread_index: usize,
     pub thread_count: usize,
+    pub key_queues: Arc<KeyQueues>,
 }
 
 struct LoadState {
@@ -60,6 +61,7 @@ impl LoadThread {
             // A directory always has the same stores, but their ports may change between runs.
             let options = CoordinatorOptions {
                 repin_endpoints: true,
+                key_queues: Some(self.key_queues.clone()),
                 delivery_timeout: DELIVERY_TIMEOUT,
                 ..Default::default()
             };

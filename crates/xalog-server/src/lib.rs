@@ -5,6 +5,7 @@
 mod admin;
 mod admission;
 mod budget;
+mod fencing;
 mod health;
 mod metrics;
 mod multiplex;

@@ -9,7 +9,7 @@
 
 use std::{
     collections::VecDeque,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Waker},
     time::Instant,
@@ -20,11 +20,14 @@ use tokio::task::{JoinSet, coop};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::{Status, Streaming};
 use xalog_engine::Reply;
-use xalog_proto::{ErrorCode, MultiplexRequest, MultiplexResponse, ReadRequest, Request, Response};
+use xalog_proto::{
+    ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, ReadRequest, Request, Response,
+};
 
 use crate::{
     admission::PendingBudgets,
     budget::{Budget, Reservation},
+    fencing::{Fence, FenceRegistry},
     node::{Node, OpenEngine},
     request_metrics::{Call, RequestRecorder},
     status_code::{convert_to_status, create_error, create_stopping_error},
@@ -40,6 +43,8 @@ struct Session {
     engine: Arc<OpenEngine>,
     client: Arc<str>,
     reply_budget: Arc<Budget>,
+    fence: Arc<Fence>,
+    fences: Arc<FenceRegistry>,
 }
 
 /// The identity of a request, from its arrival to its response.
@@ -57,6 +62,16 @@ struct HeldReply {
 }
 
 impl Session {
+    async fn handle_request(&self, request: Request) -> Reply {
+        let refuse = |error| Reply { response: Response::Error(error), durable_at: 0 };
+        if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) = &request
+            && let Err(error) = self.fences.start_session(&self.fence, session)
+        {
+            return refuse(error);
+        }
+        self.fence.run_request(pin!(self.engine.handle(request, &self.client))).await.unwrap_or_else(refuse)
+    }
+
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
         let size = reply.response.encoded_len();
         let reservation = (size >= MIN_RESERVED_REPLY_SIZE).then(|| self.reply_budget.reserve_bytes(size));
@@ -130,7 +145,13 @@ impl MultiplexStream {
             durable_sequence: engine.get_durable_sequence(),
             durable_waiter: None,
             recorder: node.request_metrics.create_recorder(),
-            session: Arc::new(Session { engine, client, reply_budget: Budget::new(&node.pools.replies) }),
+            session: Arc::new(Session {
+                engine,
+                client,
+                reply_budget: Budget::new(&node.pools.replies),
+                fence: Arc::default(),
+                fences: node.fences.clone(),
+            }),
         }
     }
 
@@ -146,7 +167,7 @@ impl MultiplexStream {
         let admission = self.pending_budgets.admit_request(&mut request);
         let read = if let Request::Read(read) = &request { Some(read.clone()) } else { None };
         let session = self.session.clone();
-        let mut reply = Box::pin(async move { session.engine.handle(request, &session.client).await });
+        let mut reply = Box::pin(async move { session.handle_request(request).await });
         // A pending future is polled again by its task, so this poll needs no waker.
         match reply.poll_unpin(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(reply) => self.hold_reply(self.session.reserve_reply(header, reply)),

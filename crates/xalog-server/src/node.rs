@@ -10,6 +10,7 @@ use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 
 use crate::{
     admission::Pools,
+    fencing::FenceRegistry,
     request_metrics::RequestMetrics,
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
@@ -61,6 +62,7 @@ impl Phase {
 pub(crate) struct Node {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
+    pub fences: Arc<FenceRegistry>,
     pub request_metrics: RequestMetrics,
 }
 
@@ -69,6 +71,7 @@ impl Node {
         Self {
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
+            fences: Arc::default(),
             request_metrics: RequestMetrics::default(),
         }
     }

@@ -150,7 +150,6 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let endpoints = choose_endpoints(&arguments).await?;
     let options = CoordinatorOptions {
-        
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,

@@ -1,0 +1,282 @@
+//! Nodes in this process, and the steps that the tests share.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::{sync::oneshot, task::JoinHandle};
+use xalog_client::{Client, ClientOptions, operation};
+use xalog_coordinator::*;
+use xalog_engine::{EngineOptions, Environment};
+use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, RollbackRequest, Xid};
+use xalog_server::{ServerOptions, run_server};
+
+use crate::proxy::Proxy;
+
+/// For what must happen.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// For what cannot happen.
+pub const SHORT_WAIT: Duration = Duration::from_millis(100);
+pub const VALUE: &str = "booked";
+
+/// Without periodic work, so that a test sees what its own steps cause.
+pub fn build_options() -> CoordinatorOptions {
+    CoordinatorOptions {
+        request_timeout: TIMEOUT,
+        delivery_timeout: TIMEOUT,
+        recovery_interval: 10 * TIMEOUT,
+        release_interval: None,
+        lock_timeout: TIMEOUT,
+        log_segment_size: 256 << 10,
+        ..CoordinatorOptions::default()
+    }
+}
+
+pub fn build_short_delivery_options() -> CoordinatorOptions {
+    CoordinatorOptions { delivery_timeout: SHORT_WAIT, ..build_options() }
+}
+
+pub fn build_release_options() -> CoordinatorOptions {
+    CoordinatorOptions { release_interval: Some(Duration::from_millis(10)), ..build_options() }
+}
+
+pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll_condition = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll_condition).await.expect("the condition did not become true");
+}
+
+pub fn build_puts(node_indexes: impl IntoIterator<Item = usize>, key: &str) -> Vec<Branch> {
+    node_indexes
+        .into_iter()
+        .map(|node_index| Branch { node_index, operations: vec![operation::put(key, VALUE)] })
+        .collect()
+}
+
+pub async fn prepare_puts(
+    coordinator: &Coordinator,
+    node_indexes: impl IntoIterator<Item = usize>,
+    key: &str,
+) -> PreparedTransaction {
+    let branches = build_puts(node_indexes, key);
+    coordinator
+        .run_with_retries(|transaction| transaction.execute_and_prepare(branches.clone()))
+        .await
+        .result
+        .unwrap()
+        .0
+}
+
+pub async fn commit_puts(
+    coordinator: &Coordinator,
+    node_indexes: impl IntoIterator<Item = usize>,
+    key: &str,
+) -> Xid {
+    let prepared = prepare_puts(coordinator, node_indexes, key).await;
+    let xid = prepared.get_xid();
+    prepared.commit().await.unwrap();
+    xid
+}
+
+struct Server {
+    address: SocketAddr,
+    shutdown: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+/// The coordinator reaches it through `proxy`, and the test directly.
+pub struct Node {
+    pub directory: PathBuf,
+    pub proxy: Proxy,
+    server: Option<Server>,
+}
+
+impl Node {
+    pub fn create_store(&self) {
+        xalog_engine::create_store(&Environment::from_os(), &self.directory).unwrap();
+    }
+
+    pub async fn start(&mut self) {
+        let options = ServerOptions {
+            data_directory: self.directory.clone(),
+            engine: EngineOptions { segment_size: 1 << 20, cache_size: 4 << 20, ..EngineOptions::default() },
+            listen_address: "127.0.0.1:0".parse().unwrap(),
+            metrics_address: None,
+            tls: None,
+        };
+        let ((address_sender, address), (shutdown, shutdown_receiver)) =
+            (oneshot::channel(), oneshot::channel());
+        let server = run_server(options, |address| _ = address_sender.send(address), async {
+            _ = shutdown_receiver.await
+        });
+        let task = tokio::spawn(async { server.await.unwrap() });
+        let address = address.await.unwrap();
+        self.server = Some(Server { address, shutdown, task });
+        // A stale store never becomes ready, and says so at once.
+        let _ = self.create_client().wait_until_ready(TIMEOUT).await;
+        self.proxy.set_target(Some(address));
+    }
+
+    pub async fn stop(&mut self) {
+        self.proxy.set_target(None);
+        let Server { shutdown, task, .. } = self.server.take().unwrap();
+        drop(shutdown);
+        task.await.unwrap();
+        // Shutdown is bounded in time, so on a loaded machine the store can be locked a little longer.
+        let (file_system, log_directory) = (Environment::from_os().file_system, self.directory.join("log"));
+        wait_until(async || file_system.lock_directory(&log_directory).is_ok()).await;
+    }
+
+    pub async fn move_to_new_endpoint(&mut self) {
+        self.proxy = Proxy::start().await;
+        self.proxy.set_target(self.server.as_ref().map(|server| server.address));
+    }
+
+    pub fn create_client(&self) -> Client {
+        Client::new(&self.server.as_ref().unwrap().address.to_string(), ClientOptions::default()).unwrap()
+    }
+
+    /// Returns `None` if the outcome is released.
+    pub async fn get_state(&self, xid: &Xid) -> Option<BranchState> {
+        match self.create_client().get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await {
+            Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => None,
+            result => Some(result.unwrap().state()),
+        }
+    }
+
+    pub async fn wait_for_release(&self, xid: &Xid) {
+        wait_until(async || self.get_state(xid).await.is_none()).await;
+    }
+
+    /// Prepares a branch without the coordinator's knowledge.
+    pub async fn prepare_put(&self, xid: &Xid) {
+        let mut branch = xalog_client::Branch::new(&self.create_client(), xid.clone());
+        branch.execute_and_prepare(vec![operation::put(xid.to_string(), VALUE)], vec![1]).await.unwrap();
+    }
+
+    pub async fn decide(&self, xid: &Xid, decision: Decision, heuristic_reason: Option<&str>) {
+        let (client, xid, heuristic_reason) =
+            (self.create_client(), Some(xid.clone()), heuristic_reason.map(String::from));
+        match decision {
+            Decision::Commit => _ = client.commit(CommitRequest { xid, heuristic_reason }).await.unwrap(),
+            Decision::Rollback => {
+                _ = client.rollback(RollbackRequest { xid, heuristic_reason }).await.unwrap()
+            }
+        }
+    }
+
+    pub async fn count_heuristics(&self) -> usize {
+        self.create_client().recover_all().await.unwrap().heuristic_branches.len()
+    }
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    fs::create_dir_all(target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &target.join(entry.file_name()));
+        } else {
+            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+        }
+    }
+}
+
+pub struct Backup {
+    original: PathBuf,
+    copy: PathBuf,
+}
+
+impl Backup {
+    pub fn restore(&self) {
+        fs::remove_dir_all(&self.original).unwrap();
+        copy_directory(&self.copy, &self.original);
+    }
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    backup_count: AtomicUsize,
+    directory: TempDir,
+}
+
+impl Cluster {
+    pub async fn start(node_count: usize) -> Self {
+        let directory = TempDir::new().unwrap();
+        let start_node = async |index| {
+            let directory = directory.path().join(format!("node-{index}"));
+            let mut node = Node { directory, proxy: Proxy::start().await, server: None };
+            node.create_store();
+            node.start().await;
+            node
+        };
+        Self { nodes: join_all((0..node_count).map(start_node)).await, backup_count: 0.into(), directory }
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn get_coordinator_directory(&self) -> PathBuf {
+        self.get_path("coordinator")
+    }
+
+    pub fn get_endpoints(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.proxy.endpoint.clone()).collect()
+    }
+
+    /// Nothing may write to `original` meanwhile.
+    pub fn back_up(&self, original: &Path) -> Backup {
+        let copy = self.get_path(&format!("backup-{}", self.backup_count.fetch_add(1, Ordering::Relaxed)));
+        copy_directory(original, &copy);
+        Backup { original: original.into(), copy }
+    }
+
+    pub async fn open_without_waiting(&self, options: CoordinatorOptions) -> Coordinator {
+        Coordinator::open(&self.get_coordinator_directory(), &self.get_endpoints(), options).await.unwrap()
+    }
+
+    /// Returns when recovery is complete.
+    pub async fn open_with(&self, options: CoordinatorOptions) -> Coordinator {
+        let coordinator = self.open_without_waiting(options).await;
+        let report = coordinator.recover(TIMEOUT).await;
+        assert!(report.is_complete(), "{report:?}");
+        coordinator
+    }
+
+    pub async fn open_coordinator(&self) -> Coordinator {
+        self.open_with(build_options()).await
+    }
+
+    pub async fn list_states(&self, xid: &Xid) -> Vec<BranchState> {
+        join_all(
+            self.nodes.iter().map(async |node| node.get_state(xid).await.expect("the outcome is released")),
+        )
+        .await
+    }
+
+    pub async fn wait_for_states(&self, xid: &Xid, expected: &[BranchState]) {
+        wait_until(async || self.list_states(xid).await == expected).await;
+    }
+
+    pub async fn list_presence(&self, key: &str) -> Vec<bool> {
+        join_all(
+            self.nodes.iter().map(async |node| node.create_client().read_value(key).await.unwrap().is_some()),
+        )
+        .await
+    }
+
+    pub async fn count_in_doubt(&self) -> usize {
+        let count_branches =
+            async |node: &Node| node.create_client().recover_all().await.unwrap().branches.len();
+        join_all(self.nodes.iter().map(count_branches)).await.into_iter().sum()
+    }
+}

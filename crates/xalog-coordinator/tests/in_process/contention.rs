@@ -1,0 +1,92 @@
+use futures::future::try_join_all;
+use xalog_client::operation;
+use xalog_coordinator::*;
+use xalog_proto::ErrorCode;
+
+use crate::cluster::*;
+
+const BOOKING_COUNT: i64 = 25;
+const WORKER_COUNT: usize = 8;
+
+/// Workers add to one key on each of three nodes, which they list in different orders. Returns the retry count.
+async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<LockPolicy>) -> u32 {
+    let workers = (0..WORKER_COUNT).map(|worker| {
+        let coordinator = coordinators[worker % coordinators.len()].clone();
+        tokio::spawn(async move {
+            let mut retry_count = 0;
+            for round in 0..BOOKING_COUNT {
+                let booking = coordinator.run_with_retries(|mut transaction| async move {
+                    policy.into_iter().for_each(|policy| transaction.set_lock_policy(policy));
+                    let operations = vec![operation::add("hot", 1, None)];
+                    let branches = (0..3).map(|index| Branch {
+                        node_index: (index + worker) % 3,
+                        operations: operations.clone(),
+                    });
+                    if round % 2 == 0 {
+                        return Ok(transaction.execute_and_commit(branches.collect()).await?.0);
+                    }
+                    transaction.execute_branches(branches.collect()).await?;
+                    transaction.commit().await
+                });
+                let booking = booking.await;
+                booking.result.unwrap();
+                retry_count += booking.retry_count;
+            }
+            retry_count
+        })
+    });
+    let retry_count = try_join_all(workers).await.unwrap().into_iter().sum();
+    for node_index in 0..3 {
+        let value =
+            coordinators[0].read(node_index, vec![operation::get("hot")]).await.unwrap().remove(0).value;
+        assert_eq!(value.unwrap(), (BOOKING_COUNT * WORKER_COUNT as i64).to_be_bytes());
+    }
+    retry_count
+}
+
+/// With these timeouts, a deadlock across nodes would fail a booking.
+fn build_long_timeout_options() -> CoordinatorOptions {
+    CoordinatorOptions { lock_timeout: TIMEOUT, retry_timeout: TIMEOUT, ..build_options() }
+}
+
+async fn open_two_coordinators(cluster: &Cluster) -> [Coordinator; 2] {
+    let mut endpoints = cluster.get_endpoints();
+    endpoints.reverse();
+    let reversed =
+        Coordinator::open(&cluster.get_path("other"), &endpoints, build_long_timeout_options()).await;
+    [cluster.open_with(build_long_timeout_options()).await, reversed.unwrap()]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_of_one_coordinator_never_deadlock() {
+    let cluster = Cluster::start(3).await;
+    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
+    assert_eq!(run_conflicting_bookings(&[cluster.open_with(options).await], None).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ordered_transactions_of_two_coordinators_never_deadlock() {
+    let cluster = Cluster::start(3).await;
+    let policy = Some(LockPolicy::Ordered { lock_timeout: TIMEOUT });
+    assert_eq!(run_conflicting_bookings(&open_two_coordinators(&cluster).await, policy).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_policy_retries_a_conflict_between_coordinators_at_most_once() {
+    let cluster = Cluster::start(3).await;
+    let retry_count = run_conflicting_bookings(&open_two_coordinators(&cluster).await, None).await;
+    assert!(retry_count <= BOOKING_COUNT as u32 * WORKER_COUNT as u32);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_of_a_stalled_transaction_gives_a_retryable_conflict_and_blocks_no_other_key() {
+    let cluster = Cluster::start(2).await;
+    let coordinator =
+        cluster.open_with(CoordinatorOptions { lock_timeout: SHORT_WAIT, ..build_options() }).await;
+    let stalled = prepare_puts(&coordinator, [1], "k").await;
+    let error = coordinator.begin().execute_and_commit(build_puts(0..2, "k")).await.unwrap_err();
+    assert_eq!((error.get_code(), error.is_retryable()), (Some(ErrorCode::LockConflict), true));
+    commit_puts(&coordinator, [0], "k").await;
+    drop(stalled);
+    commit_puts(&coordinator, 0..2, "k").await;
+}

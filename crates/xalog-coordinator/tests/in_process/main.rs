@@ -1,0 +1,11 @@
+//! The coordinator against real nodes on real sockets, all in this process.
+//! `crates/xalog/tests/coordinator.rs` has the tests that kill processes.
+
+mod cluster;
+mod contention;
+mod heuristics;
+mod old_disks;
+mod proxy;
+mod recovery;
+mod release;
+mod transactions;

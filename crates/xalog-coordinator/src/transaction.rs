@@ -156,7 +156,7 @@ impl Transaction {
         let results = match branch_set.execute_branches(vec![branch], Completion::Commit, self.options).await
         {
             Ok(mut results) => results.swap_remove(0),
-            Err(TransactionError::Node { node_index, source }) if source.is_outcome_unknown() => {
+            Err(TransactionError::Node { node_index, source }) if !proves_rollback(&source) => {
                 if !settle_one_phase_commit(&branch_set, &source).await? {
                     return Err(TransactionError::Node { node_index, source });
                 }
@@ -166,6 +166,15 @@ impl Transaction {
         };
         branch_set.handles[0].status = BranchStatus::Finished;
         Ok(results)
+    }
+}
+
+/// Any other refusal may be the answer to one of two copies of the request, and the other copy may
+/// have committed, or may still commit.
+fn proves_rollback(error: &ClientError) -> bool {
+    match error.get_node_error() {
+        Some(refusal) => refusal.state() == BranchState::RolledBack,
+        None => !error.is_outcome_unknown(),
     }
 }
 

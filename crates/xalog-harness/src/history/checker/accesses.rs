@@ -291,7 +291,7 @@ pub fn get_key(kind: &Kind) -> Option<&[u8]> {
     }
 }
 
-fn is_exclusive(kind: &Kind) -> bool {
+pub fn is_exclusive(kind: &Kind) -> bool {
     match kind {
         Kind::Get(get) => get.for_update,
         Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => true,

@@ -4,7 +4,7 @@ use xalog_proto::{ErrorCode, Response, operation::Kind};
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, get_key, get_operations},
+    accesses::{Access, Key, get_key, get_operations, is_exclusive},
     branches::{Branch, Branches},
     outcomes::find_node_stop,
 };
@@ -36,7 +36,8 @@ pub fn check_exclusion(key: Key, accesses: &[Access], branches: &Branches, repor
     }
 }
 
-/// The branch that a `LOCK_CONFLICT` names had asked for the key and can still have held it.
+/// The branch that a `LOCK_CONFLICT` names can still have held a lock that conflicts with the refused
+/// one, or with a writer that was queued ahead of it.
 pub fn check_refusals(history: &History, branches: &Branches, report: &mut Report) {
     for exchange in &history.exchanges {
         let Some(Response::Error(error)) = &exchange.response else { continue };
@@ -54,7 +55,13 @@ pub fn check_refusals(history: &History, branches: &Branches, report: &mut Repor
             .filter_map(|(_, operation)| operation.kind.as_ref());
         let is_justified = branches.find(exchange.node, blocking_xid).is_some_and(|holder| {
             can_hold_locks(history, holder, exchange)
-                && refused.any(|kind| holder.list_operations().any(|held| do_overlap(kind, held)))
+                && refused.any(|kind| {
+                    holder.list_operations().any(|held| do_conflict(kind, held))
+                        || list_waiting_operations(history, exchange).any(|waiting| {
+                            do_conflict(kind, waiting)
+                                && holder.list_operations().any(|held| do_conflict(waiting, held))
+                        })
+                })
         });
         if !is_justified {
             let message = format!("node {} blamed {blocking_xid}, which held no such lock", exchange.node);
@@ -75,10 +82,26 @@ fn can_hold_locks(history: &History, holder: &Branch, refused: &Exchange) -> boo
     })
 }
 
-fn do_overlap(first: &Kind, second: &Kind) -> bool {
-    match (first, second) {
-        (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => get_key(other)
-            .is_some_and(|key| *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)),
-        _ => get_key(first) == get_key(second),
-    }
+/// The operations of the other requests that were in progress on the node, newest first.
+fn list_waiting_operations<'h>(history: &'h History, refused: &Exchange) -> impl Iterator<Item = &'h Kind> {
+    let earlier_count = history.exchanges.partition_point(|exchange| exchange.sent_at < refused.received_at);
+    let concurrent = history.exchanges[..earlier_count].iter().rev().filter(|exchange| {
+        exchange.node == refused.node
+            && exchange.sent_at != refused.sent_at
+            && exchange.received_at > refused.sent_at
+            && find_node_stop(history, refused.node, exchange.sent_at, refused.sent_at).is_none()
+    });
+    concurrent
+        .flat_map(|exchange| get_operations(&exchange.request))
+        .filter_map(|operation| operation.kind.as_ref())
+}
+
+fn do_conflict(first: &Kind, second: &Kind) -> bool {
+    (is_exclusive(first) || is_exclusive(second))
+        && match (first, second) {
+            (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => get_key(other).is_some_and(|key| {
+                *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)
+            }),
+            _ => get_key(first) == get_key(second),
+        }
 }

@@ -380,6 +380,20 @@ fn unrelated_or_released_key_must_not_be_refused() {
 }
 
 #[test]
+fn shared_lock_must_not_refuse_a_reader_unless_a_writer_is_queued() {
+    for read in [get("k5"), scan("k1", "k9", 0)] {
+        let check_refusal = |queued_key: &str, expected| {
+            let mut script = start_script();
+            script.prepare_reads("x", vec![(read.clone(), create_empty_result())]);
+            script.send(create_execute("y", "", vec![put(queued_key, "1")], Completion::Prepare));
+            script.refuse_read("k5", "x").expect(expected);
+        };
+        check_refusal("k5", &[]);
+        check_refusal("k6", &[SpuriousLockConflict]);
+    }
+}
+
+#[test]
 fn decision_must_be_idempotent_and_final() {
     let refuse_after_commit = |request, code, state, expected| {
         start_with_prepared_branch().commit("x").crash().refuse(request, code, state).expect(expected);

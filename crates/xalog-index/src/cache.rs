@@ -15,7 +15,7 @@ use std::{
 };
 
 use crossbeam_epoch::Guard;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// Allocation headers, reference counts and the queue entry of one block.
 const RESIDENT_OVERHEAD: usize = 96;
@@ -122,6 +122,13 @@ impl Cache {
         self.clock.lock().size
     }
 
+    /// Permanently counts `size` bytes of another cache against the capacity.
+    pub fn reserve_bytes(&self, size: usize) {
+        let mut clock = self.clock.lock();
+        clock.size += size;
+        self.evict_blocks(clock, &crossbeam_epoch::pin());
+    }
+
     #[inline]
     pub fn get_or_load<'a, T: Cacheable, E>(
         &self,
@@ -184,8 +191,14 @@ impl Cache {
         slots.0[index].pointer.store(pointer.cast_mut(), Ordering::Release);
         clock.queue.push_back(entry);
         clock.size += size;
-        while clock.size > self.capacity {
-            let entry = clock.queue.pop_front().expect("a cache with a positive size has an entry");
+        self.evict_blocks(clock, guard);
+        pointer
+    }
+
+    fn evict_blocks(&self, mut clock: MutexGuard<Clock>, guard: &Guard) {
+        while clock.size > self.capacity
+            && let Some(entry) = clock.queue.pop_front()
+        {
             if entry.slots.try_evict(entry.index, guard) {
                 clock.size -= entry.size;
                 clock.eviction_count += 1;
@@ -198,6 +211,5 @@ impl Cache {
             drop(clock);
             guard.flush();
         }
-        pointer
     }
 }

@@ -183,7 +183,9 @@ impl Step<'_> {
             if self.index.is_stopped.load(Ordering::Relaxed) {
                 return Ok(None);
             }
-            if is_obsolete(key, &entry) || (entry.is_tombstone() && !self.is_tombstone_needed(key)) {
+            if (entry.is_outcome() && is_obsolete(key, &entry))
+                || (entry.is_tombstone() && !self.is_tombstone_needed(key))
+            {
                 dropped_count += 1;
             } else {
                 writer.add(key, &entry)?;

@@ -28,6 +28,10 @@ impl Entry {
         self.value == Value::Tombstone
     }
 
+    pub(crate) fn is_outcome(&self) -> bool {
+        matches!(self.value, Value::Outcome { .. })
+    }
+
     /// Appends the variable-length encoding that tables use.
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         let start = output.len();

@@ -17,8 +17,10 @@ use xalog_log::file_system::{FileSystem, ReadMode};
 
 use crate::{
     Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState, compaction,
+    deleted_ranges::DeletedRanges,
     key::{get_key_space, hash_key},
     memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
+    row_cache::RowCache,
     storage::Storage,
     table::{Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
@@ -71,9 +73,18 @@ impl Catalog {
     }
 }
 
+/// The mutable state of the keys whose hashes select one shard.
+#[derive(Default)]
+pub(crate) struct ActiveShard {
+    pub memtable: Shard,
+    row_cache: RowCache,
+}
+
 /// An ordered map from [`Key`] to [`Entry`]. Lock order: `flush_lock`, `catalog`, shards by index.
 pub struct Index {
-    pub(crate) shards: [CachePadded<Mutex<Shard>>; SHARD_COUNT],
+    pub(crate) shards: [CachePadded<Mutex<ActiveShard>>; SHARD_COUNT],
+    pub(crate) deleted_ranges: DeletedRanges,
+    max_row_cache_bytes_per_shard: usize,
     pub(crate) snapshot: ArcSwap<Snapshot>,
     /// The generation of the active memtable. It changes only while all shards are locked.
     generation: AtomicU64,
@@ -111,6 +122,10 @@ impl Index {
 
         Ok(Self {
             shards: Default::default(),
+            deleted_ranges: DeletedRanges::default(),
+            max_row_cache_bytes_per_shard: storage.options.cache_size / 100
+                * usize::from(storage.options.row_cache_percent.min(100))
+                / SHARD_COUNT,
             is_behind: compaction::is_behind(&snapshot).into(),
             snapshot: ArcSwap::from_pointee(snapshot),
             generation: 1.into(),
@@ -128,11 +143,13 @@ impl Index {
         self.insert_into_shard(&mut self.shards[get_shard_index(hash)].lock(), &key, hash, entry);
     }
 
-    fn insert_into_shard(&self, shard: &mut Shard, key: &[u8], hash: u64, entry: Entry) {
-        let previous_bytes = shard.get_memory_bytes();
-        shard.insert(key, hash, entry);
+    fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
+        self.deleted_ranges.exclude_key(key);
+        shard.row_cache.update(key, hash, &entry);
+        let previous_bytes = shard.memtable.get_memory_bytes();
+        shard.memtable.insert(key, hash, entry);
         // Capacities grow geometrically, so the shared counter is rarely written.
-        let added_bytes = shard.get_memory_bytes() - previous_bytes;
+        let added_bytes = shard.memtable.get_memory_bytes() - previous_bytes;
         if added_bytes > 0 {
             self.memtable_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         }
@@ -157,10 +174,32 @@ impl Index {
     ) -> Result<Option<Entry>, IndexError> {
         let hash = hash_key(key);
         // The shard comes first: an entry that has left it is in every later snapshot.
-        if let Some(entry) = self.shards[get_shard_index(hash)].lock().get(key, hash) {
+        let mut shard = self.shards[get_shard_index(hash)].lock();
+        if let Some(entry) = shard.row_cache.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
             return Ok(Some(entry));
         }
-        self.search_snapshot(&self.snapshot.load(), key, hash, since, mode)
+        let generation = self.get_generation();
+        drop(shard);
+        let entry = self.search_snapshot(&self.snapshot.load(), key, hash, since, mode)?;
+        if let Some(entry) = entry.filter(|entry| RowCache::is_cacheable(key, entry)) {
+            self.fill_row_cache(key, hash, &entry, generation);
+        }
+        Ok(entry)
+    }
+
+    /// Caches `entry`, which was current during `generation`, unless an insert may have replaced it.
+    fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, generation: Generation) {
+        let mut shard = self.shards[get_shard_index(hash)].lock();
+        if self.get_generation() != generation || shard.memtable.get(key, hash).is_some() {
+            return;
+        }
+        let previous_bytes = shard.row_cache.get_memory_bytes();
+        shard.row_cache.fill(key, hash, entry, self.max_row_cache_bytes_per_shard);
+        let added_bytes = shard.row_cache.get_memory_bytes() - previous_bytes;
+        drop(shard);
+        if added_bytes > 0 {
+            self.storage.cache.reserve_bytes(added_bytes);
+        }
     }
 
     fn search_snapshot(
@@ -213,7 +252,7 @@ impl Index {
 
             let mut shard = self.shards[get_shard_index(hash)].lock();
             if self.get_generation() == generation {
-                let is_equal = shard.get(key, hash).or(older_entry) == Some(expected);
+                let is_equal = shard.memtable.get(key, hash).or(older_entry) == Some(expected);
                 if is_equal {
                     self.insert_into_shard(&mut shard, key, hash, new);
                 }
@@ -230,13 +269,13 @@ impl Index {
     pub fn freeze(&self) {
         let mut catalog = self.catalog.lock();
         let mut shards: Vec<_> = self.shards.iter().map(|shard| shard.lock()).collect();
-        if shards.iter().all(|shard| shard.is_empty()) {
+        if shards.iter().all(|shard| shard.memtable.is_empty()) {
             return;
         }
         let generation = self.get_generation().0;
         let memtable = FrozenMemtable {
             generation,
-            shards: shards.iter_mut().map(|shard| mem::take(&mut **shard)).collect(),
+            shards: shards.iter_mut().map(|shard| mem::take(&mut shard.memtable)).collect(),
         };
         self.update_snapshot(&mut catalog, |_, snapshot| {
             snapshot.frozen_memtables.insert(0, Arc::new(memtable))
@@ -267,7 +306,7 @@ impl Index {
             let mut filtered_spaces = [false; 256];
             let mut writer = RunWriter::new(&self.storage);
             let keep = |key: &[u8], entry: &Entry| {
-                let is_dropped = is_obsolete(key, entry);
+                let is_dropped = entry.is_outcome() && is_obsolete(key, entry);
                 filtered_spaces[usize::from(get_key_space(key))] |= is_dropped;
                 !is_dropped
             };

@@ -6,10 +6,12 @@ mod builder;
 mod cache;
 mod compaction;
 mod cursor;
+mod deleted_ranges;
 mod entry;
 mod index;
 mod key;
 mod memtable;
+mod row_cache;
 mod scan;
 mod state;
 mod storage;
@@ -25,7 +27,7 @@ pub use key::Key;
 pub use scan::ScanPage;
 pub use state::{IndexState, PinnedState};
 
-/// Marks entries that may be dropped without a tombstone, which can expose an older entry of the key.
+/// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
 pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;
 
 #[derive(Debug, thiserror::Error)]
@@ -43,8 +45,10 @@ pub enum IndexError {
 
 #[derive(Clone, Debug)]
 pub struct IndexOptions {
-    /// Bytes of cached filters, block indexes and data blocks.
+    /// Bytes of cached filters, block indexes, data blocks and rows.
     pub cache_size: usize,
+    /// The share of `cache_size` to which the row cache may grow.
+    pub row_cache_percent: u8,
     /// Target bytes per table file, which also bounds one compaction step.
     pub table_size: u64,
     /// Target bytes per data block.
@@ -55,6 +59,12 @@ pub struct IndexOptions {
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { cache_size: 256 << 20, table_size: 64 << 20, block_size: 2048, max_open_files: 256 }
+        Self {
+            cache_size: 256 << 20,
+            row_cache_percent: 40,
+            table_size: 64 << 20,
+            block_size: 2048,
+            max_open_files: 256,
+        }
     }
 }

@@ -64,6 +64,8 @@ struct Arguments {
     random_keys: bool,
     #[arg(long, default_value_t = IndexOptions::default().table_size)]
     table_size: u64,
+    #[arg(long, default_value_t = IndexOptions::default().row_cache_percent)]
+    row_cache_percent: u8,
     /// The directory in which the second process reopens the index.
     #[arg(long, hide = true)]
     reopen: Option<PathBuf>,
@@ -103,7 +105,11 @@ fn record_latency<T>(histogram: &mut Histogram<u64>, operation: impl FnOnce() ->
 
 impl Arguments {
     fn open_subject(&self, directory: &Path) -> Box<dyn Subject> {
-        let options = IndexOptions { table_size: self.table_size, ..IndexOptions::default() };
+        let options = IndexOptions {
+            table_size: self.table_size,
+            row_cache_percent: self.row_cache_percent,
+            ..IndexOptions::default()
+        };
         match self.implementation {
             Implementation::Xalog => Box::new(XalogIndex::open(directory, options)),
             Implementation::LsmTree => Box::new(LsmTree::open(directory, options, false)),

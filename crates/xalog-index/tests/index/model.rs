@@ -54,7 +54,8 @@ impl Simulation {
         let disk = SimulatedDisk::new(seed);
         disk.set_cache_miss_probability(0.2);
         let options = IndexOptions {
-            cache_size: [0, 4 << 10, 1 << 20][random.random_range(0..3)],
+            cache_size: [0, 4 << 10, 64 << 10, 1 << 20][random.random_range(0..4)],
+            row_cache_percent: [0, 40, 100][random.random_range(0..3)],
             table_size: [1, 300, 2000, 1 << 20][random.random_range(0..4)],
             block_size: [1, 40, 500][random.random_range(0..3)],
             max_open_files: [1, 8, 256][random.random_range(0..3)],
@@ -119,6 +120,16 @@ impl Simulation {
         };
         self.model.insert(key.clone(), entry);
         self.index.insert(key, entry);
+    }
+
+    fn delete_range(&mut self) {
+        let start = self.generate_key();
+        let keys = self.model.range(start..).map(|(key, _)| key.clone());
+        for key in keys.filter(|key| key.first() != Some(&OUTCOME_SPACE)).take(100).collect::<Vec<_>>() {
+            self.version += 1;
+            self.model.insert(key.clone(), create_tombstone(self.version));
+            self.index.insert(key, create_tombstone(self.version));
+        }
     }
 
     fn check_get(&mut self) {
@@ -249,9 +260,10 @@ impl Simulation {
         for _ in 0..operation_count {
             match self.random.random_range(0..1000) {
                 0..500 => self.insert_entry(),
-                500..780 => self.check_get(),
-                780..830 => self.check_replace(),
-                830..870 => self.check_scan(),
+                500..504 if self.delete_probability > 0.0 => self.delete_range(),
+                500..730 => self.check_get(),
+                730..780 => self.check_replace(),
+                780..870 => self.check_scan(),
                 870..890 => {
                     self.index.freeze();
                     self.frozen_model = self.model.clone();

@@ -48,7 +48,7 @@ impl IndexBuilder {
         if self.buffer.get(&key, hash).is_none_or(|existing| existing.version < entry.version) {
             self.buffer.insert(&key, hash, entry);
         }
-        // The buffer doubles when it grows, and sorting it needs memory too.
+        // Resizing the hash table and sorting need memory too.
         if self.buffer.get_memory_bytes() > (self.memory_limit / 2).min(MAX_BUFFER_BYTES) {
             self.spill_buffer()?;
         }

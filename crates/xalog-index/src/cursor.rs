@@ -6,6 +6,7 @@ use xalog_log::file_system::ReadMode;
 
 use crate::{
     Entry, IndexError,
+    key::compare_keys,
     storage::Storage,
     table::{Partition, Root, Table, block::Block},
 };
@@ -215,8 +216,11 @@ impl<'a> MergeCursor<'a> {
         let Some(index) = self.heap.first() else { return Ok(None) };
         self.key.clone_from(&self.cursors[*index].key);
         let mut winner = self.cursors[*index].entry;
+        let mut previous_index = *index;
         self.advance_minimum()?;
-        while self.peek_key() == Some(&self.key) {
+        // A run has no duplicates, so the comparison is needed only when another run comes first.
+        while self.heap.first() != Some(&previous_index) && self.peek_key() == Some(&self.key) {
+            previous_index = self.heap[0];
             let entry = self.cursors[self.heap[0]].entry;
             if self.precedence == Precedence::HighestVersion && entry.version > winner.version {
                 winner = entry;
@@ -231,13 +235,14 @@ impl<'a> MergeCursor<'a> {
         if !self.cursors[self.heap[0]].advance()? {
             self.heap.swap_remove(0);
         }
-        let get_rank = |index: usize| (&self.cursors[index].key, index);
+        let is_less = |left: usize, right: usize| {
+            compare_keys(&self.cursors[left].key, &self.cursors[right].key).then(left.cmp(&right)).is_lt()
+        };
         let mut parent = 0;
         while let Some(left) = self.heap.get(2 * parent + 1) {
-            let is_right_less =
-                self.heap.get(2 * parent + 2).is_some_and(|right| get_rank(*right) < get_rank(*left));
+            let is_right_less = self.heap.get(2 * parent + 2).is_some_and(|right| is_less(*right, *left));
             let child = 2 * parent + 1 + usize::from(is_right_less);
-            if get_rank(self.heap[parent]) < get_rank(self.heap[child]) {
+            if is_less(self.heap[parent], self.heap[child]) {
                 break;
             }
             self.heap.swap(parent, child);

@@ -148,7 +148,7 @@ impl Index {
         shard.row_cache.update(key, hash, &entry);
         let previous_bytes = shard.memtable.get_memory_bytes();
         shard.memtable.insert(key, hash, entry);
-        // Capacities grow geometrically, so the shared counter is rarely written.
+        // Memory is allocated in chunks, so the shared counter is rarely written.
         let added_bytes = shard.memtable.get_memory_bytes() - previous_bytes;
         if added_bytes > 0 {
             self.memtable_bytes.fetch_add(added_bytes, Ordering::Relaxed);

@@ -95,6 +95,7 @@ impl<'de> Deserialize<'de> for Key {
 }
 
 /// Part of the table format, because filters are built from it.
+#[inline]
 pub(crate) fn hash_key(key: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(key)
 }
@@ -104,6 +105,7 @@ pub(crate) fn get_key_space(key: &[u8]) -> u8 {
     key.first().copied().unwrap_or(0)
 }
 
+#[inline]
 pub(crate) fn get_common_prefix_length(left: &[u8], right: &[u8]) -> usize {
     let mut length = 0;
     for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
@@ -116,7 +118,15 @@ pub(crate) fn get_common_prefix_length(left: &[u8], right: &[u8]) -> usize {
     length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
 }
 
+/// Orders like `Ord` for slices, without the call of `memcmp`, which dominates for short keys.
+#[inline]
+pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    let length = get_common_prefix_length(left, right);
+    left.get(length).cmp(&right.get(length))
+}
+
 /// Returns the first 8 bytes, zero-padded, as an integer. Unequal results order as the strings do.
+#[inline]
 pub(crate) fn abbreviate_key(bytes: &[u8]) -> u64 {
     match bytes.first_chunk::<8>() {
         Some(word) => u64::from_be_bytes(*word),

@@ -5,11 +5,14 @@ use parking_lot::Mutex;
 
 use crate::{
     Entry, Key,
-    key::{abbreviate_key, get_common_prefix_length},
+    key::{abbreviate_key, compare_keys, get_common_prefix_length},
 };
 
 pub(crate) const SHARD_COUNT: usize = 32;
 const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
+/// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
+const CHUNK_BITS: u32 = 15;
+const MIN_CHUNK_SIZE: usize = 128;
 /// Up to this many new keys are added to the sorted order by insertion rather than by a merge.
 const MAX_INSERTION_SORT_COUNT: usize = 64;
 
@@ -29,39 +32,48 @@ fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
 
-/// The offsets of the records in `arena[..arena_length]`, in key order.
+/// The offsets of the oldest `offsets.len()` records, in key order.
 #[derive(Default)]
 struct SortedOrder {
     offsets: Vec<u32>,
-    arena_length: usize,
+    newest_offset: Option<usize>,
 }
 
 #[derive(Default)]
 pub(crate) struct Shard {
     buckets: HashTable<Bucket>,
     /// One record per key: fixed-length entry, key length, key.
-    arena: Vec<u8>,
+    /// Chunks are never reallocated, because the copy would stall every thread on the shard's lock.
+    chunks: Vec<Vec<u8>>,
+    chunk_bytes: usize,
     order: Mutex<SortedOrder>,
 }
 
 impl Shard {
     pub fn is_empty(&self) -> bool {
-        self.arena.is_empty()
+        self.chunks.is_empty()
     }
 
     /// Includes room for the sorted order, so that only `insert` changes the result.
     pub fn get_memory_bytes(&self) -> usize {
-        self.arena.capacity() + self.buckets.allocation_size() + self.buckets.capacity() * size_of::<u32>()
+        self.chunk_bytes + self.buckets.allocation_size() + self.buckets.capacity() * size_of::<u32>()
     }
 
+    /// Returns the rest of the chunk from `offset` on.
+    #[inline]
+    fn get_record(&self, offset: usize) -> &[u8] {
+        &self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..]
+    }
+
+    #[inline]
     fn get_key(&self, offset: usize) -> &[u8] {
         let (length, rest) =
-            self.arena[offset + Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
+            self.get_record(offset)[Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
         &rest[..u32::from_le_bytes(*length) as usize]
     }
 
     fn get_entry(&self, offset: usize) -> Entry {
-        Entry::decode_fixed(self.arena[offset..].first_chunk().expect("a record has a header"))
+        Entry::decode_fixed(self.get_record(offset).first_chunk().expect("a record has a header"))
     }
 
     fn find_record(&self, key: &[u8], hash: u64) -> Option<usize> {
@@ -76,24 +88,39 @@ impl Shard {
 
     pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) {
         if let Some(offset) = self.find_record(key, hash) {
-            self.arena[offset..offset + Entry::FIXED_SIZE].copy_from_slice(&entry.encode_fixed());
+            self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..][..Entry::FIXED_SIZE]
+                .copy_from_slice(&entry.encode_fixed());
             return;
         }
-        let offset = u32::try_from(self.arena.len()).expect("a memtable shard exceeds 4 GiB");
-        self.arena.reserve(HEADER_SIZE + key.len());
-        self.arena.extend_from_slice(&entry.encode_fixed());
-        self.arena.extend_from_slice(&(key.len() as u32).to_le_bytes());
-        self.arena.extend_from_slice(key);
+        let record_size = HEADER_SIZE + key.len();
+        if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_size) {
+            let chunk_size = self.chunk_bytes.clamp(MIN_CHUNK_SIZE, 1 << CHUNK_BITS).max(record_size);
+            self.chunks.push(Vec::with_capacity(chunk_size));
+            self.chunk_bytes += chunk_size;
+        }
+        let chunk_index = self.chunks.len() - 1;
+        let chunk = &mut self.chunks[chunk_index];
+        let offset =
+            u32::try_from(chunk_index << CHUNK_BITS | chunk.len()).expect("a memtable shard exceeds 4 GiB");
+        chunk.extend_from_slice(&entry.encode_fixed());
+        chunk.extend_from_slice(&(key.len() as u32).to_le_bytes());
+        chunk.extend_from_slice(key);
         let bucket = Bucket { offset, hash: hash as u32 };
         self.buckets.insert_unique(widen_hash(bucket.hash), bucket, |bucket| widen_hash(bucket.hash));
     }
 
-    fn list_offsets(&self, mut offset: usize) -> impl Iterator<Item = usize> {
-        std::iter::from_fn(move || {
-            let current = Some(offset).filter(|offset| *offset < self.arena.len())?;
-            offset += HEADER_SIZE + self.get_key(current).len();
-            Some(current)
-        })
+    /// Returns the offsets of the records that were added after the one at `previous_offset`.
+    fn list_offsets(&self, previous_offset: Option<usize>) -> impl Iterator<Item = usize> {
+        let get_next_offset = |offset: &usize| {
+            let record_size = HEADER_SIZE + self.get_key(*offset).len();
+            if record_size < self.get_record(*offset).len() {
+                return Some(offset + record_size);
+            }
+            let chunk_index = (offset >> CHUNK_BITS) + 1;
+            (chunk_index < self.chunks.len()).then_some(chunk_index << CHUNK_BITS)
+        };
+        let first_offset = previous_offset.as_ref().map_or((!self.is_empty()).then_some(0), get_next_offset);
+        std::iter::successors(first_offset, get_next_offset)
     }
 
     /// Appends up to `limit` entries of `start..end`. Returns the next key of that range, if any.
@@ -105,20 +132,25 @@ impl Shard {
         output: &mut Vec<(Key, Entry)>,
     ) -> Option<Key> {
         let mut order = self.order.lock();
-        let SortedOrder { offsets, arena_length } = &mut *order;
+        let SortedOrder { offsets, newest_offset } = &mut *order;
         let get_key = |offset: &u32| self.get_key(*offset as usize);
-        let new_offsets = self.list_offsets(*arena_length).map(|offset| offset as u32);
+        let new_offsets = self
+            .list_offsets(*newest_offset)
+            .inspect(|offset| *newest_offset = Some(*offset))
+            .map(|offset| offset as u32);
         if self.buckets.len() - offsets.len() <= MAX_INSERTION_SORT_COUNT {
             for offset in new_offsets {
-                offsets.insert(offsets.partition_point(|other| get_key(other) < get_key(&offset)), offset);
+                offsets.insert(
+                    offsets.partition_point(|other| compare_keys(get_key(other), get_key(&offset)).is_lt()),
+                    offset,
+                );
             }
         } else {
             offsets.extend(new_offsets);
-            offsets.sort_by_key(get_key);
+            offsets.sort_by(|left, right| compare_keys(get_key(left), get_key(right)));
         }
-        *arena_length = self.arena.len();
 
-        let first_index = offsets.partition_point(|offset| get_key(offset) < start);
+        let first_index = offsets.partition_point(|offset| compare_keys(get_key(offset), start).is_lt());
         let mut range = offsets[first_index..].iter().take_while(|offset| get_key(offset) < end);
         output.extend(
             range
@@ -151,7 +183,7 @@ pub(crate) fn sort_entries(
     let mut items = Vec::with_capacity(shards.iter().map(|shard| shard.buckets.len()).sum());
     for (shard_index, shard) in shards.iter().enumerate() {
         let offsets =
-            shard.list_offsets(0).filter(|offset| keep(shard.get_key(*offset), &shard.get_entry(*offset)));
+            shard.list_offsets(None).filter(|offset| keep(shard.get_key(*offset), &shard.get_entry(*offset)));
         items.extend(offsets.map(|offset| SortItem {
             digit: 0,
             shard_index: shard_index as u32,

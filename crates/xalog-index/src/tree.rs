@@ -4,7 +4,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{key::get_key_space, memtable::FrozenMemtable, table::Table};
+use crate::{
+    key::{compare_keys, get_key_space},
+    memtable::FrozenMemtable,
+    table::Table,
+};
 
 /// A merge in progress is one `Output` run followed by its `Input` runs. The output holds the keys
 /// below the merge's position, and the inputs hold the rest.
@@ -30,12 +34,11 @@ impl Run {
     /// Returns the first table whose range intersects `first_key..=last_key`.
     #[inline]
     pub fn find_overlap(&self, first_key: &[u8], last_key: &[u8]) -> Option<&Table> {
+        let is_before = |table: &Table| compare_keys(&table.last_key, first_key).is_lt();
         // Monotonic keys lie beyond the last table.
-        let (last_table, others) =
-            self.tables.split_last().filter(|(table, _)| first_key <= &*table.last_key)?;
-        let table =
-            others.get(others.partition_point(|table| &*table.last_key < first_key)).unwrap_or(last_table);
-        (&*table.first_key <= last_key).then_some(table)
+        let (last_table, others) = self.tables.split_last().filter(|(table, _)| !is_before(table))?;
+        let table = others.get(others.partition_point(is_before)).unwrap_or(last_table);
+        compare_keys(&table.first_key, last_key).is_le().then_some(table)
     }
 
     pub fn count_entries(&self) -> u64 {

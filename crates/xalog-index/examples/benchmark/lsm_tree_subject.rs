@@ -93,7 +93,8 @@ impl Subject for LsmTree {
             .range(start..end, SeqNo::MAX, None)
             .take(limit)
             .map(|item| item.into_inner().unwrap())
-            .count()
+            .collect::<Vec<_>>()
+            .len()
     }
 
     fn write_checkpoint(&self) {

@@ -54,7 +54,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1_000_000)]
     hot_key_count: u64,
     /// Each branch looks up and inserts its XID, two hot rows and a new row.
-    #[arg(long, default_value_t = 3_000_000)]
+    #[arg(long, default_value_t = 2_000_000)]
     branch_count: u64,
     /// Branches per second.
     #[arg(long, default_value_t = 300_000.0)]

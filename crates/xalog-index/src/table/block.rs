@@ -4,11 +4,13 @@ use crate::{
     Entry,
     cache::Cacheable,
     entry::{read_varint, write_varint},
-    key::{find_partition_point, get_common_prefix_length},
+    key::{compare_keys, find_partition_point, get_common_prefix_length},
 };
 
 /// Every this many records, a key is stored whole.
 const RESTART_INTERVAL: usize = 16;
+const CACHE_LINE_SIZE: usize = 64;
+const MAX_PREFETCHED_LINE_COUNT: usize = 40;
 
 #[derive(Debug)]
 pub(crate) struct MalformedBlock;
@@ -97,12 +99,20 @@ impl Block {
         let get_offset = |index: usize| u32::from_le_bytes(restarts[index]) as usize;
         let index = find_partition_point(1, restarts.len(), |index| {
             let record = records.get(get_offset(index)..).and_then(|mut input| read_record(&mut input));
-            record.is_some_and(|record| record.suffix <= key)
+            record.is_some_and(|record| compare_keys(record.suffix, key).is_le())
         });
         if index == 1 { 0 } else { get_offset(index - 1) }
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Entry>, MalformedBlock> {
+        // Independent loads overlap their cache misses, which the search would take one after another.
+        std::hint::black_box(
+            self.bytes
+                .iter()
+                .step_by(CACHE_LINE_SIZE)
+                .take(MAX_PREFETCHED_LINE_COUNT)
+                .fold(0, |sum, byte| sum ^ byte),
+        );
         let mut input = &self.bytes[self.find_restart(key)..self.records_length];
         // The length of the common prefix of `key` and the previous record, which is less than `key`.
         let mut matched_length = 0;

@@ -1,0 +1,58 @@
+package io.xalog.benchmark;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import javax.transaction.xa.XAResource;
+
+/** Compares every row with what the load generators were told. Throws IllegalStateException on a difference. */
+final class Audit {
+    private final int accountCount;
+    /** For each booking, the nodes of its mask on which its row has not been found. */
+    private final Map<Long, Long> missingNodes = new ConcurrentHashMap<>();
+
+    Audit(int accountCount) {
+        this.accountCount = accountCount;
+    }
+
+    /** Checks that each balance is the sum of the node's booking rows, and that no branch is in doubt. */
+    void checkStore(int nodeIndex, Store store) throws Exception {
+        int inDoubtCount = store.openSession().getXAResource().recover(XAResource.TMSTARTRSCAN).length;
+        checkEqual("in-doubt branches on node " + nodeIndex, 0, inDoubtCount);
+        long[] differences = new long[accountCount];
+        LongAdder foundAccountCount = new LongAdder();
+        store.scanRows((key, value) -> {
+            checkEqual("value size", BranchWork.VALUE_SIZE, value.length);
+            int account = BranchWork.parseAccountKey(key);
+            if (account >= 0) {
+                differences[account] += ByteBuffer.wrap(value).getLong();
+                foundAccountCount.increment();
+            } else {
+                BranchWork work = BranchWork.parseBookingRow(key, value);
+                differences[work.firstAccount()] += work.amount();
+                differences[work.secondAccount()] -= work.amount();
+                missingNodes.compute(
+                        work.bookingId(), (id, mask) -> (mask == null ? work.nodeMask() : mask) ^ 1L << nodeIndex);
+            }
+        });
+        checkEqual("accounts on node " + nodeIndex, accountCount, foundAccountCount.sum());
+        checkEqual("wrong balances on node " + nodeIndex, 0,
+                Arrays.stream(differences).filter(difference -> difference != 0).count());
+    }
+
+    /** Checks that exactly the acknowledged bookings exist, each on all of its nodes. */
+    void checkBookings(long commitCount, long commitHash) {
+        checkEqual("split bookings", 0, missingNodes.values().stream().filter(mask -> mask != 0).count());
+        checkEqual("bookings", commitCount, missingNodes.size());
+        checkEqual("hash of the booking IDs", commitHash,
+                missingNodes.keySet().stream().mapToLong(BranchWork::hashBookingId).sum());
+    }
+
+    private static void checkEqual(String name, long expected, long actual) {
+        if (expected != actual) {
+            throw new IllegalStateException("audit failed: " + name + ": expected " + expected + ", found " + actual);
+        }
+    }
+}

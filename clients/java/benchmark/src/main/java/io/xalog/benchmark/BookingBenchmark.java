@@ -1,0 +1,211 @@
+package io.xalog.benchmark;
+
+import io.xalog.client.KeyValueReader;
+import io.xalog.testing.ChildProcess;
+import io.xalog.testing.PostgresServer;
+import io.xalog.testing.XalogNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+import picocli.CommandLine;
+
+/** Starts the stores of one backend, preloads them, runs the load generators and audits the result. */
+public final class BookingBenchmark {
+    private static final int PRELOAD_BATCH_SIZE = 2000;
+    private static final int SYNC_SAMPLE_COUNT = 101;
+
+    private interface StoreTask {
+        void run(int nodeIndex, Store store) throws Exception;
+    }
+
+    private final Settings settings;
+    private final List<String> arguments;
+    private final Path directory;
+    private final List<String> addresses = new ArrayList<>();
+    private final List<ChildProcess> generators = new ArrayList<>();
+    private final Deque<AutoCloseable> processes = new ArrayDeque<>();
+
+    private BookingBenchmark(String... arguments) throws IOException {
+        this.arguments = List.of(arguments);
+        settings = Settings.parseArguments(arguments);
+        directory = Files.createTempDirectory(settings.directory.toAbsolutePath(), "xalog-benchmark");
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        try {
+            if (Settings.parseArguments(arguments).showsHelp) {
+                CommandLine.usage(new Settings(), System.out);
+            } else {
+                System.out.println(runBenchmark(arguments));
+            }
+        } catch (CommandLine.ParameterException exception) {
+            System.err.println(exception.getMessage());
+            System.exit(2);
+        }
+    }
+
+    /** Returns one line of results, and deletes the data. */
+    static String runBenchmark(String... arguments) throws Exception {
+        BookingBenchmark benchmark = new BookingBenchmark(arguments);
+        try {
+            return benchmark.runPhases();
+        } finally {
+            for (AutoCloseable process : benchmark.processes) {
+                process.close();
+            }
+            try (Stream<Path> paths = Files.walk(benchmark.directory)) {
+                paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+            }
+        }
+    }
+
+    private String runPhases() throws Exception {
+        long syncMicros = measureSyncMicros();
+        for (int nodeIndex = 0; nodeIndex < settings.nodeCount; nodeIndex++) {
+            addresses.add(startStore(directory.resolve("node" + nodeIndex)));
+        }
+        runOnStores((nodeIndex, store) -> preloadStore(store));
+        startGenerators();
+
+        signalGenerators("start");
+        TimeUnit.SECONDS.sleep(settings.warmupSeconds);
+        long cpuMicros = -getChildCpuMicros();
+        long elapsedNanos = -System.nanoTime();
+        signalGenerators("measure");
+        TimeUnit.SECONDS.sleep(settings.durationSeconds);
+        signalGenerators("stop");
+        elapsedNanos += System.nanoTime();
+        cpuMicros += getChildCpuMicros();
+
+        Histogram latencyMicros = new Histogram(2);
+        long commitCount = 0;
+        long commitHash = 0;
+        long abortCount = 0;
+        for (ChildProcess generator : generators) {
+            String[] fields = generator.readUntil("result ").split(" ");
+            commitCount += Long.parseLong(fields[0]);
+            commitHash += Long.parseLong(fields[1]);
+            abortCount += Long.parseLong(fields[2]);
+            latencyMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(HexFormat.of().parseHex(fields[3])), 0));
+        }
+        Audit audit = new Audit(settings.rowCount);
+        runOnStores(audit::checkStore);
+        audit.checkBookings(commitCount, commitHash);
+
+        return String.format(Locale.ROOT,
+                "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
+                        + " audited=%d sync=%dus",
+                settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
+                latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
+                latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
+                abortCount, commitCount, syncMicros);
+    }
+
+    /** The median time to append 4 KiB and sync it. */
+    private long measureSyncMicros() throws IOException {
+        Histogram micros = new Histogram(2);
+        try (FileChannel file = FileChannel.open(
+                directory.resolve("sync-probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            for (int sample = 0; sample < SYNC_SAMPLE_COUNT; sample++) {
+                long startNanos = System.nanoTime();
+                file.write(ByteBuffer.allocate(4096));
+                file.force(false);
+                micros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+            }
+        }
+        return micros.getValueAtPercentile(50);
+    }
+
+    /** Returns the store's address. */
+    private String startStore(Path nodeDirectory) throws Exception {
+        if (settings.backend == Settings.Backend.JE) {
+            return nodeDirectory.toString();
+        }
+        if (settings.backend == Settings.Backend.POSTGRESQL) {
+            PostgresServer server = new PostgresServer(
+                    nodeDirectory, PostgresStore.getServerSettings(settings.jvmCount * settings.threadCount));
+            processes.push(server);
+            return server.getJdbcUrl();
+        }
+        XalogNode node = new XalogNode(nodeDirectory);
+        processes.push(node);
+        return node.getEndpoint();
+    }
+
+    private void runOnStores(StoreTask task) throws Exception {
+        List<Callable<Void>> calls = IntStream.range(0, addresses.size()).<Callable<Void>>mapToObj(nodeIndex -> () -> {
+            Store store = settings.openStore(addresses.get(nodeIndex));
+            try {
+                task.run(nodeIndex, store);
+            } finally {
+                store.close();
+            }
+            return null;
+        }).toList();
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            for (Future<Void> result : executor.invokeAll(calls)) {
+                result.get();
+            }
+        } finally {
+            executor.shutdown();
+        }
+    }
+
+    private void preloadStore(Store store) throws Exception {
+        store.createSchema();
+        for (int start = 0; start < settings.rowCount; start += PRELOAD_BATCH_SIZE) {
+            store.insertRows(IntStream.range(start, Math.min(start + PRELOAD_BATCH_SIZE, settings.rowCount))
+                    .mapToObj(account ->
+                            new KeyValueReader.Row(BranchWork.createAccountKey(account), BranchWork.createValue(0)))
+                    .toList());
+        }
+        store.finishPreload();
+    }
+
+    private void startGenerators() throws IOException {
+        List<String> command = ChildProcess.buildJavaCommand(settings.jvmOptions, LoadGenerator.class, arguments);
+        for (int jvmIndex = 0; jvmIndex < settings.jvmCount; jvmIndex++) {
+            ChildProcess generator = new ChildProcess(command, directory.resolve("jvm" + jvmIndex).resolve("jvm.log"));
+            processes.push(generator);
+            generators.add(generator);
+            generator.writeLine(jvmIndex + "\t" + String.join("\t", addresses));
+        }
+        for (ChildProcess generator : generators) {
+            generator.readUntil("ready");
+        }
+    }
+
+    private void signalGenerators(String signal) throws IOException {
+        for (ChildProcess generator : generators) {
+            generator.checkIsAlive();
+            generator.writeLine(signal);
+        }
+    }
+
+    /** Of the load generators and the servers together. */
+    private static long getChildCpuMicros() {
+        return ProcessHandle.current().descendants()
+                .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000)
+                .sum();
+    }
+}

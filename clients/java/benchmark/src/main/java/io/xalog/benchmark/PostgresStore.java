@@ -1,0 +1,125 @@
+package io.xalog.benchmark;
+
+import io.xalog.client.KeyValueReader;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
+import org.postgresql.xa.PGXADataSource;
+
+/** Three round trips a branch: its pipelined prepared statements, PREPARE TRANSACTION and COMMIT PREPARED. */
+final class PostgresStore implements Store {
+    private static final String LOCK_NOT_AVAILABLE = "55P03";
+    private static final String UPDATE = "UPDATE kv SET balance = balance + ? WHERE key = ?;";
+    private static final String INSERT = "INSERT INTO kv VALUES (?, ?, ?)";
+
+    private final PGXADataSource dataSource = new PGXADataSource();
+    private final Connection connection;
+
+    PostgresStore(String url) throws SQLException {
+        dataSource.setUrl(url);
+        connection = DriverManager.getConnection(url + "&reWriteBatchedInserts=true");
+    }
+
+    static String[] getServerSettings(int connectionCount) {
+        return new String[] {
+            "max_connections=" + (connectionCount + 10), "max_prepared_transactions=" + connectionCount,
+            "lock_timeout=" + LOCK_TIMEOUT.toMillis(), "shared_buffers=2GB", "wal_buffers=64MB", "min_wal_size=2GB",
+            "max_wal_size=16GB", "checkpoint_timeout=15min", "jit=off", "fsync=on", "synchronous_commit=on",
+        };
+    }
+
+    private static void setRow(PreparedStatement statement, int firstIndex, byte[] key, byte[] value)
+            throws SQLException {
+        statement.setBytes(firstIndex, key);
+        statement.setLong(firstIndex + 1, ByteBuffer.wrap(value).getLong());
+        statement.setBytes(firstIndex + 2, Arrays.copyOfRange(value, Long.BYTES, value.length));
+    }
+
+    @Override
+    public Session openSession() throws SQLException {
+        XAConnection xaConnection = dataSource.getXAConnection();
+        PreparedStatement statement = xaConnection.getConnection().prepareStatement(UPDATE + UPDATE + INSERT);
+        return new Session() {
+            @Override
+            public XAResource getXAResource() throws SQLException {
+                return xaConnection.getXAResource();
+            }
+
+            @Override
+            public boolean runBranch(BranchWork work) throws SQLException {
+                statement.setLong(1, -work.amount());
+                statement.setBytes(2, BranchWork.createAccountKey(work.firstAccount()));
+                statement.setLong(3, work.amount());
+                statement.setBytes(4, BranchWork.createAccountKey(work.secondAccount()));
+                setRow(statement, 5, work.createBookingKey(), work.createBookingValue());
+                try {
+                    statement.execute();
+                    return true;
+                } catch (SQLException exception) {
+                    if (!LOCK_NOT_AVAILABLE.equals(exception.getSQLState())) {
+                        throw exception;
+                    }
+                    return false;
+                }
+            }
+        };
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    @Override
+    public void createSchema() throws SQLException {
+        // The free space lets an update stay in its page, which leaves the index unchanged.
+        executeSql("CREATE TABLE kv (key bytea PRIMARY KEY, balance bigint, payload bytea) WITH (fillfactor = 90)");
+    }
+
+    @Override
+    public void insertRows(List<KeyValueReader.Row> rows) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(INSERT)) {
+            for (KeyValueReader.Row row : rows) {
+                setRow(statement, 1, row.key(), row.value());
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        }
+    }
+
+    /** The checkpoint also recycles the preload's WAL segments, as in steady state. */
+    @Override
+    public void finishPreload() throws SQLException {
+        executeSql("VACUUM ANALYZE kv");
+        executeSql("CHECKPOINT");
+    }
+
+    @Override
+    public void scanRows(BiConsumer<byte[], byte[]> visitor) throws SQLException {
+        connection.setAutoCommit(false);
+        try (PreparedStatement statement =
+                connection.prepareStatement("SELECT key, int8send(balance) || payload FROM kv")) {
+            statement.setFetchSize(10_000);
+            ResultSet result = statement.executeQuery();
+            while (result.next()) {
+                visitor.accept(result.getBytes(1), result.getBytes(2));
+            }
+        }
+        connection.setAutoCommit(true);
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,67 @@
+package io.xalog.benchmark;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line, which the benchmark passes on to its load generators. */
+@Command(name = "xalog-benchmark", showDefaultValues = true, sortOptions = false,
+        description = "Measures bookings a second under Narayana, then audits every row.")
+final class Settings {
+    enum Backend { XALOG, XALOG_DEFERRED, POSTGRESQL, JE }
+
+    @Option(names = "--backend", description = "one of ${COMPLETION-CANDIDATES}")
+    Backend backend = Backend.XALOG;
+    @Option(names = "--nodes", description = "independent stores, 2 to 64; a booking uses 2 to 4 of them")
+    int nodeCount = 4;
+    @Option(names = "--rows", description = "preloaded rows in each store")
+    int rowCount = 250_000;
+    @Option(names = "--zipf", description = "skew of the row choice; 0 is uniform")
+    double zipfExponent = 0.7;
+    @Option(names = "--jvms", description = "JVMs, each with its own Narayana; 1 for JE, which is embedded")
+    int jvmCount = 1;
+    @Option(names = "--threads", description = "threads in each JVM")
+    int threadCount = 64;
+    @Option(names = "--journal-flushes", description = "bufferFlushesPerSecond of Narayana's journal")
+    int journalFlushRate = 10_000;
+    @Option(names = "--warmup", description = "seconds before the measurement")
+    int warmupSeconds = 10;
+    @Option(names = "--duration", description = "seconds of measurement")
+    int durationSeconds = 10;
+    @Option(names = "--seed", description = "seed of the workload")
+    long seed = 1;
+    @Option(names = "--directory", description = "parent of the temporary data directory; must be a real disk")
+    Path directory = Path.of(System.getProperty("java.io.tmpdir"));
+    @Option(names = "--jvm-option", description = "option for the load generators' JVMs")
+    List<String> jvmOptions = new ArrayList<>();
+    @Option(names = "--help", usageHelp = true, description = "prints this text")
+    boolean showsHelp;
+
+    static Settings parseArguments(String... arguments) {
+        Settings settings = new Settings();
+        CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
+        commandLine.parseArgs(arguments);
+        if (settings.nodeCount < 2 || settings.nodeCount > Long.SIZE || settings.rowCount < 2) {
+            throw new CommandLine.ParameterException(commandLine, "--nodes must be 2 to 64, and --rows at least 2");
+        }
+        if (settings.jvmCount < 1 || settings.threadCount < 1 || settings.durationSeconds < 1) {
+            throw new CommandLine.ParameterException(commandLine, "--jvms, --threads and --duration must be positive");
+        }
+        if (settings.backend == Backend.JE && settings.jvmCount != 1) {
+            throw new CommandLine.ParameterException(commandLine, "--jvms must be 1 with --backend je");
+        }
+        return settings;
+    }
+
+    /** address is an endpoint, a JDBC URL or a directory. */
+    Store openStore(String address) throws Exception {
+        return switch (backend) {
+            case XALOG, XALOG_DEFERRED -> new XalogStore(address, backend == Backend.XALOG_DEFERRED);
+            case POSTGRESQL -> new PostgresStore(address);
+            case JE -> new JeStore(Path.of(address));
+        };
+    }
+}

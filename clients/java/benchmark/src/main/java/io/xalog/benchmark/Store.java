@@ -1,0 +1,33 @@
+package io.xalog.benchmark;
+
+import io.xalog.client.KeyValueReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import javax.transaction.xa.XAResource;
+
+/** One participant. The first 8 bytes of each value are a big-endian balance. */
+interface Store {
+    Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
+
+    /** One thread's access to the store. */
+    interface Session {
+        XAResource getXAResource() throws Exception;
+
+        /** Runs in the enlisted branch. Returns false after a lock timeout. */
+        boolean runBranch(BranchWork work) throws Exception;
+    }
+
+    Session openSession() throws Exception;
+
+    void createSchema() throws Exception;
+
+    void insertRows(List<KeyValueReader.Row> rows) throws Exception;
+
+    /** Completes the background work that the preload caused. */
+    void finishPreload() throws Exception;
+
+    void scanRows(BiConsumer<byte[], byte[]> visitor) throws Exception;
+
+    void close() throws Exception;
+}

@@ -1,0 +1,30 @@
+package io.xalog.client;
+
+/** Counts the sessions that are working in one branch, and those that have suspended their work in it. */
+final class Associations {
+    private int activeCount;
+    private int suspendedCount;
+
+    synchronized void addActive() {
+        activeCount++;
+    }
+
+    synchronized void removeActive(boolean suspends) {
+        activeCount--;
+        suspendedCount += suspends ? 1 : 0;
+    }
+
+    /** Returns false if there is no suspended association. */
+    synchronized boolean removeSuspended(boolean resumes) {
+        if (suspendedCount == 0) {
+            return false;
+        }
+        suspendedCount--;
+        activeCount += resumes ? 1 : 0;
+        return true;
+    }
+
+    synchronized boolean isEmpty() {
+        return activeCount == 0 && suspendedCount == 0;
+    }
+}

@@ -1,0 +1,247 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.Completion;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.ExecuteRequest;
+import io.xalog.v1.ExecuteResponse;
+import io.xalog.v1.Operation;
+import io.xalog.v1.OperationResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The client's side of one transaction branch. The node learns of it with its first request.
+ *
+ * <p>executionLock orders the requests of sessions that have joined the branch, since each request needs the
+ * token from the previous response. {@link #abort} does not take it, so that a transaction manager's timeout
+ * can cancel an operation that is waiting for a lock.
+ */
+final class Branch {
+    private final XalogClient client;
+    private final XalogXid xid;
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
+    private final Associations associations = new Associations();
+
+    private final Object executionLock = new Object();
+    private final WriteBuffer buffer;
+    private ByteString token = ByteString.EMPTY;
+
+    // The fields below are written under the monitor, which is never held during a request.
+    /** The first reason why the branch cannot commit. */
+    private volatile RuntimeException failure;
+    /** The node may hold locks for this branch. */
+    private volatile boolean needsRollback;
+    /** The node may have received a request to prepare or commit, so only it knows the branch's state. */
+    private volatile boolean isCompleting;
+    private volatile boolean hasTimedOut;
+
+    Branch(XalogClient client, XalogXid xid, Duration timeout, boolean allowsDeferredLocks) {
+        this.client = client;
+        this.xid = xid;
+        this.timeout = timeout;
+        buffer = new WriteBuffer(allowsDeferredLocks);
+    }
+
+    XalogClient getClient() {
+        return client;
+    }
+
+    XalogXid getXid() {
+        return xid;
+    }
+
+    Associations getAssociations() {
+        return associations;
+    }
+
+    boolean hasDeferredLocks() {
+        return buffer.hasDeferredLocks();
+    }
+
+    boolean isCompleting() {
+        return isCompleting;
+    }
+
+    boolean hasTimedOut() {
+        return hasTimedOut;
+    }
+
+    /** Returns the reason why the branch is rollback-only, or null. */
+    synchronized RuntimeException getFailure() {
+        if (failure == null && !isCompleting && getRemainingMillis() <= 0) {
+            hasTimedOut = true;
+            failure = XalogException.createRolledBack(
+                    "XID " + xid + " exceeded its timeout of " + timeout.toMillis() + " ms", true);
+        }
+        return failure;
+    }
+
+    synchronized void markRollbackOnly(RuntimeException reason) {
+        if (getFailure() == null) {
+            failure = reason;
+        }
+    }
+
+    List<OperationResult> execute(Supplier<List<Operation>> operations) {
+        return runOperations(operations, false);
+    }
+
+    void submit(Supplier<List<Operation>> operations) {
+        runOperations(operations, true);
+    }
+
+    private List<OperationResult> runOperations(Supplier<List<Operation>> supplier, boolean mayBuffer) {
+        synchronized (executionLock) {
+            if (isCompleting) {
+                throw new IllegalStateException("XID " + xid + " is already prepared or committed");
+            }
+            try {
+                checkCanCommit();
+                List<Operation> operations = supplier.get();
+                if (mayBuffer && buffer.tryAppend(operations)) {
+                    return List.of();
+                }
+                List<OperationResult> results =
+                        sendExecute(operations, Completion.COMPLETION_UNSPECIFIED).getResultsList();
+                return results.subList(results.size() - operations.size(), results.size());
+            } catch (RuntimeException exception) {
+                markRollbackOnly(exception);
+                throw exception;
+            }
+        }
+    }
+
+    /**
+     * Returns PREPARED or READ_ONLY. A read-only vote releases the branch's locks, so mayVoteReadOnly must be
+     * false while any branch of the transaction has locks left to acquire.
+     */
+    BranchState prepare(boolean mayVoteReadOnly) {
+        synchronized (executionLock) {
+            try {
+                checkCanCommit();
+                if (isEmpty()) {
+                    return BranchState.BRANCH_STATE_READ_ONLY;
+                }
+                if (isCompleting || mayVoteReadOnly && buffer.getOperations().isEmpty()) {
+                    return sendRequest(true, () -> client.getNode().prepare(xid, token));
+                }
+                return sendExecute(List.of(), Completion.COMPLETION_PREPARE).getState();
+            } catch (XalogException exception) {
+                markRollbackOnly(exception);
+                throw exception;
+            }
+        }
+    }
+
+    /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
+    void commitOnePhase() {
+        synchronized (executionLock) {
+            try {
+                checkCanCommit();
+                if (!isEmpty()) {
+                    sendExecute(List.of(), Completion.COMPLETION_COMMIT);
+                }
+            } catch (XalogException exception) {
+                markRollbackOnly(exception);
+                if (!isCompleting || exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                    abort();
+                    throw exception;
+                }
+                if (!client.resolveOutcome(xid)) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    /**
+     * Makes one attempt to roll back, and returns whether the branch is certain never to commit. That needs
+     * no response unless it is completing: its token never leaves this object, and its timeout frees its locks.
+     */
+    boolean abort() {
+        synchronized (this) {
+            if (failure == null) {
+                failure = XalogException.createRolledBack("XID " + xid + " was rolled back", true);
+            }
+            if (!needsRollback) {
+                return true;
+            }
+        }
+        try {
+            client.getNode().rollbackOnce(xid);
+            return true;
+        } catch (XalogException exception) {
+            return !isCompleting;
+        }
+    }
+
+    private boolean isEmpty() {
+        return !needsRollback && buffer.getOperations().isEmpty();
+    }
+
+    private long getRemainingMillis() {
+        return timeout.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    private void checkCanCommit() {
+        RuntimeException reason = getFailure();
+        if (reason != null) {
+            boolean isRetryable = reason instanceof XalogException refusal && refusal.isRetryable();
+            XalogException exception = XalogException.createRolledBack(
+                    "XID " + xid + " is rollback-only after " + reason.getMessage(), isRetryable);
+            exception.addSuppressed(reason);
+            throw exception;
+        }
+    }
+
+    private ExecuteResponse sendExecute(List<Operation> operations, Completion completion) {
+        ExecuteRequest.Builder request = ExecuteRequest.newBuilder()
+                .setXid(xid.message())
+                .setBranchToken(token)
+                .addAllOperations(buffer.getOperations())
+                .addAllOperations(operations)
+                .setCompletion(completion);
+        if (token.isEmpty()) {
+            request.setBranchTimeoutMs((int) Math.max(1, Math.min(getRemainingMillis(), Integer.MAX_VALUE)));
+        }
+        boolean completesBranch = completion != Completion.COMPLETION_UNSPECIFIED;
+        ExecuteResponse response = sendRequest(completesBranch, () -> client.getNode().execute(request));
+        token = response.getBranchToken();
+        buffer.acknowledge(operations);
+        return response;
+    }
+
+    /** Records what the node may know before the request is sent, and corrects it if the request fails. */
+    private <T> T sendRequest(boolean completesBranch, Supplier<T> request) {
+        boolean neededRollback = needsRollback;
+        boolean wasCompleting = isCompleting;
+        synchronized (this) {
+            checkCanCommit();
+            needsRollback = true;
+            isCompleting |= completesBranch;
+        }
+        try {
+            return request.get();
+        } catch (XalogException exception) {
+            // A duplicate XID belongs to another branch, which a rollback from this one would destroy.
+            boolean hadNoEffect =
+                    !exception.wasSent() || exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID;
+            synchronized (this) {
+                if (hadNoEffect) {
+                    needsRollback = neededRollback;
+                    isCompleting = wasCompleting;
+                } else if (!wasCompleting
+                        && exception.getError().getState() == BranchState.BRANCH_STATE_ROLLED_BACK) {
+                    needsRollback = false;
+                    isCompleting = false;
+                }
+            }
+            throw exception;
+        }
+    }
+}

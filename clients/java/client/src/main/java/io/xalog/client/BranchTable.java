@@ -1,0 +1,75 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The XA branches that this JVM has started and not finished, grouped by global transaction.
+ *
+ * <p>It is shared by all clients, because a session may join a branch that another client of the same node
+ * started, and because a read-only vote depends on the transaction's branches on other nodes.
+ */
+final class BranchTable {
+    /** The lists are never modified after insertion. */
+    private static final ConcurrentHashMap<ByteString, List<Branch>> TRANSACTIONS = new ConcurrentHashMap<>();
+
+    private BranchTable() {
+    }
+
+    /** Returns null if there is no such branch. */
+    static Branch findBranch(XalogClient client, XalogXid xid) {
+        return findBranch(TRANSACTIONS.getOrDefault(getKey(xid), List.of()), client, xid);
+    }
+
+    /** Returns false if the table already has a branch with that XID on that node. */
+    static boolean addBranch(Branch branch) {
+        return TRANSACTIONS.merge(getKey(branch.getXid()), List.of(branch), (branches, addition) -> {
+            if (findBranch(branches, branch.getClient(), branch.getXid()) != null) {
+                return branches;
+            }
+            List<Branch> result = new ArrayList<>(branches);
+            result.add(branch);
+            return result;
+        }).contains(branch);
+    }
+
+    static void removeBranch(Branch branch) {
+        TRANSACTIONS.computeIfPresent(getKey(branch.getXid()), (key, branches) -> {
+            List<Branch> result = new ArrayList<>(branches);
+            result.remove(branch);
+            return result.isEmpty() ? null : result;
+        });
+    }
+
+    static void removeBranches(XalogClient client) {
+        TRANSACTIONS.values().stream()
+                .flatMap(List::stream)
+                .filter(branch -> branch.getClient() == client)
+                .forEach(BranchTable::removeBranch);
+    }
+
+    /** Whether any branch of the XID's global transaction has locks left to acquire. */
+    static boolean hasDeferredLocks(XalogXid xid) {
+        for (Branch branch : TRANSACTIONS.getOrDefault(getKey(xid), List.of())) {
+            if (branch.hasDeferredLocks()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static Branch findBranch(List<Branch> branches, XalogClient client, XalogXid xid) {
+        for (Branch branch : branches) {
+            if (branch.getClient().isSameNode(client) && branch.getXid().equals(xid)) {
+                return branch;
+            }
+        }
+        return null;
+    }
+
+    private static ByteString getKey(XalogXid xid) {
+        return xid.message().getGlobalTransactionId();
+    }
+}

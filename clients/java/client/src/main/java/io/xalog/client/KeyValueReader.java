@@ -1,0 +1,58 @@
+package io.xalog.client;
+
+import io.xalog.v1.KeyValue;
+import io.xalog.v1.Operation;
+import io.xalog.v1.OperationResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Reads of an ordered key-value store. Every method throws {@link XalogException} if the request fails. */
+public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient {
+    /** One result of a scan. */
+    public record Row(byte[] key, byte[] value) {
+    }
+
+    /** Returns the key's value, or null if it is absent. */
+    public final byte[] get(byte[] key) {
+        return getValue(executeOne(() -> Operations.get(key)));
+    }
+
+    /** Returns every row in [startKey, endKey) in ascending order. An empty endKey means no upper bound. */
+    public final List<Row> scan(byte[] startKey, byte[] endKey) {
+        return scan(startKey, endKey, 0);
+    }
+
+    /** Returns the first {@code limit} rows in [startKey, endKey), or all of them if limit is 0. */
+    public final List<Row> scan(byte[] startKey, byte[] endKey, int limit) {
+        List<Row> rows = new ArrayList<>();
+        OperationResult page = executeOne(() -> Operations.scan(startKey, endKey, limit));
+        while (true) {
+            for (KeyValue row : page.getRowsList()) {
+                rows.add(new Row(row.getKey().toByteArray(), row.getValue().toByteArray()));
+            }
+            int remainingCount = limit == 0 ? 0 : limit - rows.size();
+            if (!page.hasResumeKey() || limit != 0 && remainingCount == 0) {
+                return rows;
+            }
+            byte[] resumeKey = page.getResumeKey().toByteArray();
+            page = executeOne(() -> Operations.scan(resumeKey, endKey, remainingCount));
+        }
+    }
+
+    /** Runs {@link Operations} in order, in one round trip, and returns one result for each. */
+    public final List<OperationResult> execute(Operation... operations) {
+        return executeOperations(() -> List.of(operations));
+    }
+
+    /** The operations are built inside the call, so that an invalid argument also fails the transaction. */
+    abstract List<OperationResult> executeOperations(Supplier<List<Operation>> operations);
+
+    final OperationResult executeOne(Supplier<Operation> operation) {
+        return executeOperations(() -> List.of(operation.get())).get(0);
+    }
+
+    static byte[] getValue(OperationResult result) {
+        return result.hasValue() ? result.getValue().toByteArray() : null;
+    }
+}

@@ -1,0 +1,111 @@
+package io.xalog.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.ResourceManagerGrpc;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One Multiplex call on a channel of its own, shared by all threads. It is never reopened: a new channel for
+ * each stream means that gRPC's reconnection backoff cannot delay the first request after a node's restart.
+ */
+final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
+    private static final int MAX_REQUEST_SIZE = 72 << 20;
+
+    private final ManagedChannel channel;
+    private final ClientCall<MultiplexRequest, MultiplexResponse> call;
+    private final AtomicLong nextRequestId = new AtomicLong();
+    private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
+            new ConcurrentHashMap<>();
+    private volatile Status closeStatus;
+    // Written only by the listener methods, which gRPC never calls concurrently.
+    private volatile long syncedPosition;
+    private volatile long responseCount;
+
+    MultiplexStream(ManagedChannel channel) {
+        this.channel = channel;
+        call = channel.newCall(ResourceManagerGrpc.getMultiplexMethod(), CallOptions.DEFAULT);
+        call.start(this, new Metadata());
+        call.request(Integer.MAX_VALUE);
+    }
+
+    /** The future fails with a StatusException if the stream closes first. */
+    CompletableFuture<MultiplexResponse> sendRequest(MultiplexRequest.Builder builder) {
+        MultiplexRequest request = builder.setRequestId(nextRequestId.incrementAndGet()).build();
+        // The node ends a stream that carries an oversized message, which would fail the other requests.
+        if (request.getSerializedSize() > MAX_REQUEST_SIZE) {
+            throw XalogException.createInvalidArgument(
+                    "request size " + request.getSerializedSize() + " exceeds the limit of " + MAX_REQUEST_SIZE);
+        }
+        CompletableFuture<MultiplexResponse> response = new CompletableFuture<>();
+        pendingRequests.put(request.getRequestId(), response);
+        // close() sets closeStatus before it visits pendingRequests, so one of the two fails this request.
+        if (isClosed()) {
+            failPendingRequests();
+        } else {
+            synchronized (call) {
+                call.sendMessage(request);
+            }
+        }
+        return response;
+    }
+
+    boolean isClosed() {
+        return closeStatus != null;
+    }
+
+    long getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    long getResponseCount() {
+        return responseCount;
+    }
+
+    void close(Status status) {
+        synchronized (this) {
+            if (isClosed()) {
+                return;
+            }
+            closeStatus = status;
+        }
+        channel.shutdownNow();
+        failPendingRequests();
+    }
+
+    private void failPendingRequests() {
+        for (Long requestId : pendingRequests.keySet()) {
+            CompletableFuture<MultiplexResponse> response = pendingRequests.remove(requestId);
+            if (response != null) {
+                response.completeExceptionally(closeStatus.asException());
+            }
+        }
+    }
+
+    @Override
+    public void onMessage(MultiplexResponse message) {
+        // The position advances before the caller sees the response that it covers.
+        syncedPosition = Math.max(syncedPosition, message.getSyncedPosition());
+        responseCount++;
+        CompletableFuture<MultiplexResponse> response = pendingRequests.remove(message.getRequestId());
+        if (response != null) {
+            response.complete(message);
+        }
+        // gRPC delivers only as many messages as were requested.
+        if (responseCount % Integer.MAX_VALUE == 0) {
+            call.request(Integer.MAX_VALUE);
+        }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+        close(status.isOk() ? Status.UNAVAILABLE.withDescription("the node closed the stream") : status);
+    }
+}

@@ -1,0 +1,66 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import io.xalog.v1.Add;
+import io.xalog.v1.Check;
+import io.xalog.v1.Delete;
+import io.xalog.v1.Get;
+import io.xalog.v1.Operation;
+import io.xalog.v1.Put;
+import io.xalog.v1.Scan;
+
+/**
+ * Builds operations for {@link KeyValueReader#execute} and {@link KeyValueSession#submit}, which run several
+ * in one round trip. Each has the meaning of the session's method of the same name, and copies its arrays.
+ */
+public final class Operations {
+    private Operations() {
+    }
+
+    public static Operation get(byte[] key) {
+        return Operation.newBuilder().setGet(Get.newBuilder().setKey(ByteString.copyFrom(key))).build();
+    }
+
+    public static Operation getForUpdate(byte[] key) {
+        Get.Builder get = Get.newBuilder().setKey(ByteString.copyFrom(key)).setForUpdate(true);
+        return Operation.newBuilder().setGet(get).build();
+    }
+
+    public static Operation put(byte[] key, byte[] value) {
+        Put.Builder put = Put.newBuilder().setKey(ByteString.copyFrom(key));
+        return Operation.newBuilder().setPut(put.setValue(ByteString.copyFrom(value))).build();
+    }
+
+    public static Operation delete(byte[] key) {
+        return Operation.newBuilder().setDelete(Delete.newBuilder().setKey(ByteString.copyFrom(key))).build();
+    }
+
+    public static Operation add(byte[] key, long delta) {
+        return Operation.newBuilder().setAdd(buildAdd(key, delta)).build();
+    }
+
+    public static Operation add(byte[] key, long delta, long minimum) {
+        return Operation.newBuilder().setAdd(buildAdd(key, delta).setMinimum(minimum)).build();
+    }
+
+    public static Operation check(byte[] key, byte[] expectedValue) {
+        Check.Builder check = Check.newBuilder().setKey(ByteString.copyFrom(key));
+        if (expectedValue != null) {
+            check.setExpectedValue(ByteString.copyFrom(expectedValue));
+        }
+        return Operation.newBuilder().setCheck(check).build();
+    }
+
+    /** One page of a scan. If the result has a resume key, more rows may follow from that key. */
+    public static Operation scan(byte[] startKey, byte[] endKey, int limit) {
+        if (limit < 0) {
+            throw new IllegalArgumentException("limit is " + limit + "; expected 0 (no limit) or more");
+        }
+        Scan.Builder scan = Scan.newBuilder().setStartKey(ByteString.copyFrom(startKey)).setLimit(limit);
+        return Operation.newBuilder().setScan(scan.setEndKey(ByteString.copyFrom(endKey))).build();
+    }
+
+    private static Add.Builder buildAdd(byte[] key, long delta) {
+        return Add.newBuilder().setKey(ByteString.copyFrom(key)).setDelta(delta);
+    }
+}

@@ -1,0 +1,217 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.Operation;
+import io.xalog.v1.OperationResult;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import javax.transaction.xa.Xid;
+
+/**
+ * A thread-safe client of one xalog node. Create one for each node and share it: all its sessions use one
+ * connection, which opens on first use and again after a failure.
+ *
+ * <p>Its own reads see committed data, outside any transaction. A scan that takes several requests is not one
+ * snapshot; use a transaction for that.
+ */
+public final class XalogClient extends KeyValueReader implements AutoCloseable {
+    /** "XLOC" in ASCII. */
+    private static final int LOCAL_FORMAT_ID = 0x584c4f43;
+    private static final int LOCAL_PREFIX_SIZE = 16;
+
+    private final String endpoint;
+    private final ByteString pinnedStoreId;
+    private final Duration branchTimeout;
+    private final boolean usesDeferredLocking;
+    private final Connection connection;
+    private final NodeApi node;
+    private final byte[] localPrefix = new byte[LOCAL_PREFIX_SIZE];
+    private final AtomicLong localSequence = new AtomicLong();
+
+    private XalogClient(Builder builder) {
+        endpoint = builder.endpoint;
+        pinnedStoreId = builder.storeId;
+        branchTimeout = builder.branchTimeout;
+        usesDeferredLocking = builder.usesDeferredLocking;
+        connection = new Connection(endpoint, new ChannelFactory(endpoint, builder.sslContext), pinnedStoreId);
+        node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
+        new SecureRandom().nextBytes(localPrefix);
+    }
+
+    /** Starts the configuration of a client for the node at HOST:PORT. */
+    public static Builder newBuilder(String endpoint) {
+        return new Builder(endpoint);
+    }
+
+    /** Creates a session for transactions that a transaction manager drives. Makes no request. */
+    public XalogSession createSession() {
+        return new XalogSession(this);
+    }
+
+    /** Begins a transaction on this node alone. Makes no request. */
+    public LocalTransaction beginTransaction() {
+        ByteBuffer id = ByteBuffer.allocate(LOCAL_PREFIX_SIZE + Long.BYTES);
+        id.put(localPrefix).putLong(localSequence.incrementAndGet());
+        XalogXid xid = new XalogXid(LOCAL_FORMAT_ID, id.array(), null);
+        // With no other branch to release locks early, deferring locks is always serializable.
+        return new LocalTransaction(new Branch(this, xid, branchTimeout, true));
+    }
+
+    /**
+     * Settles a one-phase commit that got no response, and returns whether it took effect. If it did not, it
+     * never will: this rolls the branch back, so never call it for a prepared branch.
+     *
+     * @throws OutcomeUnknownException if the node stays unreachable for the request timeout
+     */
+    public boolean resolveOutcome(Xid xid) {
+        XalogXid validXid = XalogXid.copyOf(xid);
+        try {
+            node.rollback(validXid);
+            return false;
+        } catch (XalogException exception) {
+            if (exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
+                return true;
+            }
+            throw new OutcomeUnknownException(validXid, exception);
+        }
+    }
+
+    /** Asks the node for its store ID, as 32 hexadecimal digits. */
+    public String getStoreId() {
+        return formatStoreId(node.getStoreId());
+    }
+
+    /** Fails the requests in progress. Prepared branches stay in doubt, and active ones time out. */
+    @Override
+    public void close() {
+        OpenClients.removeClient(this);
+        connection.close();
+        BranchTable.removeBranches(this);
+    }
+
+    @Override
+    public String toString() {
+        return "XalogClient[" + endpoint + "]";
+    }
+
+    @Override
+    List<OperationResult> executeOperations(Supplier<List<Operation>> operations) {
+        return node.read(operations.get());
+    }
+
+    NodeApi getNode() {
+        return node;
+    }
+
+    Duration getBranchTimeout() {
+        return branchTimeout;
+    }
+
+    boolean usesDeferredLocking() {
+        return usesDeferredLocking;
+    }
+
+    /** Null if the ID is not pinned and no request has been sent. */
+    String getKnownStoreId() {
+        ByteString storeId = connection.getKnownStoreId();
+        return storeId.isEmpty() ? null : formatStoreId(storeId);
+    }
+
+    /** Depends on the configuration alone, so the answer never changes during a transaction. */
+    boolean isSameNode(XalogClient other) {
+        boolean areBothPinned = !pinnedStoreId.isEmpty() && !other.pinnedStoreId.isEmpty();
+        return areBothPinned ? pinnedStoreId.equals(other.pinnedStoreId) : endpoint.equals(other.endpoint);
+    }
+
+    private static String formatStoreId(ByteString storeId) {
+        return HexFormat.of().formatHex(storeId.toByteArray());
+    }
+
+    /** The configuration of a client. Its methods throw IllegalArgumentException for invalid values. */
+    public static final class Builder {
+        private final String endpoint;
+        private ByteString storeId = ByteString.EMPTY;
+        private SslContext sslContext;
+        private Duration requestTimeout = Duration.ofSeconds(10);
+        private Duration lockTimeout = Duration.ofSeconds(1);
+        private Duration branchTimeout = Duration.ofSeconds(60);
+        private boolean usesDeferredLocking;
+
+        private Builder(String endpoint) {
+            this.endpoint = endpoint.strip();
+        }
+
+        /**
+         * Refuses any store but the one whose ID {@code xalog init} printed. Without it the client accepts the
+         * first store that it reaches, and only that one from then on.
+         */
+        public Builder setStoreId(String hexadecimalId) {
+            if (!hexadecimalId.strip().matches("\\p{XDigit}{32}")) {
+                throw new IllegalArgumentException("storeId \"" + hexadecimalId + "\" is not 32 hexadecimal digits");
+            }
+            storeId = ByteString.copyFrom(HexFormat.of().parseHex(hexadecimalId.strip()));
+            return this;
+        }
+
+        /** Enables mutual TLS. All three files are PEM; caFile has the authorities of the node's certificate. */
+        public Builder setTls(Path certificateFile, Path keyFile, Path caFile) {
+            sslContext = ChannelFactory.loadSslContext(certificateFile, keyFile, caFile);
+            return this;
+        }
+
+        /** The longest wait for a response, beyond the lock timeout, and how long a decision is resent. */
+        public Builder setRequestTimeout(Duration timeout) {
+            requestTimeout = checkTimeout("requestTimeout", timeout, 1);
+            return this;
+        }
+
+        /** The longest wait for locks in one request. Zero refuses a conflicting request at once. */
+        public Builder setLockTimeout(Duration timeout) {
+            lockTimeout = checkTimeout("lockTimeout", timeout, 0);
+            return this;
+        }
+
+        /** How long a branch may stay unprepared, unless the transaction manager sets a timeout. */
+        public Builder setBranchTimeout(Duration timeout) {
+            branchTimeout = checkTimeout("branchTimeout", timeout, 1);
+            return this;
+        }
+
+        /**
+         * Buffers put, delete and submit until the session's next read or the prepare, which saves a round
+         * trip for each and shortens the time for which their locks are held.
+         *
+         * <p>Off by default, because those locks are then acquired during the prepare phase. That breaks
+         * serializability if another participant has already released its read locks. Turn it on when the other
+         * participants are xalog branches in this JVM, which then keep their locks, or resource managers that
+         * hold every lock until the decision. See journal/java-deferred-locking.md.
+         */
+        public Builder setDeferredLocking(boolean isEnabled) {
+            usesDeferredLocking = isEnabled;
+            return this;
+        }
+
+        public XalogClient build() {
+            XalogClient client = new XalogClient(this);
+            OpenClients.addClient(client);
+            return client;
+        }
+
+        private static Duration checkTimeout(String name, Duration timeout, int minimumMillis) {
+            if (timeout.compareTo(Duration.ofMillis(minimumMillis)) < 0
+                    || timeout.compareTo(Duration.ofMillis(Integer.MAX_VALUE)) > 0) {
+                throw new IllegalArgumentException(
+                        name + " is " + timeout + "; expected " + minimumMillis + " to " + Integer.MAX_VALUE + " ms");
+            }
+            return timeout;
+        }
+    }
+}

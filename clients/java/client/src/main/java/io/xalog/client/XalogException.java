@@ -1,0 +1,60 @@
+package io.xalog.client;
+
+import io.xalog.v1.BranchState;
+import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
+
+/** A request that the node refused or did not answer. The transaction that made it cannot commit. */
+public sealed class XalogException extends RuntimeException permits OutcomeUnknownException {
+    private static final long serialVersionUID = 1L;
+
+    private final Error error;
+    private final boolean wasSent;
+
+    XalogException(Error error, boolean wasSent, Throwable cause) {
+        super(error.getCode().name().replace("ERROR_CODE_", "") + ": " + error.getMessage(), cause);
+        this.error = error;
+        this.wasSent = wasSent;
+    }
+
+    static XalogException createUnavailable(String message, boolean wasSent, Throwable cause) {
+        Error.Builder error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_UNAVAILABLE).setRetryable(true);
+        return new XalogException(error.setMessage(message).build(), wasSent, cause);
+    }
+
+    static XalogException createInvalidArgument(String message) {
+        Error.Builder error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_INVALID_ARGUMENT);
+        return new XalogException(error.setMessage(message).build(), false, null);
+    }
+
+    static XalogException createRolledBack(String message, boolean isRetryable) {
+        Error.Builder error = Error.newBuilder()
+                .setCode(ErrorCode.ERROR_CODE_ALREADY_DECIDED)
+                .setState(BranchState.BRANCH_STATE_ROLLED_BACK);
+        return new XalogException(error.setMessage(message).setRetryable(isRetryable).build(), false, null);
+    }
+
+    /** The node's error code. A connection failure or a timeout is {@code ERROR_CODE_UNAVAILABLE}. */
+    public ErrorCode getCode() {
+        return error.getCode();
+    }
+
+    /** Whether the same work may succeed in a new transaction. */
+    public boolean isRetryable() {
+        return error.getRetryable();
+    }
+
+    /** The details, such as the XID that holds a conflicting lock. */
+    public Error getError() {
+        return error;
+    }
+
+    /** False if the request certainly did not reach the node. */
+    boolean wasSent() {
+        return wasSent;
+    }
+
+    boolean isDecidedAs(BranchState state) {
+        return getCode() == ErrorCode.ERROR_CODE_ALREADY_DECIDED && error.getState() == state;
+    }
+}

@@ -1,0 +1,235 @@
+package io.xalog.client;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static javax.transaction.xa.XAResource.TMNOFLAGS;
+import static javax.transaction.xa.XAResource.TMSTARTRSCAN;
+import static javax.transaction.xa.XAResource.TMSUCCESS;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.testing.ChildProcess;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import javax.transaction.xa.XAException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Crashes, lost messages and replaced disks. */
+class ConnectionFaultTest extends NodeFixture {
+    /** Long enough for a healthy node on a loaded machine. Tests that use it wait it out once or twice. */
+    private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(4);
+
+    private FaultProxy useProxy(Duration requestTimeout) throws IOException {
+        client.getStoreId();
+        FaultProxy proxy = closeAfterTest(new FaultProxy(node.getEndpoint()));
+        useClient(configureClient(proxy.getEndpoint()).setRequestTimeout(requestTimeout));
+        return proxy;
+    }
+
+    /** Closes the proxy's connections once the node has the branch in expectedState. */
+    private Future<Void> disconnectInState(FaultProxy proxy, XalogXid branchXid, BranchState expectedState) {
+        XalogClient observer = createClient(node);
+        return runInBackground(() -> {
+            waitUntil("the branch is " + expectedState,
+                    () -> observer.getNode().getBranchState(branchXid) == expectedState);
+            proxy.closeConnections();
+            return null;
+        });
+    }
+
+    /** The client learns of a restart asynchronously, and fails a request that it sends in between. */
+    private void restartNode() throws Exception {
+        killNode();
+        node.start();
+    }
+
+    private void killNode() {
+        node.kill();
+        assertTrue(assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, client::getStoreId).isRetryable());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void branchThatWasActiveInACrashCannotContinue(boolean onePhase) throws Exception {
+        runBranch(xid, branch -> {
+            branch.put(KEY, VALUE);
+            branch.getForUpdate(OTHER_KEY);
+            branch.put(OTHER_KEY, VALUE);
+        });
+        restartNode();
+        assertXaError(XAException.XA_RBROLLBACK, () -> completeBranch(onePhase));
+        assertEquals(List.of(), client.scan(new byte[0], new byte[0]));
+    }
+
+    @Test
+    void readerThatLostItsLocksInACrashDoesNotVoteReadOnly() throws Exception {
+        runBranch(xid, branch -> branch.get(KEY));
+        restartNode();
+        assertXaError(XAException.XA_RBROLLBACK, () -> resource.prepare(xid));
+    }
+
+    @Test
+    void commitWaitsForARestart() throws Exception {
+        preparePut();
+        killNode();
+        Future<Void> commit = runInBackground(() -> {
+            resource.commit(xid, false);
+            return null;
+        });
+        node.start();
+        commit.get();
+        assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void unreachableNodeLeavesTheDecisionToBeRetried() throws Exception {
+        preparePut();
+        node.kill();
+        useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofMillis(200)));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.rollback(xid));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.forget(xid));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.recover(TMSTARTRSCAN));
+        node.start();
+        assertEquals(List.of(xid), recoverXids(createClient(node).createSession().getXAResource()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completionThatWasNeverSentIsACertainRollback(boolean onePhase) throws Exception {
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        killNode();
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> completeBranch(onePhase));
+    }
+
+    @Test
+    void unansweredOperationMakesTheBranchRollbackOnly() throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        client.getStoreId();
+        resource.start(xid, TMNOFLAGS);
+        proxy.discardResponses();
+        Future<Void> fault = disconnectInState(proxy, xid, BranchState.BRANCH_STATE_ACTIVE);
+        assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> session.put(KEY, VALUE));
+        fault.get();
+        assertError(ErrorCode.ERROR_CODE_ALREADY_DECIDED, () -> session.put(OTHER_KEY, VALUE));
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.end(xid, TMSUCCESS));
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.prepare(xid));
+        assertNull(client.get(KEY));
+    }
+
+    @Test
+    void lostVoteIsRolledBackBeforeItIsReportedAsRolledBack() throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        proxy.discardResponses();
+        Future<Void> fault = disconnectInState(proxy, xid, BranchState.BRANCH_STATE_PREPARED);
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.prepare(xid));
+        fault.get();
+        assertEquals(List.of(), recoverXids(resource));
+        assertNull(client.get(KEY));
+    }
+
+    @Test
+    void lostVoteOfAnUnreachableNodeIsNotReportedAsRolledBack() throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        proxy.discardResponses();
+        proxy.setRefusesConnections(true);
+        Future<Void> fault = disconnectInState(proxy, xid, BranchState.BRANCH_STATE_PREPARED);
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.prepare(xid));
+        fault.get();
+        proxy.setRefusesConnections(false);
+        resource.rollback(xid);
+        assertNull(client.get(KEY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCommitResponseIsResolvedAsCommitted(boolean onePhase) throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        runBranch(xid, branch -> branch.add(KEY, 1));
+        if (!onePhase) {
+            resource.prepare(xid);
+        }
+        proxy.discardResponses();
+        Future<Void> fault = disconnectInState(proxy, xid, BranchState.BRANCH_STATE_COMMITTED);
+        resource.commit(xid, onePhase);
+        fault.get();
+        assertEquals(1, ByteBuffer.wrap(client.get(KEY)).getLong());
+    }
+
+    /** The connection stays open, so the client must also notice that it is silent and replace it. */
+    @Test
+    void lostOnePhaseRequestIsResolvedAsRolledBack() throws Exception {
+        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        proxy.discardRequests();
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.commit(xid, true));
+        assertNull(client.get(KEY));
+    }
+
+    @Test
+    void unresolvedOnePhaseCommitIsNotReportedAsRolledBack() throws Exception {
+        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        proxy.discardResponses();
+        proxy.setRefusesConnections(true);
+        Future<Void> fault = disconnectInState(proxy, xid, BranchState.BRANCH_STATE_COMMITTED);
+        XAException error = assertThrows(XAException.class, () -> resource.commit(xid, true));
+        fault.get();
+        assertEquals(XAException.XAER_RMFAIL, error.errorCode);
+        OutcomeUnknownException cause = assertInstanceOf(OutcomeUnknownException.class, error.getCause());
+        assertFalse(cause.isRetryable());
+        proxy.setRefusesConnections(false);
+        assertTrue(client.resolveOutcome(cause.getXid()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyDiskNeverAnswersForTheOldStore(boolean isPinned) throws Exception {
+        String storeId = client.getStoreId();
+        preparePut();
+        killNode();
+        Files.move(node.getDataDirectory(), directory.resolve("removed"));
+        node.createStore();
+        node.start();
+        if (isPinned) {
+            useClient(configureClient(node.getEndpoint()).setStoreId(storeId));
+        }
+        assertError(ErrorCode.ERROR_CODE_STALE_STORE, () -> client.get(KEY));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.recover(TMSTARTRSCAN));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
+        assertNotEquals(storeId, createClient(node).getStoreId());
+    }
+
+    @Test
+    void oldCopyOfTheDiskIsDetected() throws Exception {
+        Path copy = directory.resolve("copy");
+        commitPut(OTHER_KEY, VALUE);
+        node.getProcess().sendSignal("STOP");
+        ChildProcess.runCommand(List.of("cp", "-a", node.getDataDirectory().toString(), copy.toString()),
+                directory.resolve("cp.log"));
+        node.getProcess().sendSignal("CONT");
+        preparePut();
+        killNode();
+        Files.move(node.getDataDirectory(), directory.resolve("removed"));
+        Files.move(copy, node.getDataDirectory());
+        node.start();
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
+        assertError(ErrorCode.ERROR_CODE_STALE_STORE, () -> client.get(KEY));
+    }
+}

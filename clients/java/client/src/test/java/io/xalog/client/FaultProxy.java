@@ -1,0 +1,99 @@
+package io.xalog.client;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A TCP proxy in front of a node. Its faults apply to the connections that exist when they are set. */
+final class FaultProxy implements AutoCloseable {
+    /** One direction of one connection. */
+    private static final class Pipe extends Thread {
+        private final Socket source;
+        private final Socket destination;
+        private volatile boolean discardsBytes;
+
+        Pipe(Socket source, Socket destination) {
+            this.source = source;
+            this.destination = destination;
+        }
+
+        @Override
+        public void run() {
+            byte[] buffer = new byte[1 << 16];
+            try (source; destination) {
+                for (int size = 0; size >= 0; size = source.getInputStream().read(buffer)) {
+                    if (!discardsBytes) {
+                        destination.getOutputStream().write(buffer, 0, size);
+                    }
+                }
+            } catch (IOException expected) {
+                // One side closed the connection.
+            }
+        }
+    }
+
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final List<Pipe> requestPipes = new CopyOnWriteArrayList<>();
+    private final List<Pipe> responsePipes = new CopyOnWriteArrayList<>();
+    private volatile boolean refusesConnections;
+
+    FaultProxy(String nodeEndpoint) throws IOException {
+        int nodePort = Integer.parseInt(nodeEndpoint.split(":")[1]);
+        new Thread(() -> acceptConnections(nodePort)).start();
+    }
+
+    private void acceptConnections(int nodePort) {
+        try {
+            while (true) {
+                Socket clientSocket = listener.accept();
+                if (refusesConnections) {
+                    clientSocket.close();
+                    continue;
+                }
+                Socket nodeSocket = new Socket(InetAddress.getLoopbackAddress(), nodePort);
+                clientSocket.setTcpNoDelay(true);
+                nodeSocket.setTcpNoDelay(true);
+                startPipe(requestPipes, new Pipe(clientSocket, nodeSocket));
+                startPipe(responsePipes, new Pipe(nodeSocket, clientSocket));
+            }
+        } catch (IOException expected) {
+            // close() closed the listener.
+        }
+    }
+
+    private static void startPipe(List<Pipe> pipes, Pipe pipe) {
+        pipes.add(pipe);
+        pipe.start();
+    }
+
+    String getEndpoint() {
+        return "127.0.0.1:" + listener.getLocalPort();
+    }
+
+    void discardRequests() {
+        requestPipes.forEach(pipe -> pipe.discardsBytes = true);
+    }
+
+    void discardResponses() {
+        responsePipes.forEach(pipe -> pipe.discardsBytes = true);
+    }
+
+    void setRefusesConnections(boolean isRefusing) {
+        refusesConnections = isRefusing;
+    }
+
+    void closeConnections() throws IOException {
+        for (Pipe pipe : requestPipes) {
+            pipe.source.close();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        closeConnections();
+    }
+}

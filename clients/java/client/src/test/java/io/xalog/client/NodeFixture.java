@@ -1,0 +1,139 @@
+package io.xalog.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.ErrorCode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a node of its own, and a client whose lock conflicts fail at once. */
+public abstract class NodeFixture {
+    protected static final byte[] KEY = encode("key");
+    protected static final byte[] OTHER_KEY = encode("other");
+    protected static final byte[] VALUE = encode("value");
+
+    @TempDir
+    protected Path directory;
+    protected XalogNode node;
+    protected XalogClient client;
+    protected XalogSession session;
+    protected XAResource resource;
+    protected final XalogXid xid = createXid();
+    private final Deque<AutoCloseable> openObjects = new ArrayDeque<>();
+
+    protected NodeFixture() {
+    }
+
+    @BeforeEach
+    final void startFirstNode() throws Exception {
+        node = startNode("first");
+        useClient(configureClient(node.getEndpoint()));
+    }
+
+    @AfterEach
+    final void closeObjects() throws Exception {
+        while (!openObjects.isEmpty()) {
+            openObjects.pop().close();
+        }
+    }
+
+    protected final <T extends AutoCloseable> T closeAfterTest(T object) {
+        openObjects.push(object);
+        return object;
+    }
+
+    protected final XalogNode startNode(String name, String... serveArguments) throws Exception {
+        return closeAfterTest(new XalogNode(directory.resolve(name), serveArguments));
+    }
+
+    protected static XalogClient.Builder configureClient(String endpoint) {
+        return XalogClient.newBuilder(endpoint).setLockTimeout(Duration.ZERO).setRequestTimeout(Duration.ofMinutes(1));
+    }
+
+    protected final XalogClient createClient(XalogNode target) {
+        return closeAfterTest(configureClient(target.getEndpoint()).build());
+    }
+
+    /** Replaces client, session and resource. */
+    protected final void useClient(XalogClient.Builder builder) {
+        client = closeAfterTest(builder.build());
+        session = client.createSession();
+        resource = session.getXAResource();
+    }
+
+    /** Starts the branch, runs the work and ends the association. */
+    protected final void runBranch(Xid branchXid, Consumer<XalogSession> work) throws XAException {
+        resource.start(branchXid, XAResource.TMNOFLAGS);
+        work.accept(session);
+        resource.end(branchXid, XAResource.TMSUCCESS);
+    }
+
+    /** Prepares a branch with xid that writes VALUE to KEY. */
+    protected final void preparePut() throws XAException {
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        assertEquals(XAResource.XA_OK, resource.prepare(xid));
+    }
+
+    /** Commits the branch with xid in one phase, or prepares it. */
+    protected final void completeBranch(boolean onePhase) throws XAException {
+        if (onePhase) {
+            resource.commit(xid, true);
+        } else {
+            resource.prepare(xid);
+        }
+    }
+
+    protected final void commitPut(byte[] key, byte[] value) {
+        try (LocalTransaction transaction = client.beginTransaction()) {
+            transaction.put(key, value);
+            transaction.commit();
+        }
+    }
+
+    protected static List<Xid> recoverXids(XAResource target) throws XAException {
+        return List.of(target.recover(XAResource.TMSTARTRSCAN | XAResource.TMENDRSCAN));
+    }
+
+    protected static XalogXid createXid() {
+        return new XalogXid(1, encode(UUID.randomUUID().toString()), encode("branch"));
+    }
+
+    protected static byte[] encode(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    protected static <T> Future<T> runInBackground(Callable<T> task) {
+        FutureTask<T> future = new FutureTask<>(task);
+        new Thread(future).start();
+        return future;
+    }
+
+    protected static void assertXaError(int expectedCode, Executable call) {
+        XAException exception = assertThrows(XAException.class, call);
+        assertEquals(expectedCode, exception.errorCode, exception.getMessage());
+    }
+
+    protected static XalogException assertError(ErrorCode expectedCode, Executable call) {
+        XalogException exception = assertThrows(XalogException.class, call);
+        assertEquals(expectedCode, exception.getCode(), exception.getMessage());
+        return exception;
+    }
+}

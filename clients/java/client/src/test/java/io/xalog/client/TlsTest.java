@@ -1,0 +1,81 @@
+package io.xalog.client;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TlsTest extends NodeFixture {
+    private XalogNode secureNode;
+
+    private Path getFile(String name) {
+        return directory.resolve(name);
+    }
+
+    private void runOpenssl(String arguments) throws IOException {
+        ChildProcess.runCommand(List.of(("openssl " + arguments).split(" ")), getFile("openssl.log"));
+    }
+
+    private void createCertificate(String name, String authority) throws IOException {
+        String request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=" + name
+                + " -keyout " + name + ".key -out " + name + ".pem";
+        runOpenssl(authority == null ? request : request + " -CA " + authority + ".pem -CAkey " + authority + ".key"
+                + " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1");
+    }
+
+    private XalogClient.Builder configureTls(String endpoint, String name, String authority) {
+        return configureClient(endpoint)
+                .setTls(getFile(name + ".pem"), getFile(name + ".key"), getFile(authority + ".pem"));
+    }
+
+    @BeforeEach
+    void startSecureNode() throws Exception {
+        createCertificate("ca", null);
+        createCertificate("node", "ca");
+        createCertificate("client", "ca");
+        secureNode = startNode("secure", "--tls-certificate", getFile("node.pem").toString(),
+                "--tls-key", getFile("node.key").toString(), "--tls-ca", getFile("ca.pem").toString());
+    }
+
+    @Test
+    void trustedClientCommits() throws Exception {
+        useClient(configureTls(secureNode.getEndpoint(), "client", "ca"));
+        preparePut();
+        resource.commit(xid, false);
+        assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void bothSidesMustPresentATrustedCertificate() throws Exception {
+        createCertificate("other-ca", null);
+        createCertificate("other-client", "other-ca");
+        String endpoint = secureNode.getEndpoint();
+        for (XalogClient.Builder builder : List.of(
+                configureClient(endpoint),
+                configureTls(endpoint, "other-client", "ca"),
+                configureTls(endpoint, "client", "other-ca"),
+                configureTls(endpoint.replace("127.0.0.1", "localhost"), "client", "ca"),
+                configureTls(node.getEndpoint(), "client", "ca"))) {
+            useClient(builder);
+            assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> client.get(KEY));
+        }
+    }
+
+    @Test
+    void unusableFileIsNamed() throws Exception {
+        runOpenssl("ec -in client.key -out sec1.key");
+        for (String name : List.of("missing.key", "sec1.key")) {
+            Exception error = assertThrows(IllegalArgumentException.class, () -> configureClient(node.getEndpoint())
+                    .setTls(getFile("client.pem"), getFile(name), getFile("ca.pem")));
+            assertTrue(error.getMessage().contains(name), error.getMessage());
+        }
+    }
+}

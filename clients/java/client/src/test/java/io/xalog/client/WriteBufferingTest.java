@@ -1,0 +1,106 @@
+package io.xalog.client;
+
+import static javax.transaction.xa.XAResource.TMNOFLAGS;
+import static javax.transaction.xa.XAResource.TMSUCCESS;
+import static javax.transaction.xa.XAResource.XA_OK;
+import static javax.transaction.xa.XAResource.XA_RDONLY;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.BranchState;
+import io.xalog.v1.ErrorCode;
+import java.util.stream.IntStream;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.Test;
+
+/** Which writes wait for the prepare, and when a read-only vote is safe. */
+class WriteBufferingTest extends NodeFixture {
+    @Test
+    void writeToAnUnlockedKeyTakesItsLockAtOnce() throws Exception {
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(KEY));
+    }
+
+    @Test
+    void writeToAKeyWithASharedLockUpgradesItAtOnce() throws Exception {
+        runBranch(xid, branch -> {
+            branch.get(KEY);
+            branch.delete(KEY);
+        });
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(KEY));
+    }
+
+    @Test
+    void writeToAnExclusivelyLockedKeyMakesNoRequest() throws Exception {
+        resource.start(xid, TMNOFLAGS);
+        session.getForUpdate(KEY);
+        node.getProcess().sendSignal("STOP");
+        session.put(KEY, VALUE);
+        resource.end(xid, TMSUCCESS);
+        node.getProcess().sendSignal("CONT");
+        assertEquals(XA_OK, resource.prepare(xid));
+        resource.commit(xid, false);
+        assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void deferredOperationFailsThePrepare() throws Exception {
+        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        runBranch(xid, branch -> branch.submit(Operations.put(KEY, VALUE), Operations.add(OTHER_KEY, -1, 0)));
+        assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranchState(xid));
+        assertXaError(XAException.XA_RBINTEGRITY, () -> resource.prepare(xid));
+        assertNull(client.get(KEY));
+    }
+
+    @Test
+    void fullBufferIsSentEarly() throws Exception {
+        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        runBranch(xid, branch -> IntStream.range(0, 2500).forEach(index -> branch.put(encode("k" + index), VALUE)));
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(encode("k0")));
+        resource.commit(xid, true);
+        assertEquals(2500, client.scan(encode("k"), encode("l")).size());
+    }
+
+    /** Reads KEY on one node and writes it on the other, without preparing. */
+    private static void startCopy(Xid branchXid, XalogSession reader, XalogSession writer) throws XAException {
+        reader.getXAResource().start(branchXid, TMNOFLAGS);
+        writer.getXAResource().start(branchXid, TMNOFLAGS);
+        assertNull(reader.get(KEY));
+        writer.put(KEY, VALUE);
+        reader.getXAResource().end(branchXid, TMSUCCESS);
+        writer.getXAResource().end(branchXid, TMSUCCESS);
+    }
+
+    /** If both readers voted read-only here, both writers would get their locks: write skew. */
+    @Test
+    void readerKeepsItsLocksWhileAnotherBranchHasDeferredLocks() throws Exception {
+        XalogNode secondNode = startNode("second");
+        XalogSession firstReader = session;
+        XalogSession secondReader = createClient(secondNode).createSession();
+        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        XalogSession firstWriter = session;
+        useClient(configureClient(secondNode.getEndpoint()).setDeferredLocking(true));
+        XalogSession secondWriter = session;
+        Xid otherXid = createXid();
+        startCopy(xid, firstReader, secondWriter);
+        startCopy(otherXid, secondReader, firstWriter);
+
+        assertEquals(XA_OK, firstReader.getXAResource().prepare(xid));
+        assertEquals(XA_OK, secondReader.getXAResource().prepare(otherXid));
+        assertXaError(XAException.XA_RBDEADLOCK, () -> secondWriter.getXAResource().prepare(xid));
+        firstReader.getXAResource().rollback(xid);
+        assertEquals(XA_OK, firstWriter.getXAResource().prepare(otherXid));
+    }
+
+    @Test
+    void readerVotesReadOnlyOnceTheDeferredLocksAreHeld() throws Exception {
+        XalogSession reader = session;
+        useClient(configureClient(startNode("second").getEndpoint()).setDeferredLocking(true));
+        startCopy(xid, reader, session);
+        assertEquals(XA_OK, resource.prepare(xid));
+        assertEquals(XA_RDONLY, reader.getXAResource().prepare(xid));
+    }
+}

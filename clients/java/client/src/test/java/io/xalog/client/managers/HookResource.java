@@ -1,0 +1,79 @@
+package io.xalog.client.managers;
+
+import java.io.Serializable;
+import java.util.concurrent.Callable;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/**
+ * A participant without data that runs a hook in its prepare or commit. Managers call participants in the
+ * order of enlistment, so its position selects a step of the protocol, and no real resource needs a wrapper.
+ */
+final class HookResource implements XAResource, Serializable {
+    private static final long serialVersionUID = 1L;
+
+    private final transient Callable<?> prepareHook;
+    private final transient Callable<?> commitHook;
+
+    HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
+        this.prepareHook = prepareHook;
+        this.commitHook = commitHook;
+    }
+
+    private static void runHook(Callable<?> hook) {
+        try {
+            if (hook != null) {
+                hook.call();
+            }
+        } catch (Exception exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    @Override
+    public int prepare(Xid xid) {
+        runHook(prepareHook);
+        return XA_OK;
+    }
+
+    @Override
+    public void commit(Xid xid, boolean onePhase) {
+        runHook(commitHook);
+    }
+
+    @Override
+    public void start(Xid xid, int flags) {
+    }
+
+    @Override
+    public void end(Xid xid, int flags) {
+    }
+
+    @Override
+    public void rollback(Xid xid) {
+    }
+
+    @Override
+    public void forget(Xid xid) {
+    }
+
+    @Override
+    public Xid[] recover(int flags) {
+        return new Xid[0];
+    }
+
+    @Override
+    public boolean isSameRM(XAResource other) {
+        return other instanceof HookResource;
+    }
+
+    @Override
+    public int getTransactionTimeout() {
+        return 0;
+    }
+
+    @Override
+    public boolean setTransactionTimeout(int seconds) {
+        return false;
+    }
+}

@@ -1,0 +1,86 @@
+package io.xalog.client.managers;
+
+import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
+import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
+import com.atomikos.datasource.xa.XATransactionalResource;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.jta.UserTransactionManager;
+import io.xalog.client.XalogClient;
+import io.xalog.client.atomikos.AtomikosResource;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import jakarta.transaction.TransactionManager;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.transaction.xa.XAResource;
+
+/** The unmodified transaction managers, with short recovery intervals. Each starts once in a JVM. */
+enum Manager {
+    NARAYANA {
+        @Override
+        TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others) {
+            System.setProperty("ObjectStoreEnvironmentBean.objectStoreDir", logDirectory.toString());
+            System.setProperty("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
+            System.setProperty("RecoveryEnvironmentBean.periodicRecoveryPeriod", "1");
+            System.setProperty("RecoveryEnvironmentBean.recoveryBackoffPeriod", "1");
+            System.setProperty("JTAEnvironmentBean.orphanSafetyInterval", "1000");
+            NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
+            XARecoveryModule module = XARecoveryModule.getRegisteredXARecoveryModule();
+            module.addXAResourceRecoveryHelper(new XAResourceRecoveryHelper() {
+                @Override
+                public boolean initialise(String parameter) {
+                    return true;
+                }
+
+                @Override
+                public XAResource[] getXAResources() {
+                    return others.toArray(new XAResource[0]);
+                }
+            });
+            return com.arjuna.ats.jta.TransactionManager.transactionManager();
+        }
+    },
+    ATOMIKOS {
+        @Override
+        TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others)
+                throws Exception {
+            Map.of("log_base_dir", logDirectory.toString(),
+                    "tm_unique_name", "test",
+                    "max_timeout", ATOMIKOS_TIMEOUT_MILLIS,
+                    "default_jta_timeout", ATOMIKOS_TIMEOUT_MILLIS,
+                    "recovery_delay", "500",
+                    "oltp_max_retries", "0",
+                    "throw_on_heuristic", "true")
+                    .forEach((name, value) -> System.setProperty("com.atomikos.icatch." + name, value));
+            for (int index = 0; index < clients.size(); index++) {
+                Configuration.addResource(new AtomikosResource("xalog" + index, clients.get(index)));
+            }
+            XAResource hook = new HookResource(null, null);
+            for (XAResource resource : Stream.concat(others.stream(), Stream.of(hook)).toList()) {
+                Configuration.addResource(new XATransactionalResource(resource.getClass().getSimpleName()) {
+                    @Override
+                    protected XAResource refreshXAConnection() {
+                        return resource;
+                    }
+
+                    /** isSameRM is false for any two connections of PostgreSQL's driver. */
+                    @Override
+                    public boolean usesXAResource(XAResource other) {
+                        return other.getClass() == resource.getClass();
+                    }
+                });
+            }
+            UserTransactionManager manager = new UserTransactionManager();
+            manager.init();
+            return manager;
+        }
+    };
+
+    /** Atomikos recovers a transaction only after this timeout, which also limits a healthy one. */
+    private static final String ATOMIKOS_TIMEOUT_MILLIS = "10000";
+
+    /** Starts the manager and its periodic recovery of the given resources. */
+    abstract TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others)
+            throws Exception;
+}

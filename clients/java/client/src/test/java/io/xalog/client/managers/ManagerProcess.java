@@ -1,0 +1,133 @@
+package io.xalog.client.managers;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogException;
+import io.xalog.client.XalogSession;
+import io.xalog.client.managers.Booking.Participant;
+import io.xalog.client.managers.Booking.Step;
+import jakarta.transaction.TransactionManager;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.sql.PreparedStatement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import javax.sql.XAConnection;
+import org.postgresql.xa.PGXADataSource;
+
+/**
+ * The JVM that the crash tests kill. It runs a manager with its recovery, and obeys lines on standard input:
+ * "book" takes every booking to its step, and "resume" lets them continue.
+ */
+final class ManagerProcess {
+    private final List<XalogClient> clients;
+    private final PGXADataSource postgres = new PGXADataSource();
+    private final TransactionManager manager;
+    private final CountDownLatch pausedBookings = new CountDownLatch(Booking.listAll().size());
+    private final CountDownLatch resumption = new CountDownLatch(1);
+    private final List<Thread> threads = new ArrayList<>();
+
+    private ManagerProcess(String[] arguments) throws Exception {
+        postgres.setUrl(arguments[2]);
+        clients = Stream.of(arguments[3], arguments[4])
+                .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(3)).build())
+                .toList();
+        manager = Manager.valueOf(arguments[0])
+                .start(Path.of(arguments[1]), clients, List.of(postgres.getXAConnection().getXAResource()));
+    }
+
+    /** Arguments: the manager, its log directory, the JDBC URL and two endpoints. */
+    public static void main(String[] arguments) throws Exception {
+        ManagerProcess process = new ManagerProcess(arguments);
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        for (String command = input.readLine(); command != null; command = input.readLine()) {
+            if (command.equals("book")) {
+                process.startBookings();
+            } else {
+                process.resumeBookings();
+            }
+            System.out.println("done " + command);
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void startBookings() throws Exception {
+        // Class loading on a busy machine must not count towards the timeouts.
+        for (XalogClient client : clients) {
+            waitUntil("the node answers", () -> isReachable(client));
+        }
+        for (Booking booking : Booking.listAll()) {
+            XAConnection connection = postgres.getXAConnection();
+            Thread thread = new Thread(() -> runBooking(booking, connection));
+            threads.add(thread);
+            thread.start();
+        }
+        pausedBookings.await();
+    }
+
+    private static boolean isReachable(XalogClient client) {
+        try {
+            return client.get(new byte[1]) == null;
+        } catch (XalogException exception) {
+            return false;
+        }
+    }
+
+    private void resumeBookings() throws InterruptedException {
+        resumption.countDown();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+    }
+
+    private void runBooking(Booking booking, XAConnection connection) {
+        Callable<Void> pause = () -> {
+            pausedBookings.countDown();
+            resumption.await();
+            return null;
+        };
+        try {
+            manager.begin();
+            enlistHook(booking.step() == Step.AFTER_DECISION, new HookResource(null, pause));
+            incrementCounter(booking.first(), booking.getKey(), connection);
+            enlistHook(booking.step() == Step.BETWEEN_COMMITS, new HookResource(null, pause));
+            incrementCounter(booking.second(), booking.getKey(), connection);
+            enlistHook(booking.step() == Step.AFTER_PREPARE, new HookResource(pause, null));
+            manager.commit();
+        } catch (Exception exception) {
+            // After the pause, Atomikos reports an unreachable participant as a hazard and leaves it to recovery.
+            exception.printStackTrace();
+            if (resumption.getCount() != 0) {
+                Runtime.getRuntime().halt(1);
+            }
+        }
+    }
+
+    private void enlistHook(boolean isAtStep, HookResource hook) throws Exception {
+        if (isAtStep) {
+            manager.getTransaction().enlistResource(hook);
+        }
+    }
+
+    private void incrementCounter(Participant participant, String key, XAConnection connection) throws Exception {
+        if (participant == Participant.POSTGRES) {
+            manager.getTransaction().enlistResource(connection.getXAResource());
+            try (PreparedStatement insert =
+                    connection.getConnection().prepareStatement("INSERT INTO increments VALUES (?)")) {
+                insert.setString(1, key);
+                insert.executeUpdate();
+            }
+        } else {
+            XalogSession session = clients.get(participant.ordinal()).createSession();
+            manager.getTransaction().enlistResource(session.getXAResource());
+            session.add(key.getBytes(UTF_8), 1);
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package io.xalog.client.managers;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static javax.transaction.xa.XAResource.TMSTARTRSCAN;
+import static javax.transaction.xa.XAResource.TMSUCCESS;
+import static javax.transaction.xa.XAResource.TMSUSPEND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.client.Operations;
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogException;
+import io.xalog.client.XalogSession;
+import io.xalog.testing.XalogNode;
+import jakarta.transaction.HeuristicMixedException;
+import jakarta.transaction.RollbackException;
+import jakarta.transaction.Transaction;
+import jakarta.transaction.TransactionManager;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an application sees through JTA. Each subclass runs these tests with one manager, in this JVM. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+abstract class TransactionManagerTest {
+    private final Manager managerKind;
+    private final List<XalogNode> nodes = new ArrayList<>();
+    private final List<XalogClient> clients = new ArrayList<>();
+    private TransactionManager manager;
+    private byte[] key;
+
+    TransactionManagerTest(Manager managerKind) {
+        this.managerKind = managerKind;
+    }
+
+    abstract void stopManager();
+
+    @BeforeAll
+    void startManager(@TempDir Path directory) throws Exception {
+        for (int index = 0; index < 2; index++) {
+            nodes.add(new XalogNode(directory.resolve("node" + index)));
+            clients.add(XalogClient.newBuilder(nodes.get(index).getEndpoint())
+                    .setLockTimeout(Duration.ofSeconds(30))
+                    .setDeferredLocking(index == 1)
+                    .build());
+            clients.get(index).getStoreId();
+        }
+        manager = managerKind.start(directory.resolve("log"), clients, List.of());
+    }
+
+    @AfterAll
+    void stopProcesses() {
+        stopManager();
+        clients.forEach(XalogClient::close);
+        nodes.forEach(XalogNode::close);
+    }
+
+    @BeforeEach
+    void createKey() {
+        key = UUID.randomUUID().toString().getBytes(UTF_8);
+    }
+
+    private XalogSession enlistSession(int nodeIndex) throws Exception {
+        XalogSession session = clients.get(nodeIndex).createSession();
+        assertTrue(manager.getTransaction().enlistResource(session.getXAResource()));
+        return session;
+    }
+
+    private List<Long> readCounters(byte[] counterKey) {
+        return clients.stream()
+                .map(client -> client.get(counterKey))
+                .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
+                .toList();
+    }
+
+    private Xid[] recoverXids(int nodeIndex) throws XAException {
+        return clients.get(nodeIndex).createSession().getXAResource().recover(TMSTARTRSCAN);
+    }
+
+    @Test
+    void commitAndRollbackApplyToBothNodes() throws Exception {
+        for (boolean commits : new boolean[] {true, false}) {
+            manager.begin();
+            enlistSession(0).add(key, -3);
+            enlistSession(1).submit(Operations.add(key, 3));
+            if (commits) {
+                manager.commit();
+            } else {
+                manager.rollback();
+            }
+            assertEquals(List.of(-3L, 3L), readCounters(key));
+        }
+    }
+
+    @Test
+    void singleParticipantCommitsAndEndsItsSession() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        manager.commit();
+        assertThrows(IllegalStateException.class, () -> session.add(key, 1));
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void readOnlyParticipantDoesNotPreventTheCommit() throws Exception {
+        for (int writerIndex = 0; writerIndex < 2; writerIndex++) {
+            manager.begin();
+            List<XalogSession> sessions = List.of(enlistSession(0), enlistSession(1));
+            sessions.get(1 - writerIndex).get(key);
+            sessions.get(writerIndex).submit(Operations.add(key, 1));
+            manager.commit();
+        }
+        assertEquals(List.of(1L, 1L), readCounters(key));
+    }
+
+    @Test
+    void secondSessionJoinsTheBranchOfTheFirst() throws Exception {
+        manager.begin();
+        XalogSession first = enlistSession(0);
+        first.add(key, 1);
+        manager.getTransaction().delistResource(first.getXAResource(), TMSUCCESS);
+        assertEquals(2, enlistSession(0).add(key, 1));
+        enlistSession(1).add(key, 1);
+        manager.commit();
+        assertEquals(List.of(2L, 1L), readCounters(key));
+    }
+
+    @Test
+    void suspendedSessionServesAnotherTransaction() throws Exception {
+        byte[] innerKey = Arrays.copyOf(key, key.length + 1);
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        manager.getTransaction().delistResource(session.getXAResource(), TMSUSPEND);
+        Transaction outer = manager.suspend();
+        manager.begin();
+        manager.getTransaction().enlistResource(session.getXAResource());
+        session.add(innerKey, 1);
+        manager.rollback();
+        manager.resume(outer);
+        // Atomikos resumes suspended resources by itself.
+        if (managerKind == Manager.NARAYANA) {
+            outer.enlistResource(session.getXAResource());
+        }
+        session.add(key, 1);
+        manager.commit();
+        assertEquals(List.of(2L, 0L), readCounters(key));
+        assertEquals(List.of(0L, 0L), readCounters(innerKey));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void swallowedFailureRollsBackTheTransaction(boolean hasSecondParticipant) throws Exception {
+        manager.begin();
+        if (hasSecondParticipant) {
+            enlistSession(1).add(key, 1);
+        }
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        assertThrows(XalogException.class, () -> session.add(key, -2, 0));
+        assertThrows(RollbackException.class, manager::commit);
+        assertEquals(List.of(0L, 0L), readCounters(key));
+    }
+
+    @Test
+    void deferredFailureRollsBackThePreparedParticipant() throws Exception {
+        manager.begin();
+        enlistSession(0).add(key, 1);
+        enlistSession(1).submit(Operations.add(key, -1, 0));
+        assertThrows(RollbackException.class, manager::commit);
+        assertEquals(List.of(0L, 0L), readCounters(key));
+    }
+
+    @Test
+    void timeoutRollsBackAndFailsLaterOperations() throws Exception {
+        manager.setTransactionTimeout(3);
+        manager.begin();
+        manager.setTransactionTimeout(0);
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        assertEquals(List.of(0L, 0L), readCounters(key));
+        assertThrows(RuntimeException.class, () -> session.add(key, 1));
+        assertThrows(RollbackException.class, manager::commit);
+        assertEquals(List.of(0L, 0L), readCounters(key));
+    }
+
+    @Test
+    void operatorRollbackAgainstTheDecisionIsReported() throws Exception {
+        manager.begin();
+        enlistSession(0).add(key, 1);
+        manager.getTransaction().enlistResource(new HookResource(null, () -> {
+            nodes.get(1).decideHeuristically("rollback", recoverXids(1)[0].toString());
+            return null;
+        }));
+        enlistSession(1).add(key, 1);
+        assertThrows(HeuristicMixedException.class, manager::commit);
+        assertEquals(List.of(1L, 0L), readCounters(key));
+        for (Xid xid : recoverXids(1)) {
+            clients.get(1).createSession().getXAResource().forget(xid);
+        }
+    }
+
+    @Test
+    void operatorCommitThatMatchesTheDecisionIsForgotten() throws Exception {
+        manager.begin();
+        manager.getTransaction().enlistResource(new HookResource(null, () -> {
+            nodes.get(0).decideHeuristically("commit", recoverXids(0)[0].toString());
+            return null;
+        }));
+        enlistSession(0).add(key, 1);
+        manager.commit();
+        assertEquals(List.of(1L, 0L), readCounters(key));
+        waitUntil("the manager forgets the heuristic decision", () -> recoverXids(0).length == 0);
+    }
+
+    /** Each booking has a key of its own, so its two counters show its outcome on each node. */
+    @Test
+    void bookingsStayAtomicWhileNodesAreKilledUnderLoad() throws Exception {
+        Map<String, Boolean> outcomes = new ConcurrentHashMap<>();
+        AtomicInteger commitCount = new AtomicInteger();
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        Callable<Void> runBookings = () -> {
+            while (isRunning.get()) {
+                String bookingKey = UUID.randomUUID().toString();
+                boolean isCommitted = tryBooking(bookingKey.getBytes(UTF_8));
+                outcomes.put(bookingKey, isCommitted);
+                commitCount.addAndGet(isCommitted ? 1 : 0);
+            }
+            return null;
+        };
+        ExecutorService executor = Executors.newCachedThreadPool();
+        List<Future<Void>> threads = Stream.generate(() -> executor.submit(runBookings)).limit(8).toList();
+        try {
+            for (int round = 0; round <= 6; round++) {
+                int expectedCount = commitCount.get() + 40;
+                waitUntil("bookings commit", () -> commitCount.get() >= expectedCount);
+                if (round < 6) {
+                    nodes.get(round % 2).restart();
+                }
+            }
+        } finally {
+            isRunning.set(false);
+            executor.shutdown();
+        }
+        for (Future<Void> thread : threads) {
+            thread.get();
+        }
+        waitUntil("no branch is in doubt", () -> recoverXids(0).length + recoverXids(1).length == 0);
+        assertTrue(outcomes.containsValue(false));
+        outcomes.forEach((bookingKey, isCommitted) -> assertEquals(
+                isCommitted ? List.of(1L, 1L) : List.of(0L, 0L), readCounters(bookingKey.getBytes(UTF_8)), bookingKey));
+    }
+
+    private boolean tryBooking(byte[] bookingKey) throws Exception {
+        manager.begin();
+        try {
+            enlistSession(0).add(bookingKey, 1);
+            enlistSession(1).submit(Operations.add(bookingKey, 1));
+            manager.commit();
+            return true;
+        } catch (XalogException exception) {
+            manager.rollback();
+            return false;
+        } catch (RollbackException exception) {
+            return false;
+        }
+    }
+}

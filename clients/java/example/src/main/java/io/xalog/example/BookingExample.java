@@ -1,0 +1,76 @@
+package io.xalog.example;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.arjuna.ats.arjuna.recovery.RecoveryManager;
+import io.xalog.client.LocalTransaction;
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogException;
+import io.xalog.client.XalogSession;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import io.xalog.v1.ErrorCode;
+import jakarta.transaction.TransactionManager;
+import java.nio.ByteBuffer;
+
+/** Reserves a container slot on an inventory node and bills it on a billing node, atomically. */
+public final class BookingExample {
+    private static final byte[] FREE_SLOTS = "voyage/7/free-slots".getBytes(UTF_8);
+    private static final byte[] AMOUNT_DUE = "customer/42/amount-due".getBytes(UTF_8);
+    private static final long SLOT_COUNT = 2;
+    private static final long PRICE = 1800;
+
+    private BookingExample() {
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        if (arguments.length != 2) {
+            System.err.println("usage: java -jar xalog-example.jar INVENTORY_HOST:PORT BILLING_HOST:PORT");
+            System.exit(2);
+        }
+        // Narayana logs its decisions here. The identifier must be unique among the managers that use a node.
+        System.setProperty("ObjectStoreEnvironmentBean.objectStoreDir", "narayana-log");
+        System.setProperty("CoreEnvironmentBean.nodeIdentifier", "example");
+        System.setProperty("JTAEnvironmentBean.xaRecoveryNodes", "example");
+        System.setProperty("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
+        TransactionManager manager = com.arjuna.ats.jta.TransactionManager.transactionManager();
+
+        try (XalogClient inventory = XalogClient.newBuilder(arguments[0]).build();
+                XalogClient billing = XalogClient.newBuilder(arguments[1]).build()) {
+            try (LocalTransaction transaction = inventory.beginTransaction()) {
+                transaction.put(FREE_SLOTS, ByteBuffer.allocate(Long.BYTES).putLong(SLOT_COUNT).array());
+                transaction.commit();
+            }
+            NarayanaRecoveryHelper.registerClients(inventory, billing);
+            try {
+                // The last booking finds no slot, and its charge is rolled back.
+                for (int attempt = 0; attempt <= SLOT_COUNT; attempt++) {
+                    bookSlot(manager, inventory.createSession(), billing.createSession());
+                }
+                System.out.println("free slots: " + ByteBuffer.wrap(inventory.get(FREE_SLOTS)).getLong()
+                        + ", amount due: " + ByteBuffer.wrap(billing.get(AMOUNT_DUE)).getLong());
+            } finally {
+                RecoveryManager.manager().terminate();
+            }
+        }
+    }
+
+    private static void bookSlot(TransactionManager manager, XalogSession inventory, XalogSession billing)
+            throws Exception {
+        manager.begin();
+        try {
+            manager.getTransaction().enlistResource(billing.getXAResource());
+            manager.getTransaction().enlistResource(inventory.getXAResource());
+            billing.add(AMOUNT_DUE, PRICE);
+            inventory.add(FREE_SLOTS, -1, 0);
+        } catch (XalogException exception) {
+            manager.rollback();
+            if (exception.getCode() != ErrorCode.ERROR_CODE_CONDITION_FAILED) {
+                throw exception;
+            }
+            System.out.println("sold out");
+            return;
+        }
+        manager.commit();
+        System.out.println("booked");
+    }
+}

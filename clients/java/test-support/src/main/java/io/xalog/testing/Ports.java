@@ -1,0 +1,35 @@
+package io.xalog.testing;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+final class Ports {
+    // Below the ephemeral range, so that no outgoing connection takes the port while its server is down.
+    private static final int FIRST_PORT = 10_000;
+    private static final int END_PORT = 32_000;
+    private static final int ATTEMPT_COUNT = 100;
+    private static final Set<Integer> ASSIGNED_PORTS = ConcurrentHashMap.newKeySet();
+
+    private Ports() {
+    }
+
+    static int findFreePort() throws IOException {
+        BindException failure = null;
+        for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
+            if (ASSIGNED_PORTS.add(port)) {
+                try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                    return socket.getLocalPort();
+                } catch (BindException exception) {
+                    failure = exception;
+                }
+            }
+        }
+        throw new IOException("no free port in " + ATTEMPT_COUNT + " attempts", failure);
+    }
+}

@@ -1,0 +1,83 @@
+package io.xalog.testing;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A real {@code xalog serve} process on a new store. It keeps its port across restarts. */
+public final class XalogNode implements AutoCloseable {
+    private final Path directory;
+    private final List<String> serveArguments;
+    private final String endpoint;
+    private ChildProcess process;
+
+    public XalogNode(Path directory, String... serveArguments) throws IOException {
+        this.directory = directory.toAbsolutePath();
+        this.serveArguments = List.of(serveArguments);
+        endpoint = "127.0.0.1:" + Ports.findFreePort();
+        createStore();
+        start();
+    }
+
+    /** The XALOG_BINARY variable, or else the debug build in a test and the release build in the benchmark. */
+    private static String getBinary() throws IOException {
+        String defaultPath = System.getProperty("xalog.defaultBinary", "target/release/xalog");
+        Path binary = Path.of(System.getenv().getOrDefault("XALOG_BINARY", defaultPath)).toAbsolutePath();
+        if (!Files.isExecutable(binary)) {
+            throw new IOException(binary.normalize() + " is not an executable: build it, or set XALOG_BINARY");
+        }
+        return binary.toString();
+    }
+
+    public String getEndpoint() {
+        return endpoint;
+    }
+
+    public Path getDataDirectory() {
+        return directory.resolve("data");
+    }
+
+    public ChildProcess getProcess() {
+        return process;
+    }
+
+    public void createStore() throws IOException {
+        List<String> command = List.of(getBinary(), "init", "--data-directory", getDataDirectory().toString());
+        ChildProcess.runCommand(command, getLogFile());
+    }
+
+    public void start() throws IOException {
+        List<String> command = new ArrayList<>(
+                List.of(getBinary(), "serve", "--data-directory", getDataDirectory().toString(), "--listen", endpoint));
+        command.addAll(serveArguments);
+        process = new ChildProcess(command, getLogFile());
+        process.readUntil("listening on ");
+    }
+
+    /** Sends SIGKILL. */
+    public void kill() {
+        process.close();
+    }
+
+    public void restart() throws IOException {
+        kill();
+        start();
+    }
+
+    /** Makes an operator's decision, "commit" or "rollback", with the command line. */
+    public void decideHeuristically(String decision, String xid) throws IOException {
+        ChildProcess.runCommand(
+                List.of(getBinary(), decision, "--endpoint", endpoint, "--reason", "test", xid), getLogFile());
+    }
+
+    private Path getLogFile() {
+        return directory.resolve("node.log");
+    }
+
+    @Override
+    public void close() {
+        kill();
+    }
+}

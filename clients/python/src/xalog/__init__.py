@@ -1,0 +1,38 @@
+"""A client for xalog, a key-value store that is an XA two-phase commit participant."""
+
+from xalog._branch import Branch, Transaction
+from xalog._channel import TlsFiles
+from xalog._client import Client, HeuristicBranch, InDoubtBranch, RecoveryList
+from xalog._errors import (
+    AlreadyDecidedError,
+    ConditionFailedError,
+    ErrorCode,
+    HeuristicError,
+    LockConflictError,
+    OutcomeUnknownError,
+    StaleStoreError,
+    UnavailableError,
+    XalogError,
+)
+from xalog._xid import BranchState, Xid
+
+__all__ = [
+    "AlreadyDecidedError",
+    "Branch",
+    "BranchState",
+    "Client",
+    "ConditionFailedError",
+    "ErrorCode",
+    "HeuristicBranch",
+    "HeuristicError",
+    "InDoubtBranch",
+    "LockConflictError",
+    "OutcomeUnknownError",
+    "RecoveryList",
+    "StaleStoreError",
+    "TlsFiles",
+    "Transaction",
+    "UnavailableError",
+    "XalogError",
+    "Xid",
+]

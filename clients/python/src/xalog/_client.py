@@ -1,0 +1,165 @@
+"""The client of one node."""
+
+from __future__ import annotations
+
+import os
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import datetime, timezone
+
+from xalog._branch import Branch, Transaction, resolve_outcome
+from xalog._channel import Channel, TlsFiles
+from xalog._errors import AlreadyDecidedError, ErrorCode, HeuristicError
+from xalog._reader import Reader
+from xalog._xid import BranchState, Xid, decode_xid, encode_xid
+from xalog.v1 import xalog_pb2 as proto
+
+_LOCAL_FORMAT_ID = int.from_bytes(b"XLOC", "big")
+
+
+@dataclass(frozen=True)
+class InDoubtBranch:
+    xid: Xid
+    prepare_time: datetime
+    context: bytes
+
+
+@dataclass(frozen=True)
+class HeuristicBranch:
+    """A prepared branch that an operator decided. It is listed until `Client.forget`."""
+
+    xid: Xid
+    state: BranchState
+    reason: str
+    decision_time: datetime
+    context: bytes
+
+
+@dataclass(frozen=True)
+class RecoveryList:
+    in_doubt: list[InDoubtBranch]
+    heuristic: list[HeuristicBranch]
+
+
+class Client(Reader):
+    """A thread-safe client of the node at HOST:PORT. It connects on first use. Timeouts are in seconds.
+
+    Its own `get` and `scan` see committed data, outside any transaction. It refuses any store but store_id,
+    or without that, any but the first that it reaches.
+    """
+
+    def __init__(
+        self,
+        endpoint: str,
+        *,
+        store_id: str | None = None,
+        tls: TlsFiles | None = None,
+        request_timeout: float = 10.0,
+        lock_timeout: float = 1.0,
+    ) -> None:
+        self._channel = Channel(endpoint, store_id, tls, request_timeout, lock_timeout)
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._channel.close()
+
+    def begin_transaction(self, *, timeout: float = 60.0) -> Transaction:
+        """Begins a transaction on this node alone."""
+        # The time prefix keeps recent outcomes together in the node's index.
+        xid = Xid(_LOCAL_FORMAT_ID, time.time_ns().to_bytes(8, "big") + os.urandom(16))
+        return Transaction(self._channel, xid, timeout)
+
+    def start_branch(self, xid: Xid, *, timeout: float = 60.0) -> Branch:
+        """Starts a branch with an XID that the node has never seen. timeout applies until it is prepared."""
+        return Branch(self._channel, xid, timeout)
+
+    def commit(self, xid: Xid) -> None:
+        """Commits a prepared branch. Idempotent; after UnavailableError, call it again."""
+        self._send_decision("Commit", proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
+
+    def rollback(self, xid: Xid) -> None:
+        """Rolls back an active, prepared or unknown branch. Idempotent, like `commit`."""
+        self._send_decision("Rollback", proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
+
+    def recover(self) -> RecoveryList:
+        """Returns the node's whole list, or raises."""
+        result = RecoveryList([], [])
+        request = proto.RecoverRequest()
+        while True:
+            page = self._channel.call("Recover", request, proto.RecoverResponse)
+            result.in_doubt.extend(map(_decode_in_doubt_branch, page.branches))
+            result.heuristic.extend(map(_decode_heuristic_branch, page.heuristic_branches))
+            if not page.next_page_token:
+                return result
+            request.page_token = page.next_page_token
+
+    def forget(self, xid: Xid) -> None:
+        """Acknowledges an operator's decision, so that `recover` stops listing it. Idempotent."""
+        self._channel.call("Forget", proto.ForgetRequest(xid=encode_xid(xid)), proto.ForgetResponse)
+
+    def get_branch_state(self, xid: Xid) -> BranchState:
+        request = proto.GetBranchRequest(xid=encode_xid(xid))
+        return BranchState(self._channel.call("GetBranch", request, proto.GetBranchResponse).state)
+
+    def resolve_outcome(self, xid: Xid) -> bool:
+        """Returns whether an unanswered one-phase commit took effect. If not, it rolls the branch back."""
+        return resolve_outcome(self._channel, xid)
+
+    def release_outcomes(self, format_id: int, start_id: bytes, end_id: bytes) -> None:
+        """Lets the node discard the outcomes of the finished global transactions in [start_id, end_id)."""
+        request = proto.ReleaseOutcomesRequest(format_id=format_id, start_id=start_id, end_id=end_id)
+        self._channel.call("ReleaseOutcomes", request, proto.ReleaseOutcomesResponse)
+
+    def get_store_id(self) -> str:
+        """Asks the node for its store ID, as 32 hexadecimal digits."""
+        return self._channel.get_store_id()
+
+    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+        request = proto.ReadRequest(
+            operations=[build_operation()], lock_timeout_ms=self._channel.lock_timeout_ms
+        )
+        return self._channel.call("Read", request, proto.ReadResponse).results[0]
+
+    def _send_decision(
+        self,
+        method: str,
+        request: proto.CommitRequest | proto.RollbackRequest,
+        response_class: type[proto.CommitResponse | proto.RollbackResponse],
+    ) -> None:
+        try:
+            response = self._channel.call_with_retries(method, request, response_class)
+        except AlreadyDecidedError as error:
+            # Either decision is correct for a branch that voted read-only.
+            if error.state is BranchState.READ_ONLY:
+                return
+            raise
+        if response.heuristic:
+            state = BranchState(response.state)
+            message = f"an operator decided XID {decode_xid(request.xid)} as {state.name}"
+            raise HeuristicError(ErrorCode.ALREADY_DECIDED, message, state=state)
+
+
+def _decode_time(unix_ms: int) -> datetime:
+    return datetime.fromtimestamp(unix_ms / 1000, timezone.utc)
+
+
+def _decode_in_doubt_branch(branch: proto.InDoubtBranch) -> InDoubtBranch:
+    return InDoubtBranch(
+        decode_xid(branch.xid), _decode_time(branch.prepare_time_unix_ms), branch.coordinator_context
+    )
+
+
+def _decode_heuristic_branch(branch: proto.HeuristicBranch) -> HeuristicBranch:
+    return HeuristicBranch(
+        decode_xid(branch.xid),
+        BranchState(branch.state),
+        branch.reason,
+        _decode_time(branch.decision_time_unix_ms),
+        branch.coordinator_context,
+    )

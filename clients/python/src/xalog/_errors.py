@@ -1,0 +1,97 @@
+"""Exceptions, classified by what the caller does next."""
+
+from __future__ import annotations
+
+import enum
+from dataclasses import dataclass
+
+from xalog._xid import BranchState, Xid, decode_xid
+from xalog.v1 import xalog_pb2 as proto
+
+
+class ErrorCode(enum.Enum):
+    UNSPECIFIED = proto.ERROR_CODE_UNSPECIFIED
+    LOCK_CONFLICT = proto.ERROR_CODE_LOCK_CONFLICT
+    OVERLOADED = proto.ERROR_CODE_OVERLOADED
+    STORAGE_FULL = proto.ERROR_CODE_STORAGE_FULL
+    CONDITION_FAILED = proto.ERROR_CODE_CONDITION_FAILED
+    UNKNOWN_XID = proto.ERROR_CODE_UNKNOWN_XID
+    DUPLICATE_XID = proto.ERROR_CODE_DUPLICATE_XID
+    ALREADY_DECIDED = proto.ERROR_CODE_ALREADY_DECIDED
+    INVALID_STATE = proto.ERROR_CODE_INVALID_STATE
+    INVALID_ARGUMENT = proto.ERROR_CODE_INVALID_ARGUMENT
+    OUTCOME_RELEASED = proto.ERROR_CODE_OUTCOME_RELEASED
+    STALE_STORE = proto.ERROR_CODE_STALE_STORE
+    DATA_CORRUPTED = proto.ERROR_CODE_DATA_CORRUPTED
+    UNAVAILABLE = proto.ERROR_CODE_UNAVAILABLE
+
+    @classmethod
+    def _missing_(cls, value: object) -> ErrorCode:
+        return cls.UNSPECIFIED
+
+
+@dataclass(eq=False)
+class XalogError(Exception):
+    """A request that the node refused or did not answer."""
+
+    code: ErrorCode
+    message: str
+    retryable: bool = False
+    """The same work may succeed in a new transaction."""
+    state: BranchState = BranchState.UNKNOWN
+    """The branch's state after the request, where the node knows it."""
+    xid: Xid | None = None
+    """The holder of a conflicting lock, or the transaction whose outcome is unknown."""
+
+    def __post_init__(self) -> None:
+        # pickle rebuilds an exception from args, as when it leaves a worker process.
+        self.args = (self.code, self.message)
+
+    def __str__(self) -> str:
+        return f"{self.code.name}: {self.message}"
+
+
+class LockConflictError(XalogError):
+    """The branch `xid` held a conflicting lock for the whole lock timeout."""
+
+
+class ConditionFailedError(XalogError):
+    """A `check` or an `add` failed."""
+
+
+class AlreadyDecidedError(XalogError):
+    """The request contradicts the recorded outcome, which is `state`."""
+
+
+class HeuristicError(AlreadyDecidedError):
+    """An operator decided the branch as `state`, which may or may not match the caller's decision."""
+
+
+class StaleStoreError(XalogError):
+    """The node has another store than expected, or an old copy of it."""
+
+
+class UnavailableError(XalogError):
+    """The request got no answer. It may or may not have taken effect."""
+
+
+class OutcomeUnknownError(XalogError):
+    """A one-phase commit may have taken effect. `Client.resolve_outcome(error.xid)` finds out."""
+
+
+_ERROR_CLASSES: dict[ErrorCode, type[XalogError]] = {
+    ErrorCode.LOCK_CONFLICT: LockConflictError,
+    ErrorCode.CONDITION_FAILED: ConditionFailedError,
+    ErrorCode.ALREADY_DECIDED: AlreadyDecidedError,
+    ErrorCode.STALE_STORE: StaleStoreError,
+    ErrorCode.UNAVAILABLE: UnavailableError,
+}
+
+
+def decode_error(error: proto.Error, endpoint: str) -> XalogError:
+    code = ErrorCode(error.code)
+    is_heuristic = error.heuristic and code is ErrorCode.ALREADY_DECIDED
+    error_class = HeuristicError if is_heuristic else _ERROR_CLASSES.get(code, XalogError)
+    blocking_xid = decode_xid(error.blocking_xid) if error.HasField("blocking_xid") else None
+    message = f"node {endpoint}: {error.message}"
+    return error_class(code, message, error.retryable, BranchState(error.state), blocking_xid)

@@ -1,0 +1,48 @@
+"""The reads that clients and branches have in common."""
+
+from __future__ import annotations
+
+import abc
+from collections.abc import Callable, Iterator
+
+from xalog.v1 import xalog_pb2 as proto
+
+
+class Reader(abc.ABC):
+    @abc.abstractmethod
+    def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
+        """The operation is built inside the call, so that an invalid argument also fails a branch."""
+
+    def get(self, key: bytes) -> bytes | None:
+        """Returns the key's value, or None if it is absent."""
+        return self._read_value(key, for_update=False)
+
+    def scan(
+        self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Yields the rows in [start_key, end_key) in ascending order. An empty end_key means no bound."""
+        while limit != 0:
+            page = self._scan_page(start_key, end_key, limit or 0)
+            yield from ((row.key, row.value) for row in page.rows)
+            if not page.HasField("resume_key"):
+                return
+            start_key = page.resume_key
+            limit = None if limit is None else limit - len(page.rows)
+
+    def _scan_page(self, start_key: bytes, end_key: bytes, limit: int) -> proto.OperationResult:
+        return self._run_operation(
+            lambda: proto.Operation(scan=proto.Scan(start_key=start_key, end_key=end_key, limit=limit))
+        )
+
+    def _read_value(self, key: bytes, *, for_update: bool) -> bytes | None:
+        result = self._run_operation(
+            lambda: proto.Operation(get=proto.Get(key=check_bytes("key", key), for_update=for_update))
+        )
+        return result.value if result.HasField("value") else None
+
+
+def check_bytes(name: str, value: object) -> bytes:
+    """protobuf would silently take None for an empty value."""
+    if not isinstance(value, bytes):
+        raise TypeError(f"{name} is {type(value).__name__}; expected bytes")
+    return value

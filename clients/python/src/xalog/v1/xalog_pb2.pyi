@@ -1,0 +1,439 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class BranchState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    BRANCH_STATE_UNSPECIFIED: _ClassVar[BranchState]
+    BRANCH_STATE_ACTIVE: _ClassVar[BranchState]
+    BRANCH_STATE_PREPARED: _ClassVar[BranchState]
+    BRANCH_STATE_COMMITTED: _ClassVar[BranchState]
+    BRANCH_STATE_ROLLED_BACK: _ClassVar[BranchState]
+    BRANCH_STATE_READ_ONLY: _ClassVar[BranchState]
+
+class Completion(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    COMPLETION_UNSPECIFIED: _ClassVar[Completion]
+    COMPLETION_PREPARE: _ClassVar[Completion]
+    COMPLETION_COMMIT: _ClassVar[Completion]
+
+class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ERROR_CODE_UNSPECIFIED: _ClassVar[ErrorCode]
+    ERROR_CODE_LOCK_CONFLICT: _ClassVar[ErrorCode]
+    ERROR_CODE_OVERLOADED: _ClassVar[ErrorCode]
+    ERROR_CODE_STORAGE_FULL: _ClassVar[ErrorCode]
+    ERROR_CODE_CONDITION_FAILED: _ClassVar[ErrorCode]
+    ERROR_CODE_UNKNOWN_XID: _ClassVar[ErrorCode]
+    ERROR_CODE_DUPLICATE_XID: _ClassVar[ErrorCode]
+    ERROR_CODE_ALREADY_DECIDED: _ClassVar[ErrorCode]
+    ERROR_CODE_INVALID_STATE: _ClassVar[ErrorCode]
+    ERROR_CODE_INVALID_ARGUMENT: _ClassVar[ErrorCode]
+    ERROR_CODE_OUTCOME_RELEASED: _ClassVar[ErrorCode]
+    ERROR_CODE_STALE_STORE: _ClassVar[ErrorCode]
+    ERROR_CODE_DATA_CORRUPTED: _ClassVar[ErrorCode]
+    ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
+BRANCH_STATE_UNSPECIFIED: BranchState
+BRANCH_STATE_ACTIVE: BranchState
+BRANCH_STATE_PREPARED: BranchState
+BRANCH_STATE_COMMITTED: BranchState
+BRANCH_STATE_ROLLED_BACK: BranchState
+BRANCH_STATE_READ_ONLY: BranchState
+COMPLETION_UNSPECIFIED: Completion
+COMPLETION_PREPARE: Completion
+COMPLETION_COMMIT: Completion
+ERROR_CODE_UNSPECIFIED: ErrorCode
+ERROR_CODE_LOCK_CONFLICT: ErrorCode
+ERROR_CODE_OVERLOADED: ErrorCode
+ERROR_CODE_STORAGE_FULL: ErrorCode
+ERROR_CODE_CONDITION_FAILED: ErrorCode
+ERROR_CODE_UNKNOWN_XID: ErrorCode
+ERROR_CODE_DUPLICATE_XID: ErrorCode
+ERROR_CODE_ALREADY_DECIDED: ErrorCode
+ERROR_CODE_INVALID_STATE: ErrorCode
+ERROR_CODE_INVALID_ARGUMENT: ErrorCode
+ERROR_CODE_OUTCOME_RELEASED: ErrorCode
+ERROR_CODE_STALE_STORE: ErrorCode
+ERROR_CODE_DATA_CORRUPTED: ErrorCode
+ERROR_CODE_UNAVAILABLE: ErrorCode
+
+class Xid(_message.Message):
+    __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
+    FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
+    GLOBAL_TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_QUALIFIER_FIELD_NUMBER: _ClassVar[int]
+    format_id: int
+    global_transaction_id: bytes
+    branch_qualifier: bytes
+    def __init__(self, format_id: _Optional[int] = ..., global_transaction_id: _Optional[bytes] = ..., branch_qualifier: _Optional[bytes] = ...) -> None: ...
+
+class Get(_message.Message):
+    __slots__ = ("key", "for_update")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    for_update: bool
+    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ...) -> None: ...
+
+class Put(_message.Message):
+    __slots__ = ("key", "value")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+
+class Delete(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    def __init__(self, key: _Optional[bytes] = ...) -> None: ...
+
+class Add(_message.Message):
+    __slots__ = ("key", "delta", "minimum")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    delta: int
+    minimum: int
+    def __init__(self, key: _Optional[bytes] = ..., delta: _Optional[int] = ..., minimum: _Optional[int] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("key", "expected_value")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VALUE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    expected_value: bytes
+    def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
+
+class Scan(_message.Message):
+    __slots__ = ("start_key", "end_key", "limit")
+    START_KEY_FIELD_NUMBER: _ClassVar[int]
+    END_KEY_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    start_key: bytes
+    end_key: bytes
+    limit: int
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class Operation(_message.Message):
+    __slots__ = ("get", "put", "delete", "add", "check", "scan")
+    GET_FIELD_NUMBER: _ClassVar[int]
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    CHECK_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    get: Get
+    put: Put
+    delete: Delete
+    add: Add
+    check: Check
+    scan: Scan
+    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ...) -> None: ...
+
+class KeyValue(_message.Message):
+    __slots__ = ("key", "value")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+
+class OperationResult(_message.Message):
+    __slots__ = ("value", "rows", "resume_key")
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    RESUME_KEY_FIELD_NUMBER: _ClassVar[int]
+    value: bytes
+    rows: _containers.RepeatedCompositeFieldContainer[KeyValue]
+    resume_key: bytes
+    def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
+
+class ExecuteRequest(_message.Message):
+    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    COMPLETION_FIELD_NUMBER: _ClassVar[int]
+    LOCK_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    branch_token: bytes
+    operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    completion: Completion
+    lock_timeout_ms: int
+    branch_timeout_ms: int
+    coordinator_context: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+
+class ExecuteResponse(_message.Message):
+    __slots__ = ("results", "state", "branch_token")
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[OperationResult]
+    state: BranchState
+    branch_token: bytes
+    def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ..., state: _Optional[_Union[BranchState, str]] = ..., branch_token: _Optional[bytes] = ...) -> None: ...
+
+class PrepareRequest(_message.Message):
+    __slots__ = ("xid", "branch_token", "coordinator_context")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    branch_token: bytes
+    coordinator_context: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+
+class PrepareResponse(_message.Message):
+    __slots__ = ("state",)
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    state: BranchState
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ...) -> None: ...
+
+class CommitRequest(_message.Message):
+    __slots__ = ("xid", "heuristic_reason")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    heuristic_reason: str
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ...) -> None: ...
+
+class CommitResponse(_message.Message):
+    __slots__ = ("state", "heuristic")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    state: BranchState
+    heuristic: bool
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., heuristic: _Optional[bool] = ...) -> None: ...
+
+class RollbackRequest(_message.Message):
+    __slots__ = ("xid", "heuristic_reason")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    heuristic_reason: str
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ...) -> None: ...
+
+class RollbackResponse(_message.Message):
+    __slots__ = ("state", "was_unknown", "heuristic")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    WAS_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    state: BranchState
+    was_unknown: bool
+    heuristic: bool
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ...) -> None: ...
+
+class RecoverRequest(_message.Message):
+    __slots__ = ("page_size", "page_token")
+    PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    page_size: int
+    page_token: bytes
+    def __init__(self, page_size: _Optional[int] = ..., page_token: _Optional[bytes] = ...) -> None: ...
+
+class InDoubtBranch(_message.Message):
+    __slots__ = ("xid", "prepare_time_unix_ms", "coordinator_context")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    prepare_time_unix_ms: int
+    coordinator_context: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., prepare_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+
+class HeuristicBranch(_message.Message):
+    __slots__ = ("xid", "state", "reason", "decision_time_unix_ms", "coordinator_context")
+    XID_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    DECISION_TIME_UNIX_MS_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    state: BranchState
+    reason: str
+    decision_time_unix_ms: int
+    coordinator_context: bytes
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., state: _Optional[_Union[BranchState, str]] = ..., reason: _Optional[str] = ..., decision_time_unix_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+
+class RecoverResponse(_message.Message):
+    __slots__ = ("branches", "next_page_token", "heuristic_branches")
+    BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_BRANCHES_FIELD_NUMBER: _ClassVar[int]
+    branches: _containers.RepeatedCompositeFieldContainer[InDoubtBranch]
+    next_page_token: bytes
+    heuristic_branches: _containers.RepeatedCompositeFieldContainer[HeuristicBranch]
+    def __init__(self, branches: _Optional[_Iterable[_Union[InDoubtBranch, _Mapping]]] = ..., next_page_token: _Optional[bytes] = ..., heuristic_branches: _Optional[_Iterable[_Union[HeuristicBranch, _Mapping]]] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("operations", "lock_timeout_ms")
+    OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    LOCK_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    lock_timeout_ms: int
+    def __init__(self, operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., lock_timeout_ms: _Optional[int] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[OperationResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ...) -> None: ...
+
+class ReleaseOutcomesRequest(_message.Message):
+    __slots__ = ("format_id", "start_id", "end_id")
+    FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
+    START_ID_FIELD_NUMBER: _ClassVar[int]
+    END_ID_FIELD_NUMBER: _ClassVar[int]
+    format_id: int
+    start_id: bytes
+    end_id: bytes
+    def __init__(self, format_id: _Optional[int] = ..., start_id: _Optional[bytes] = ..., end_id: _Optional[bytes] = ...) -> None: ...
+
+class ReleaseOutcomesResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class HistoryPoint(_message.Message):
+    __slots__ = ("store_id", "incarnation", "synced_position")
+    STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    INCARNATION_FIELD_NUMBER: _ClassVar[int]
+    SYNCED_POSITION_FIELD_NUMBER: _ClassVar[int]
+    store_id: bytes
+    incarnation: int
+    synced_position: int
+    def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ...) -> None: ...
+
+class GetStoreInfoRequest(_message.Message):
+    __slots__ = ("expected_store_id", "known_point", "session")
+    EXPECTED_STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
+    SESSION_FIELD_NUMBER: _ClassVar[int]
+    expected_store_id: bytes
+    known_point: HistoryPoint
+    session: Session
+    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ...) -> None: ...
+
+class Session(_message.Message):
+    __slots__ = ("owner_id", "epoch")
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    owner_id: bytes
+    epoch: int
+    def __init__(self, owner_id: _Optional[bytes] = ..., epoch: _Optional[int] = ...) -> None: ...
+
+class GetStoreInfoResponse(_message.Message):
+    __slots__ = ("point",)
+    POINT_FIELD_NUMBER: _ClassVar[int]
+    point: HistoryPoint
+    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ...) -> None: ...
+
+class GetBranchRequest(_message.Message):
+    __slots__ = ("xid",)
+    XID_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
+
+class GetBranchResponse(_message.Message):
+    __slots__ = ("state", "in_doubt", "heuristic")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    state: BranchState
+    in_doubt: InDoubtBranch
+    heuristic: HeuristicBranch
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ...) -> None: ...
+
+class ForgetRequest(_message.Message):
+    __slots__ = ("xid",)
+    XID_FIELD_NUMBER: _ClassVar[int]
+    xid: Xid
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
+
+class ForgetResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    BLOCKING_XID_FIELD_NUMBER: _ClassVar[int]
+    OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    code: ErrorCode
+    message: str
+    retryable: bool
+    state: BranchState
+    blocking_xid: Xid
+    operation_index: int
+    heuristic: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ...) -> None: ...
+
+class MultiplexRequest(_message.Message):
+    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget")
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    EXECUTE_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_FIELD_NUMBER: _ClassVar[int]
+    RECOVER_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    GET_STORE_INFO_FIELD_NUMBER: _ClassVar[int]
+    GET_BRANCH_FIELD_NUMBER: _ClassVar[int]
+    FORGET_FIELD_NUMBER: _ClassVar[int]
+    request_id: int
+    execute: ExecuteRequest
+    prepare: PrepareRequest
+    commit: CommitRequest
+    rollback: RollbackRequest
+    recover: RecoverRequest
+    read: ReadRequest
+    release_outcomes: ReleaseOutcomesRequest
+    get_store_info: GetStoreInfoRequest
+    get_branch: GetBranchRequest
+    forget: ForgetRequest
+    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteRequest, _Mapping]] = ..., prepare: _Optional[_Union[PrepareRequest, _Mapping]] = ..., commit: _Optional[_Union[CommitRequest, _Mapping]] = ..., rollback: _Optional[_Union[RollbackRequest, _Mapping]] = ..., recover: _Optional[_Union[RecoverRequest, _Mapping]] = ..., read: _Optional[_Union[ReadRequest, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesRequest, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoRequest, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchRequest, _Mapping]] = ..., forget: _Optional[_Union[ForgetRequest, _Mapping]] = ...) -> None: ...
+
+class MultiplexResponse(_message.Message):
+    __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget", "error", "synced_position")
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    EXECUTE_FIELD_NUMBER: _ClassVar[int]
+    PREPARE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_FIELD_NUMBER: _ClassVar[int]
+    ROLLBACK_FIELD_NUMBER: _ClassVar[int]
+    RECOVER_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    GET_STORE_INFO_FIELD_NUMBER: _ClassVar[int]
+    GET_BRANCH_FIELD_NUMBER: _ClassVar[int]
+    FORGET_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    SYNCED_POSITION_FIELD_NUMBER: _ClassVar[int]
+    request_id: int
+    execute: ExecuteResponse
+    prepare: PrepareResponse
+    commit: CommitResponse
+    rollback: RollbackResponse
+    recover: RecoverResponse
+    read: ReadResponse
+    release_outcomes: ReleaseOutcomesResponse
+    get_store_info: GetStoreInfoResponse
+    get_branch: GetBranchResponse
+    forget: ForgetResponse
+    error: Error
+    synced_position: int
+    def __init__(self, request_id: _Optional[int] = ..., execute: _Optional[_Union[ExecuteResponse, _Mapping]] = ..., prepare: _Optional[_Union[PrepareResponse, _Mapping]] = ..., commit: _Optional[_Union[CommitResponse, _Mapping]] = ..., rollback: _Optional[_Union[RollbackResponse, _Mapping]] = ..., recover: _Optional[_Union[RecoverResponse, _Mapping]] = ..., read: _Optional[_Union[ReadResponse, _Mapping]] = ..., release_outcomes: _Optional[_Union[ReleaseOutcomesResponse, _Mapping]] = ..., get_store_info: _Optional[_Union[GetStoreInfoResponse, _Mapping]] = ..., get_branch: _Optional[_Union[GetBranchResponse, _Mapping]] = ..., forget: _Optional[_Union[ForgetResponse, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., synced_position: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,161 @@
+import os
+import socket
+import subprocess
+import threading
+import time
+import uuid
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+import xalog
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+BINARY = os.environ.get("XALOG_BINARY", REPOSITORY / "target/debug/xalog")
+# XALOG_* variables would set the flags of the child processes.
+ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("XALOG_")}
+
+
+def run_xalog(*arguments):
+    subprocess.run([BINARY, *arguments], env=ENVIRONMENT, check=True, stdin=subprocess.DEVNULL)
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while True:
+        with suppress(xalog.UnavailableError):
+            if condition():
+                return
+        assert time.monotonic() < deadline, "the condition did not hold within 60 s"
+        time.sleep(0.02)
+
+
+class Node:
+    """A real `xalog serve` process on a new store. It keeps its port across restarts."""
+
+    def __init__(self, directory, *serve_arguments):
+        self.directory = directory
+        self.serve_arguments = serve_arguments
+        self.endpoint = "127.0.0.1:0"
+        run_xalog("init", "--data-directory", directory)
+        self.start()
+
+    def start(self):
+        command = [BINARY, "serve", "--data-directory", self.directory, "--listen", self.endpoint]
+        self.process = subprocess.Popen(
+            [*command, *self.serve_arguments], env=ENVIRONMENT, stdout=subprocess.PIPE, text=True
+        )
+        self.endpoint = self.process.stdout.readline().removeprefix("listening on ").strip()
+        assert self.endpoint, "the node exited before listening"
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+        self.process.stdout.close()
+
+    def restart(self, client):
+        self.kill()
+        self.start()
+        wait_until(client.get_store_id)
+
+
+class FaultProxy:
+    """A TCP proxy in front of a node. discard applies to the connections that exist when it is called."""
+
+    def __init__(self, node):
+        self.node_address = ("127.0.0.1", int(node.endpoint.split(":")[1]))
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.sockets = {"requests": [], "responses": []}
+        self.discarded_sockets = set()
+        self.discarded_request = threading.Event()
+        self.refuses_connections = False
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        with suppress(OSError):
+            while True:
+                client, _ = self.listener.accept()
+                if self.refuses_connections:
+                    client.close()
+                    continue
+                server = socket.create_connection(self.node_address)
+                for direction, source, target in (
+                    ("requests", client, server),
+                    ("responses", server, client),
+                ):
+                    source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    self.sockets[direction].append(source)
+                    threading.Thread(target=self.copy_bytes, args=(source, target), daemon=True).start()
+
+    def copy_bytes(self, source, target):
+        with suppress(OSError), source:
+            while data := source.recv(65536):
+                if source not in self.discarded_sockets:
+                    target.sendall(data)
+                elif len(data) > 40:  # Longer than HTTP/2's control frames.
+                    self.discarded_request.set()
+
+    def discard(self, direction):
+        self.discarded_sockets.update(self.sockets[direction])
+
+    def close_connections(self):
+        for connection in self.sockets["requests"] + self.sockets["responses"]:
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        self.listener.shutdown(socket.SHUT_RDWR)
+        self.listener.close()
+        self.close_connections()
+
+
+@pytest.fixture
+def cleanup():
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def start_node(tmp_path, cleanup):
+    def start(*serve_arguments):
+        node = Node(tmp_path / uuid.uuid4().hex, *serve_arguments)
+        cleanup.callback(node.kill)
+        return node
+
+    return start
+
+
+@pytest.fixture
+def connect(cleanup):
+    """Creates clients whose lock conflicts fail at once."""
+
+    def create_client(endpoint, **options):
+        options = {"lock_timeout": 0, "request_timeout": 60} | options
+        return cleanup.enter_context(xalog.Client(endpoint, **options))
+
+    return create_client
+
+
+@pytest.fixture
+def node(start_node):
+    return start_node()
+
+
+@pytest.fixture
+def client(node, connect):
+    return connect(node.endpoint)
+
+
+@pytest.fixture
+def proxy(node, client, cleanup):
+    client.get_store_id()
+    proxy = FaultProxy(node)
+    cleanup.callback(proxy.close)
+    return proxy
+
+
+@pytest.fixture
+def xid():
+    return xalog.Xid(7, b"booking\x00\xff", b"branch")

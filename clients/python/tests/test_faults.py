@@ -1,0 +1,123 @@
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import run_xalog, wait_until
+
+import xalog
+from xalog import BranchState
+
+
+def run_with_disconnection(proxy, call, condition):
+    """Closes the proxy's connections once condition holds, and returns the result of call."""
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(call)
+        wait_until(condition)
+        proxy.close_connections()
+        return result.result()
+
+
+def test_transaction_that_was_active_in_a_crash_cannot_continue(client, node):
+    transaction = client.begin_transaction()
+    transaction.put(b"a", b"1")
+    node.restart(client)
+    with pytest.raises(xalog.XalogError, match="UNKNOWN_XID"):
+        transaction.put(b"b", b"2")
+    with pytest.raises(xalog.AlreadyDecidedError):
+        transaction.commit()
+    assert list(client.scan()) == []
+
+
+def test_unreachable_node_is_named(client, node):
+    node.kill()
+    with pytest.raises(xalog.UnavailableError, match=node.endpoint) as caught:
+        client.begin_transaction().commit()
+    assert caught.value.retryable
+
+
+def test_commit_waits_for_a_restart(client, node, xid):
+    with client.start_branch(xid) as branch:
+        branch.put(b"a", b"1")
+    node.kill()
+    with ThreadPoolExecutor() as executor:
+        commit = executor.submit(client.commit, xid)
+        node.start()
+        commit.result()
+    assert client.get(b"a") == b"1"
+
+
+def test_lost_commit_response_is_resolved_as_committed(client, proxy, connect):
+    with connect(proxy.endpoint).begin_transaction() as transaction:
+        transaction.add(b"n", 1)
+        proxy.discard("responses")
+        run_with_disconnection(
+            proxy,
+            transaction.commit,
+            lambda: client.get_branch_state(transaction.xid) is BranchState.COMMITTED,
+        )
+    assert transaction.state is BranchState.COMMITTED
+    assert client.get(b"n") == (1).to_bytes(8, "big")
+
+
+def test_lost_commit_request_is_resolved_as_rolled_back(client, proxy, connect):
+    transaction = connect(proxy.endpoint).begin_transaction()
+    transaction.put(b"a", b"1")
+    proxy.discard("requests")
+    with pytest.raises(xalog.UnavailableError):
+        run_with_disconnection(proxy, transaction.commit, proxy.discarded_request.is_set)
+    assert transaction.state is BranchState.ROLLED_BACK
+    assert client.get(b"a") is None
+
+
+def test_silent_connection_is_replaced(client, proxy, connect):
+    proxied_client = connect(proxy.endpoint, request_timeout=2)
+    transaction = proxied_client.begin_transaction()
+    transaction.put(b"a", b"1")
+    proxy.discard("requests")
+    with pytest.raises(xalog.UnavailableError):
+        transaction.commit()
+    assert proxied_client.get(b"a") is None
+
+
+def test_unresolved_commit_is_not_retryable(client, proxy, connect):
+    transaction = connect(proxy.endpoint, request_timeout=3).begin_transaction()
+    transaction.put(b"a", b"1")
+    proxy.discard("responses")
+    proxy.refuses_connections = True
+    with pytest.raises(xalog.OutcomeUnknownError) as caught:
+        run_with_disconnection(
+            proxy,
+            transaction.commit,
+            lambda: client.get_branch_state(transaction.xid) is BranchState.COMMITTED,
+        )
+    assert not caught.value.retryable
+    assert transaction.state is BranchState.UNKNOWN
+    assert client.resolve_outcome(caught.value.xid)
+
+
+def test_lost_vote_leaves_the_branch_to_the_caller(client, proxy, connect, xid):
+    branch = connect(proxy.endpoint).start_branch(xid)
+    branch.put(b"a", b"1")
+    proxy.discard("responses")
+    with pytest.raises(xalog.UnavailableError):
+        run_with_disconnection(
+            proxy, branch.prepare, lambda: client.get_branch_state(xid) is BranchState.PREPARED
+        )
+    assert branch.state is BranchState.UNKNOWN
+    client.rollback(xid)
+    assert client.get(b"a") is None
+
+
+def test_empty_disk_never_answers_for_the_old_store(client, node, connect, xid):
+    store_id = connect(node.endpoint).get_store_id()
+    client.get(b"a")
+    node.kill()
+    shutil.rmtree(node.directory)
+    run_xalog("init", "--data-directory", node.directory)
+    node.start()
+    for old_client in (client, connect(node.endpoint, store_id=store_id.upper())):
+        with pytest.raises(xalog.StaleStoreError):
+            old_client.rollback(xid)
+        with pytest.raises(xalog.StaleStoreError):
+            old_client.recover()
+    assert connect(node.endpoint).get_branch_state(xid) is BranchState.UNKNOWN

@@ -1,0 +1,51 @@
+from dataclasses import replace
+
+import pytest
+import trustme
+
+import xalog
+
+
+def write_tls_files(directory, authority):
+    directory.mkdir()
+    files = xalog.TlsFiles(directory / "certificate.pem", directory / "key.pem", directory / "ca.pem")
+    certificate = authority.issue_cert("127.0.0.1")
+    certificate.cert_chain_pems[0].write_to_path(files.certificate)
+    certificate.private_key_pem.write_to_path(files.key)
+    authority.cert_pem.write_to_path(files.ca)
+    return files
+
+
+@pytest.fixture
+def authority():
+    return trustme.CA()
+
+
+@pytest.fixture
+def node(start_node, authority, tmp_path):
+    files = write_tls_files(tmp_path / "node", authority)
+    return start_node("--tls-certificate", files.certificate, "--tls-key", files.key, "--tls-ca", files.ca)
+
+
+@pytest.fixture
+def files(authority, tmp_path):
+    return write_tls_files(tmp_path / "client", authority)
+
+
+def test_trusted_client_commits(node, connect, files):
+    client = connect(node.endpoint, tls=files)
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+    assert client.get(b"a") == b"1"
+
+
+def test_both_sides_must_present_a_trusted_certificate(node, connect, files, tmp_path):
+    other_files = write_tls_files(tmp_path / "other", trustme.CA())
+    for tls in (None, replace(other_files, ca=files.ca), replace(files, ca=other_files.ca)):
+        with pytest.raises(xalog.UnavailableError):
+            connect(node.endpoint, tls=tls).get(b"a")
+
+
+def test_swapped_file_is_named(node, files):
+    with pytest.raises(ValueError, match=r"tls\.key .*certificate\.pem' contains no PEM PRIVATE KEY"):
+        xalog.Client(node.endpoint, tls=replace(files, key=files.certificate))

@@ -1,0 +1,106 @@
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
+
+import pytest
+from conftest import run_xalog
+
+import xalog
+from xalog import BranchState
+
+
+def prepare_put(client, xid, key=b"a"):
+    with client.start_branch(xid) as branch:
+        branch.put(key, b"1")
+    assert branch.state is BranchState.PREPARED
+
+
+@pytest.mark.parametrize(
+    ("decision", "contrary", "state", "value"),
+    [
+        ("commit", "rollback", BranchState.COMMITTED, b"1"),
+        ("rollback", "commit", BranchState.ROLLED_BACK, None),
+    ],
+)
+class TestDecisions:
+    def test_prepared_branch_survives_a_crash(self, client, node, xid, decision, contrary, state, value):
+        with client.start_branch(xid) as branch:
+            branch.put(b"a", b"1")
+            assert branch.prepare(context=b"billing") is BranchState.PREPARED
+        node.restart(client)
+        [listed] = client.recover().in_doubt
+        assert (listed.xid, listed.context) == (xid, b"billing")
+        assert abs(datetime.now(timezone.utc) - listed.prepare_time) < timedelta(hours=1)
+        with pytest.raises(xalog.LockConflictError):
+            client.get(b"a")
+
+        getattr(client, decision)(xid)
+        getattr(client, decision)(xid)
+        with pytest.raises(xalog.AlreadyDecidedError) as caught:
+            getattr(client, contrary)(xid)
+        assert (type(caught.value), caught.value.state) == (xalog.AlreadyDecidedError, state)
+        assert (client.get(b"a"), client.get_branch_state(xid)) == (value, state)
+        assert client.recover() == xalog.RecoveryList([], [])
+
+    def test_operator_decision_is_reported_until_forgotten(
+        self, client, node, xid, decision, contrary, state, value
+    ):
+        prepare_put(client, xid)
+        run_xalog(decision, "--endpoint", node.endpoint, "--reason", "manager lost", str(xid))
+        for call in (decision, contrary):
+            with pytest.raises(xalog.HeuristicError) as caught:
+                getattr(client, call)(xid)
+            assert caught.value.state is state
+        [listed] = client.recover().heuristic
+        assert (listed.xid, listed.state, listed.reason) == (xid, state, "manager lost")
+
+        client.forget(xid)
+        getattr(client, decision)(xid)
+        assert client.recover() == xalog.RecoveryList([], [])
+        assert client.get(b"a") == value
+
+
+def test_reader_keeps_its_locks_by_default(client, xid):
+    with client.start_branch(xid) as branch:
+        branch.get(b"a")
+    with pytest.raises(xalog.LockConflictError):
+        client.begin_transaction().put(b"a", b"1")
+    client.commit(xid)
+    assert client.get_branch_state(xid) is BranchState.COMMITTED
+
+
+def test_read_only_vote_frees_the_locks(client, xid):
+    with client.start_branch(xid) as branch:
+        branch.get(b"a")
+        assert branch.prepare(allow_read_only=True) is BranchState.READ_ONLY
+    client.begin_transaction().put(b"a", b"1")
+    assert client.recover().in_doubt == []
+    client.commit(xid)
+
+
+def test_reused_xid_cannot_roll_back_the_branch_that_owns_it(client, xid):
+    prepare_put(client, xid)
+    with pytest.raises(xalog.XalogError, match="DUPLICATE_XID"):
+        prepare_put(client, xid, key=b"b")
+    client.commit(xid)
+    assert list(client.scan()) == [(b"a", b"1")]
+
+
+def test_unknown_xid_is_not_reported_as_committed(client, xid):
+    assert client.get_branch_state(xid) is BranchState.UNKNOWN
+    with pytest.raises(xalog.XalogError, match="UNKNOWN_XID"):
+        client.commit(xid)
+
+
+def test_released_outcome_is_refused(client, xid):
+    prepare_put(client, xid)
+    client.commit(xid)
+    client.release_outcomes(xid.format_id, b"a", b"c")
+    with pytest.raises(xalog.XalogError, match="OUTCOME_RELEASED"):
+        client.commit(xid)
+
+
+def test_recover_returns_every_page(client):
+    xids = {xalog.Xid(1, b"%d" % index) for index in range(1100)}
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda xid: client.start_branch(xid).prepare(), xids))
+    assert {branch.xid for branch in client.recover().in_doubt} == xids

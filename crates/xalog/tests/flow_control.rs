@@ -4,20 +4,26 @@ mod support;
 
 use std::{fs, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    channel::mpsc::{self, UnboundedSender},
+    future::join_all,
+};
 use support::*;
 use tonic::Streaming;
 use xalog_client::operation::{get, put};
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
-/// Sends `requests` on a connection of their own, and leaves the stream open.
-async fn open_stream(node: &TestNode, requests: Vec<Request>) -> Streaming<MultiplexResponse> {
-    let messages = requests
-        .into_iter()
-        .zip(0..)
-        .map(|(request, request_id)| MultiplexRequest { request_id, request: Some(request) });
+/// Sends `requests` on a connection of their own. The stream stays open until both results are dropped.
+async fn open_stream(
+    node: &TestNode,
+    requests: Vec<Request>,
+) -> (Streaming<MultiplexResponse>, UnboundedSender<MultiplexRequest>) {
+    let (sender, receiver) = mpsc::unbounded();
+    for (request, request_id) in requests.into_iter().zip(0..) {
+        sender.unbounded_send(MultiplexRequest { request_id, request: Some(request) }).unwrap();
+    }
     let mut stub = ResourceManagerClient::new(node.connect_channel().await);
-    stub.multiplex(stream::iter(messages).chain(stream::pending())).await.unwrap().into_inner()
+    (stub.multiplex(receiver).await.unwrap().into_inner(), sender)
 }
 
 fn read_peak_memory_mib(node: &TestNode) -> u64 {
@@ -56,7 +62,7 @@ async fn a_client_that_stops_reading_is_slowed_and_blocks_nobody() {
     let client = node.create_client();
     let value = vec![7; 1 << 20];
     try_put(&client, "large", value.clone()).await.unwrap();
-    let mut responses =
+    let (mut responses, _sender) =
         open_stream(&node, vec![Request::Read(create_get("large", LONG_TIMEOUT)); READ_COUNT]).await;
     receive_values(&mut responses, 1, &value).await;
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -78,7 +84,7 @@ async fn large_responses_to_lock_waiters_do_not_accumulate() {
     prepare_branch(&client, "holder", vec![put("large", value.clone())]).await;
     let mut requests = vec![Request::Read(create_get("large", LONG_TIMEOUT)); READ_COUNT];
     requests.push(Request::GetStoreInfo(GetStoreInfoRequest::default()));
-    let mut responses = open_stream(&node, requests).await;
+    let (mut responses, _sender) = open_stream(&node, requests).await;
     // The answer to the last request shows that all the reads are waiting.
     assert_eq!(responses.message().await.unwrap().unwrap().request_id, READ_COUNT as u64);
     client.commit(create_commit("holder")).await.unwrap();
@@ -110,11 +116,11 @@ async fn closing_a_stream_drops_its_waiting_requests_and_keeps_its_other_branche
         create_request("waiting", vec![put("b", "1"), get("a")], Completion::Prepare),
         create_request("active", vec![put("c", "1")], Completion::Unspecified),
     ];
-    let mut responses = open_stream(&node, requests).await;
+    let (mut responses, sender) = open_stream(&node, requests).await;
     for _ in 0..2 {
         assert!(matches!(responses.message().await.unwrap().unwrap().response, Some(Response::Execute(_))));
     }
-    drop(responses);
+    drop((responses, sender));
     let get_state = async |name| {
         client.get_branch(GetBranchRequest { xid: Some(create_xid(name)) }).await.unwrap().state()
     };

@@ -200,7 +200,10 @@ async fn damage_to_the_index_of_a_running_node_is_repaired_in_the_same_process()
     let client = node.crash_and_restart();
     client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     let incarnation = client.get_history_point().unwrap().incarnation;
-    for entry in fs::read_dir(node.process.data_directory.join("index")).unwrap().map(Result::unwrap) {
+    let entries = fs::read_dir(node.process.data_directory.join("index")).unwrap().map(Result::unwrap);
+    for entry in
+        entries.filter(|entry| entry.path().extension().is_some_and(|extension| extension == "table"))
+    {
         let zeros = vec![0; entry.metadata().unwrap().len() as usize];
         fs::File::options().write(true).open(entry.path()).unwrap().write_all(&zeros).unwrap();
     }

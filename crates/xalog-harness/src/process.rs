@@ -100,8 +100,9 @@ pub struct ProcessUsage {
     pub cpu_time: Duration,
     /// Bytes fetched from the block layer; page-cache hits do not count.
     pub disk_read_bytes: u64,
-    pub disk_written_bytes: u64,
-    pub read_call_count: u64,
+    /// Passed to write calls, on files and sockets alike. The kernel's `write_bytes` is unusable: it
+    /// counts a whole large folio, up to 2 MiB, each time that one byte of it becomes dirty.
+    pub written_bytes: u64,
     pub resident_bytes: u64,
     pub peak_resident_bytes: u64,
 }
@@ -119,8 +120,7 @@ impl ProcessUsage {
         Ok(Self {
             cpu_time: Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32,
             disk_read_bytes: parse_field(&io, "read_bytes:")?,
-            disk_written_bytes: parse_field(&io, "write_bytes:")?,
-            read_call_count: parse_field(&io, "syscr:")?,
+            written_bytes: parse_field(&io, "wchar:")?,
             resident_bytes: parse_field(&status, "VmRSS:")? * 1024,
             peak_resident_bytes: parse_field(&status, "VmHWM:")? * 1024,
         })
@@ -131,8 +131,7 @@ impl ProcessUsage {
         Self {
             cpu_time: self.cpu_time.saturating_sub(earlier.cpu_time),
             disk_read_bytes: self.disk_read_bytes.saturating_sub(earlier.disk_read_bytes),
-            disk_written_bytes: self.disk_written_bytes.saturating_sub(earlier.disk_written_bytes),
-            read_call_count: self.read_call_count.saturating_sub(earlier.read_call_count),
+            written_bytes: self.written_bytes.saturating_sub(earlier.written_bytes),
             ..self
         }
     }
@@ -151,8 +150,7 @@ impl std::ops::AddAssign for ProcessUsage {
     fn add_assign(&mut self, other: Self) {
         self.cpu_time += other.cpu_time;
         self.disk_read_bytes += other.disk_read_bytes;
-        self.disk_written_bytes += other.disk_written_bytes;
-        self.read_call_count += other.read_call_count;
+        self.written_bytes += other.written_bytes;
         self.resident_bytes += other.resident_bytes;
         self.peak_resident_bytes += other.peak_resident_bytes;
     }

@@ -9,7 +9,11 @@ use super::{
     load::{LoadOptions, Pace},
     statistics::{LatencySummary, LoadStatistics},
 };
-use crate::{machine::Machine, process::ProcessUsage, workload::Workload};
+use crate::{
+    machine::{DeviceUsage, Machine},
+    process::ProcessUsage,
+    workload::Workload,
+};
 
 /// `docs/workloads.md` defines each field.
 #[derive(Debug, Serialize)]
@@ -35,6 +39,7 @@ pub struct BenchReport {
     pub cold_key_latency_ms: Option<LatencySummary>,
     pub nodes: Option<UsageReport>,
     pub generator: UsageReport,
+    pub disk: Option<DeviceUsage>,
     pub setup_seconds: f64,
     pub audit: AuditReport,
     pub machine: Machine,
@@ -53,8 +58,7 @@ pub struct AuditReport {
 pub struct UsageReport {
     pub cpu_us_per_booking: f64,
     pub cpu_cores: f64,
-    pub disk_written_bytes: u64,
-    pub disk_written_bytes_per_booking: f64,
+    pub written_bytes_per_booking: f64,
     pub disk_read_bytes_per_booking: f64,
     pub peak_resident_bytes: u64,
 }
@@ -73,6 +77,7 @@ pub(super) struct Measurements {
     pub coordinator_count: usize,
     pub node_usage: Option<ProcessUsage>,
     pub generator_usage: ProcessUsage,
+    pub device_usage: Option<DeviceUsage>,
     pub setup_time: Duration,
     pub audit: AuditReport,
     pub machine: Machine,
@@ -89,8 +94,7 @@ impl UsageReport {
         Self {
             cpu_us_per_booking: divide_by_bookings(usage.cpu_time.as_secs_f64() * 1e6),
             cpu_cores: divide_rounded(usage.cpu_time.as_secs_f64(), duration.as_secs_f64()),
-            disk_written_bytes: usage.disk_written_bytes,
-            disk_written_bytes_per_booking: divide_by_bookings(usage.disk_written_bytes as f64),
+            written_bytes_per_booking: divide_by_bookings(usage.written_bytes as f64),
             disk_read_bytes_per_booking: divide_by_bookings(usage.disk_read_bytes as f64),
             peak_resident_bytes: usage.peak_resident_bytes,
         }
@@ -135,6 +139,7 @@ impl BenchReport {
             cold_key_latency_ms: has_cold_bookings.then(|| statistics.cold_key_latency.summarize_latency()),
             nodes: measurements.node_usage.map(report_usage),
             generator: report_usage(measurements.generator_usage),
+            disk: measurements.device_usage,
             setup_seconds: divide_rounded(measurements.setup_time.as_secs_f64(), 1.0),
             audit,
             machine: measurements.machine,
@@ -166,7 +171,7 @@ impl fmt::Display for UsageReport {
         write!(
             formatter,
             "{:.1} cores; a booking costs {:.1} µs of CPU and writes {:.0} bytes",
-            self.cpu_cores, self.cpu_us_per_booking, self.disk_written_bytes_per_booking
+            self.cpu_cores, self.cpu_us_per_booking, self.written_bytes_per_booking
         )
     }
 }
@@ -202,6 +207,15 @@ impl fmt::Display for BenchReport {
             write_line("Nodes", format_args!("{usage}"))?;
         }
         write_line("Generator", format_args!("{}", self.generator))?;
+        if let Some(disk) = self.disk {
+            let divide_by_bookings = |total: u64| divide_rounded(total as f64, *committed_count as f64);
+            let [bytes, flushes, reads] =
+                [disk.written_bytes, disk.flush_count, disk.read_count].map(divide_by_bookings);
+            write_line(
+                "Disk",
+                format_args!("a booking costs {bytes:.0} written bytes, {flushes} flushes and {reads} reads"),
+            )?;
+        }
         write_line("Machine", format_args!("{}", self.machine))?;
         let verdict = if self.audit_passed { "passed" } else { "FAILED" };
         write_line(

@@ -21,7 +21,11 @@ use super::{
     stalled::{StalledBranches, roll_back_stalled_branches},
     statistics::LoadStatistics,
 };
-use crate::{machine::Machine, process::ProcessUsage, workload::Workload};
+use crate::{
+    machine::{DeviceUsage, Machine},
+    process::ProcessUsage,
+    workload::Workload,
+};
 
 const ROW_PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
@@ -137,13 +141,19 @@ impl Bench {
         let control = generator.start_load(first_stream_number);
         let measure_load = async {
             control.sleep_until(load.warm_up).await;
-            let before = self.measure_usage()?;
+            let (before, device_before) = (self.measure_usage()?, DeviceUsage::measure(directory));
             control.sleep_until(Duration::MAX).await;
-            let after = self.measure_usage()?;
+            let (after, device_usage) =
+                (self.measure_usage()?, DeviceUsage::measure_since(directory, device_before));
             let statistics = generator.finish_load().await?;
-            anyhow::Ok((statistics, after.0.subtract_counters(before.0), after.1.subtract_counters(before.1)))
+            anyhow::Ok((
+                statistics,
+                after.0.subtract_counters(before.0),
+                after.1.subtract_counters(before.1),
+                device_usage,
+            ))
         };
-        let (own_statistics, node_usage, own_usage) =
+        let (own_statistics, node_usage, own_usage, device_usage) =
             run_with_progress(Duration::from_secs(1), measure_load, create_load_describer(&control)).await?;
         let (mut statistics, mut generator_usage) = (LoadStatistics::default(), ProcessUsage::default());
         for (member_statistics, usage) in
@@ -165,6 +175,7 @@ impl Bench {
             coordinator_count: count_coordinators(&members),
             node_usage: (!self.options.node_process_ids.is_empty()).then_some(node_usage),
             generator_usage,
+            device_usage,
             setup_time,
             audit,
             machine,

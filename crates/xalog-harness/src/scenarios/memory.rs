@@ -7,13 +7,13 @@ use anyhow::Result;
 use super::{
     figures::{Figures, convert_to_mib},
     fixture::{Fixture, ScenarioContext, describe_disk},
-    store_files::count_device_reads,
 };
 use crate::{
     bench::{
         load::{LoadOptions, Pace},
         report::divide_rounded,
     },
+    machine::DeviceUsage,
     workload::Workload,
 };
 
@@ -39,11 +39,10 @@ pub async fn measure_memory(context: &ScenarioContext, options: &MemoryOptions) 
         let restart_usage = fixture.measure_process()?;
         eprintln!("Warming the cache, then measuring");
         fixture.run_load(&load_options).await?;
-        let reads_before = count_device_reads(fixture.get_data_directory())?;
+        let device_before = DeviceUsage::measure(fixture.get_data_directory());
         let (statistics, load_figures) = fixture.run_load(&load_options).await?;
-        let read_count = count_device_reads(fixture.get_data_directory())?
-            .zip(reads_before)
-            .map(|(after, before)| after - before);
+        let read_count = DeviceUsage::measure_since(fixture.get_data_directory(), device_before)
+            .map(|usage| usage.read_count);
         let lookup_count = statistics.sum_intervals().committed_count * base_workload.branch.updates as u64;
         let figures = Figures::new("memory")
             .add_value("row_count", keys_per_node)

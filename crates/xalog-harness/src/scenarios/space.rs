@@ -18,6 +18,7 @@ use crate::{
         load::{LoadControl, LoadOptions, Pace},
         report::divide_rounded,
     },
+    machine::DeviceUsage,
     workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload},
 };
 
@@ -69,15 +70,25 @@ async fn write_rows(
             let progress = written_bytes as f64 / bytes as f64;
             samples.add_sample(progress, fixture.measure_disk());
             if progress >= 0.5 && midpoint.is_none() {
-                midpoint = Some((fixture.count_written_bytes(control), fixture.measure_process()?));
+                let device_usage = DeviceUsage::measure(fixture.get_data_directory());
+                midpoint =
+                    Some((fixture.count_written_bytes(control), fixture.measure_process()?, device_usage));
             }
             fixture.stalled_branches.prepare_branches((stalled_count as f64 * progress).ceil() as u64).await
         };
         fixture.wait_for_written_bytes(control, bytes, sample).await?;
-        let (midpoint_bytes, midpoint_usage) = midpoint.expect("the last sample has a progress of 1");
-        let disk_bytes = fixture.measure_process()?.subtract_counters(midpoint_usage).disk_written_bytes;
-        let amplification =
-            divide_rounded(disk_bytes as f64, (fixture.count_written_bytes(control) - midpoint_bytes) as f64);
+        let (midpoint_bytes, midpoint_usage, midpoint_device_usage) =
+            midpoint.expect("the last sample has a progress of 1");
+        let row_bytes = (fixture.count_written_bytes(control) - midpoint_bytes) as f64;
+        let node_bytes = fixture.measure_process()?.subtract_counters(midpoint_usage).written_bytes;
+        // The device also sees block padding, the file system's journal and the coordinators' logs.
+        let device_usage = DeviceUsage::measure_since(fixture.get_data_directory(), midpoint_device_usage);
+        let amplification = Figures::default()
+            .add_value("write_amplification", divide_rounded(node_bytes as f64, row_bytes))
+            .add_value(
+                "device_write_amplification",
+                device_usage.map(|usage| divide_rounded(usage.written_bytes as f64, row_bytes)),
+            );
         Ok((amplification, control.get_elapsed()))
     };
     let (statistics, (amplification, duration)) = fixture.run_observed_load(options, observe_load).await?;
@@ -86,7 +97,7 @@ async fn write_rows(
         .add_value("seconds", duration.as_secs())
         .add_value("branch_count", statistics.sum_intervals().committed_count)
         .add_figures(samples.describe_samples())
-        .add_value("write_amplification", amplification);
+        .add_figures(amplification);
     Ok((samples, figures))
 }
 

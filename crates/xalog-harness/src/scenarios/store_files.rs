@@ -9,8 +9,7 @@ use std::{
     time::SystemTime,
 };
 
-use anyhow::{Context, Result};
-use rustix::fs::{Advice, fadvise, major, minor};
+use rustix::fs::{Advice, fadvise};
 
 /// Sizes are allocated blocks, so preallocated and spare segments count.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,11 +72,4 @@ pub fn evict_files(data_directory: &Path) -> io::Result<()> {
         fadvise(&file, 0, None, Advice::DontNeed)?;
     }
     Ok(())
-}
-
-/// Completed reads of the block device that holds `path`, by any process. `None` without one.
-pub fn count_device_reads(path: &Path) -> Result<Option<u64>> {
-    let device = fs::metadata(path).with_context(|| format!("cannot inspect {path:?}"))?.dev();
-    let statistics = fs::read_to_string(format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)));
-    Ok(statistics.ok().and_then(|text| text.split_whitespace().next()?.parse().ok()))
 }

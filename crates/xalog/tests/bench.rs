@@ -1,0 +1,282 @@
+//! `xalog bench`, its audit, `xalog demo` and `xalog cluster`, on real node processes.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    net::TcpStream,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use xalog_client::{Branch, operation};
+use xalog_harness::{
+    bench::{
+        dataset::Dataset,
+        ledger::NodeLedger,
+        node::NodeSession,
+        stalled::{StalledBranches, list_in_doubt_xids},
+    },
+    cluster::{ClusterOptions, LocalCluster},
+    process::run_command,
+    workload::{RowKind, Workload},
+};
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");
+const TIMEOUT: Duration = Duration::from_secs(120);
+const WORKLOAD: &str = "
+seed = 3
+node_count = 2
+keys_per_node = 2000
+key_bytes = 16
+value_bytes = { min = 32, max = 300 }
+nodes_per_booking = { min = 1, max = 2 }
+node_zipf_theta = 0.5
+key_zipf_theta = 0.7
+read_only_branch_ratio = 0.2
+rollback_ratio = 0.1
+stalled_branches_per_node = 3
+branch = { reads = 1, updates = 2, inserts = 2, deletes = 1, scans = 1, scan_rows = 5 }
+load = { burst_factor = 2.0, burst_seconds = 0.2, burst_period_seconds = 0.5 }
+";
+
+struct TestBench {
+    cluster: LocalCluster,
+    directory: TempDir,
+}
+
+impl TestBench {
+    fn start(node_count: usize) -> Self {
+        let directory = TempDir::new().unwrap();
+        let cluster =
+            LocalCluster::start(&ClusterOptions::new(EXECUTABLE, directory.path(), node_count)).unwrap();
+        let bench = Self { cluster, directory };
+        fs::write(bench.get_workload_path(), WORKLOAD).unwrap();
+        bench
+    }
+
+    fn get_workload_path(&self) -> PathBuf {
+        self.directory.path().join("workload.toml")
+    }
+
+    /// Uses this cluster's nodes if it has any.
+    fn spawn_bench(&self, arguments: &str) -> Child {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["bench", "--json", "--warm-up=0s", "--workload"]).arg(self.get_workload_path());
+        if !self.cluster.nodes.is_empty() {
+            command.args(["--endpoints", &self.cluster.get_endpoints().join(",")]);
+        }
+        command.args(arguments.split(' ')).current_dir(&self.directory);
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    async fn create_dataset(&self) -> Dataset {
+        let session = NodeSession::connect(&self.cluster.nodes[0].get_endpoint(), TIMEOUT).await.unwrap();
+        Dataset::new(session, &WORKLOAD.parse::<Workload>().unwrap(), 0)
+    }
+}
+
+fn read_passing_report(bench: Child) -> Value {
+    let output = bench.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["audit_passed"], true);
+    assert_eq!(report["audit"]["stalled_branch_count"], 6);
+    assert!(report["audit"]["row_count"].as_u64() > Some(4000), "{report}");
+    report
+}
+
+fn wait_for_load_start(bench: &mut Child) {
+    let mut lines = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Running bookings")));
+}
+
+#[test]
+fn bench_reuses_its_own_nodes_in_both_modes_and_loops() {
+    let bench = TestBench::start(0);
+    let mut row_count = 0;
+    for arguments in ["--concurrency 4", "--rate 100 --mode interactive --coordinators 2"] {
+        let report =
+            read_passing_report(bench.spawn_bench(&format!("--duration 1s --directory run {arguments}")));
+        let get_latency = |name: &str| report["latency_ms"][name].as_f64().unwrap();
+        assert!(get_latency("p50") > 0.0 && ["p50", "p99", "p999", "max"].map(get_latency).is_sorted());
+        assert_eq!(report["bookings_per_second"].as_f64(), report["committed_count"].as_f64());
+        assert!(report["retry_count"].is_u64() && report["failed_count"].is_u64());
+        assert!(report["audit"]["row_count"].as_u64().unwrap() > row_count);
+        row_count = report["audit"]["row_count"].as_u64().unwrap();
+    }
+}
+
+#[test]
+fn group_shares_nodes_and_a_changed_workload_replaces_their_rows() {
+    let bench = TestBench::start(2);
+    let members =
+        [(); 3].map(|()| bench.spawn_bench("--duration 1s --concurrency 2 --group a --group-size 3"));
+    let reports = members.map(read_passing_report);
+    assert!(reports.iter().all(|report| report["committed_count"] == reports[0]["committed_count"]));
+    assert_eq!(reports[0]["coordinator_count"], 3);
+
+    fs::write(bench.get_workload_path(), WORKLOAD.replace("key_bytes = 16", "key_bytes = 40")).unwrap();
+    read_passing_report(bench.spawn_bench("--duration 300ms --concurrency 2"));
+}
+
+#[test]
+fn audit_passes_across_a_node_crash_and_after_a_killed_bench() {
+    let mut bench = TestBench::start(2);
+    let mut killed_run = bench.spawn_bench("--duration 1h --concurrency 8 --directory run");
+    wait_for_load_start(&mut killed_run);
+    thread::sleep(Duration::from_millis(200));
+    killed_run.kill().unwrap();
+    killed_run.wait().unwrap();
+
+    let mut run = bench.spawn_bench("--duration 2s --concurrency 8 --directory run");
+    wait_for_load_start(&mut run);
+    thread::sleep(Duration::from_millis(200));
+    bench.cluster.nodes[0].restart().unwrap();
+    read_passing_report(run);
+}
+
+#[tokio::test]
+async fn interrupted_bench_leaves_nothing_in_doubt() {
+    let bench = TestBench::start(2);
+    let mut run = bench.spawn_bench("--duration 1h --concurrency 8");
+    wait_for_load_start(&mut run);
+    run_command(Command::new("sh").args(["-c", &format!("kill -INT {}", run.id())])).unwrap();
+    assert!(!run.wait_with_output().unwrap().status.success());
+    assert_eq!(list_in_doubt_xids(&bench.create_dataset().await.session.client).await.unwrap().len(), 0);
+}
+
+#[tokio::test]
+async fn bench_fails_when_a_node_has_a_row_that_no_booking_inserted() {
+    let bench = TestBench::start(2);
+    let dataset = bench.create_dataset().await;
+    // The audit cannot start while the second node is paused: it still has to answer the coordinator.
+    let mut run = bench.spawn_bench("--duration 3s --rate 20");
+    wait_for_load_start(&mut run);
+    bench.cluster.nodes[1].pause().unwrap();
+    let (key, value) = (
+        dataset.codec.build_key(RowKind::Inserted, 1 << 40),
+        dataset.codec.build_value(RowKind::Inserted, 1 << 40),
+    );
+    dataset.session.put_value(&key, &value).await.unwrap();
+    bench.cluster.nodes[1].resume().unwrap();
+
+    let output = run.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &report["audit_passed"]), (Some(1), &Value::Bool(false)));
+    assert!(
+        report["audit"]["errors"][0].as_str().unwrap().contains("row xb/n000100000000 is off by +1"),
+        "{report}"
+    );
+}
+
+#[tokio::test]
+async fn audit_detects_every_kind_of_wrong_row() {
+    let bench = TestBench::start(1);
+    let dataset = bench.create_dataset().await;
+    let (session, codec) = (&dataset.session, dataset.codec);
+    dataset.load_rows().await.unwrap();
+    let build_row = |kind, id| (codec.build_key(kind, id), Some(codec.build_value(kind, id)));
+    let change_row = |id, index: usize| {
+        let (key, mut value) = build_row(RowKind::Preloaded, id);
+        value.as_mut().unwrap()[index] ^= 1;
+        (key, value)
+    };
+    let write_rows = async |rows: &[(Vec<u8>, Option<Vec<u8>>)]| {
+        let build_write = |(key, value): &(Vec<u8>, Option<Vec<u8>>)| match value {
+            Some(value) => operation::put(&key[..], &value[..]),
+            None => operation::delete(&key[..]),
+        };
+        session.commit_operations(|| rows.iter().map(build_write).collect()).await.unwrap();
+    };
+    let mut ledger = NodeLedger::default();
+    ledger.updates.add_weight(5, 1);
+    ledger.inserted_rows.add_weight(7, 1);
+    write_rows(&[change_row(5, 7), build_row(RowKind::Inserted, 7)]).await;
+
+    for (rows, expected_message) in [
+        (vec![build_row(RowKind::Preloaded, 5)], "row xb/k000000000005 is off by -1"),
+        (
+            vec![build_row(RowKind::Preloaded, 5), change_row(6, 7)],
+            "found 1 updates, committed 1: several rows differ",
+        ),
+        (vec![change_row(1, 20)], "row xb/k000000000001 has wrong contents"),
+        (vec![(codec.build_key(RowKind::Preloaded, 2), None)], "row xb/k000000000002 is missing"),
+        (vec![(codec.build_key(RowKind::Preloaded, 1999), None)], "is missing"),
+        (vec![build_row(RowKind::Preloaded, 2000)], "was never written"),
+        (vec![(b"xb/nz".to_vec(), Some(vec![]))], "key xb/nz was never written"),
+        (vec![(codec.build_key(RowKind::Inserted, 7), None)], "row xb/n000000000007 is off by -1"),
+        (vec![build_row(RowKind::Inserted, 1 << 40)], "row xb/n000100000000 is off by +1"),
+    ] {
+        assert_eq!(dataset.audit_rows(&ledger).await.unwrap().row_count, 2001);
+        let mut original_rows = Vec::new();
+        for (key, _) in &rows {
+            original_rows.push((key.clone(), session.get_value(key).await.unwrap()));
+        }
+        write_rows(&rows).await;
+        let message = dataset.audit_rows(&ledger).await.unwrap_err().to_string();
+        assert!(message.contains(expected_message), "{message}");
+        write_rows(&original_rows).await;
+    }
+}
+
+#[tokio::test]
+async fn audit_detects_a_stalled_branch_that_was_decided() {
+    let bench = TestBench::start(1);
+    let dataset = bench.create_dataset().await;
+    let stalled_branches = StalledBranches::new(&dataset);
+    stalled_branches.prepare_branches(1).await.unwrap();
+    stalled_branches.check_locked(0).await.unwrap();
+    for xid in list_in_doubt_xids(&dataset.session.client).await.unwrap() {
+        Branch::new(&dataset.session.client, xid).rollback().await.unwrap();
+    }
+    assert!(stalled_branches.check_locked(0).await.is_err());
+    assert!(stalled_branches.audit_and_resolve().await.unwrap_err().to_string().contains("does not list"));
+}
+
+#[tokio::test]
+async fn rows_that_no_benchmark_wrote_are_left_alone() {
+    let bench = TestBench::start(1);
+    let dataset = bench.create_dataset().await;
+    dataset.session.put_value(b"xb/key", b"mine").await.unwrap();
+    assert!(dataset.load_rows().await.unwrap_err().to_string().contains("xb/key"));
+    assert_eq!(dataset.session.get_value(b"xb/key").await.unwrap().unwrap(), b"mine");
+}
+
+#[test]
+fn demo_passes_and_removes_its_files() {
+    let directory = TempDir::new().unwrap();
+    let output =
+        run_command(Command::new(EXECUTABLE).args(["demo", "--directory"]).arg(directory.path())).unwrap();
+    assert!(output.contains("All checks passed"), "{output}");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[test]
+fn nodes_end_when_the_cluster_process_is_killed() {
+    let directory = TempDir::new().unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["cluster", "--json", "--nodes", "2", "--directory"]).arg(directory.path());
+    let mut cluster = command.stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(cluster.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let nodes: Value = serde_json::from_str(&line).unwrap();
+    let count_running_nodes = || {
+        // An exited process has no executable, even before it is reaped.
+        let is_running = |process_id: &&Value| fs::read_link(format!("/proc/{process_id}/exe")).is_ok();
+        nodes["process_ids"].as_array().unwrap().iter().filter(is_running).count()
+    };
+    TcpStream::connect(nodes["endpoints"][1].as_str().unwrap()).unwrap();
+    assert_eq!(count_running_nodes(), 2);
+
+    cluster.kill().unwrap();
+    cluster.wait().unwrap();
+
+    let start_time = Instant::now();
+    while count_running_nodes() > 0 {
+        assert!(start_time.elapsed() < TIMEOUT, "a node outlived the cluster process");
+        thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -57,6 +57,8 @@ struct Rebuild<'a> {
     /// The undecided prepare records of `current_segment`, by sequence number.
     undecided: BTreeMap<u64, PreparedBranch>,
     current_segment: Option<SegmentId>,
+    /// The end of the log, once the head segments are read.
+    last_sequence: u64,
     directory: Arc<LogDirectory>,
 }
 
@@ -95,7 +97,19 @@ impl Rebuild<'_> {
         }
     }
 
+    /// A copy of a record that the head segments never reached is evidence of lost records.
+    fn check_sequence(&self, record: &Record<'_>, sequence: u64) -> Result<(), LogError> {
+        if sequence > self.last_sequence {
+            return Err(record.to_error(format!(
+                "copy of record {sequence}, but the log ends at record {}",
+                self.last_sequence
+            )));
+        }
+        Ok(())
+    }
+
     fn add_record(&mut self, record: &Record<'_>) -> Result<(), StoreError> {
+        self.check_sequence(record, record.sequence)?;
         let segment = record.location.segment;
         if self.current_segment != Some(segment) {
             self.finish_segment()?;
@@ -114,13 +128,16 @@ impl Rebuild<'_> {
             }
             LogRecord::Release(range) => self.released.insert(range),
             LogRecord::Rows(rows) => {
-                list_row_entries(&rows, get_payload_location(record))
-                    .try_for_each(|(key, entry)| self.rows.add(key.clone(), entry))?;
+                for (key, entry) in list_row_entries(&rows, get_payload_location(record)) {
+                    self.check_sequence(record, entry.version)?;
+                    self.rows.add(key.clone(), entry)?;
+                }
             }
             LogRecord::Decisions(packed) => {
-                unpack_decisions(&packed, record)?
-                    .iter()
-                    .try_for_each(|(sequence, decision)| self.add_decision(decision, *sequence))?;
+                for (sequence, decision) in unpack_decisions(&packed, record)? {
+                    self.check_sequence(record, sequence)?;
+                    self.add_decision(&decision, sequence)?;
+                }
             }
             LogRecord::Summary(summary) => {
                 self.segments.segments.entry(segment).or_default().summary = summary
@@ -233,9 +250,10 @@ pub(crate) fn rebuild_state(
         released: ReleasedRanges::default(),
         undecided: BTreeMap::new(),
         current_segment: None,
+        last_sequence: u64::MAX,
         directory: directory.clone(),
     };
-    log.replay(None, |record| rebuild.add_record(&record))?;
+    rebuild.last_sequence = log.replay(None, |record| rebuild.add_record(&record))?.position.sequence;
     manifest
         .segments
         .keys()

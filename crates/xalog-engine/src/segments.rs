@@ -78,7 +78,7 @@ impl SegmentTable {
         // An output is newer than its victims, so the chain ends.
         loop {
             if let Some(usage) = self.segments.get_mut(&segment) {
-                usage.live_bytes += byte_count;
+                usage.live_bytes = usage.live_bytes.saturating_add(byte_count);
                 return;
             }
             let Some(output) = self

@@ -12,6 +12,9 @@ use crate::{
     tree::{Role, Run, Snapshot, Tree},
 };
 
+/// Far above any table, and low enough that sums of sizes cannot overflow.
+const MAX_FILE_SIZE: u64 = 1 << 40;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct TableState {
     metadata: FileMetadata,
@@ -70,6 +73,14 @@ impl IndexState {
         numbers.sort_unstable();
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(report_damage(format!("the index state lists table {} twice", pair[0])));
+        }
+
+        if let Some(file) = self.list_files().find(|file| file.get_size() > MAX_FILE_SIZE) {
+            return Err(report_damage(format!(
+                "the index state gives table {} {} bytes",
+                file.number,
+                file.get_size()
+            )));
         }
 
         let mut trees: BTreeMap<u8, Tree> = BTreeMap::new();

@@ -11,7 +11,7 @@ use crate::{
     error::{IoContext, LogError},
     file_system::ReadMode,
     log::{Log, LogOptions},
-    manifest::{Incarnation, Manifest},
+    manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
     reader::{Batch, SegmentReader},
     record::Record,
@@ -98,6 +98,19 @@ impl RecoveringLog {
             return Err(replay
                 .to_error(format!("the log ends before synced record {required_sequence}"))
                 .into());
+        }
+        // The writer would wait forever for a segment that is neither listed nor still to be created.
+        let mut spare_numbers = replay.end.next_batch.segment.get_number()..manifest.next_head_number;
+        if let Some(number) = spare_numbers
+            .find(|number| !manifest.segments.contains_key(&SegmentId::from_head_number(*number)))
+        {
+            let path = self.directory.get_path().join(MANIFEST_FILE_NAME);
+            return Err(LogError::from_corruption(
+                &path,
+                0u64,
+                format!("head segment {number} is not listed"),
+            )
+            .into());
         }
         Ok(*self.end.insert(replay.end))
     }

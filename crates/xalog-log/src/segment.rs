@@ -59,7 +59,7 @@ pub struct Location {
 
 impl Location {
     pub fn advance_by(self, byte_count: u32) -> Self {
-        Self { segment: self.segment, offset: self.offset + byte_count }
+        Self { segment: self.segment, offset: self.offset.saturating_add(byte_count) }
     }
 }
 

@@ -126,13 +126,14 @@ fn measure_segment(
     let mut space =
         SpaceUsage { live_bytes: (usage.live_bytes.max(0) as u64).min(length), ..SpaceUsage::default() };
     // Framing counts as dead only in a head segment, or a new output could be a victim at once.
-    space.dead_bytes =
-        if segment.is_head() { length } else { summary.copied_bytes }.saturating_sub(space.live_bytes);
+    space.dead_bytes = if segment.is_head() { length } else { summary.copied_bytes.min(length) }
+        .saturating_sub(space.live_bytes);
     let is_released =
         summary.outcome_sample.as_ref().is_some_and(|sample| filter.is_decision_obsolete(sample));
-    *if is_released { &mut space.dead_bytes } else { &mut space.live_bytes } += summary.outcome_bytes;
+    *if is_released { &mut space.dead_bytes } else { &mut space.live_bytes } +=
+        summary.outcome_bytes.min(length);
     *if summary.pinned_sequence < min_horizon { &mut space.dead_bytes } else { &mut space.pinned_bytes } +=
-        summary.pinned_bytes;
+        summary.pinned_bytes.min(length);
     space.dead_bytes = space.dead_bytes.min(length);
     space
 }
@@ -152,7 +153,7 @@ fn measure_segments(
     for (segment, usage) in &table.segments {
         if let Some(length) = manifest.segments.get(segment) {
             // A record that is larger than a head segment extends it beyond its listed length.
-            let length = u64::from(*length).max(usage.live_bytes.max(1) as u64);
+            let length = u64::from(*length).max(usage.live_bytes.clamp(1, u32::MAX.into()) as u64);
             visitor(*segment, usage, length, measure_segment(*segment, usage, length, min_horizon, filter));
         }
     }

@@ -1,0 +1,19 @@
+//! Runs the real engine, log and index on a simulated disk and scheduler, and checks every reply
+//! against a reference model. `docs/simulation.md` describes what is checked and what is replaced.
+
+mod campaign;
+pub mod clients;
+pub mod coverage;
+pub mod inspection;
+pub mod model;
+mod panics;
+mod process;
+pub mod requests;
+mod schedules;
+pub mod workload;
+mod world;
+
+pub use campaign::{Campaign, Report};
+pub use panics::catch_task_panics;
+pub use process::Process;
+pub use world::{DATA_DIRECTORY, Stop, World};

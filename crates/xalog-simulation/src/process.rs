@@ -1,0 +1,189 @@
+//! One life of the node. Every request that it serves is checked against the model.
+
+use std::{cell::RefCell, fmt, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use tokio::time::{Instant, timeout};
+use xalog_engine::{Engine, Reply};
+use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RecoverResponse, Request, Response};
+
+use crate::{
+    coverage::Coverage,
+    model::{CallId, Model, Phase, abbreviate},
+    requests::*,
+    workload::Workload,
+};
+
+/// Simulated time after which an operation is considered deadlocked.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Ends the work in a process that has crashed or failed. It is not a violation by itself.
+#[derive(Debug)]
+pub struct ProcessStopped;
+
+impl fmt::Display for ProcessStopped {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the process stopped")
+    }
+}
+
+impl std::error::Error for ProcessStopped {}
+
+pub struct Process<'a> {
+    pub engine: Engine,
+    pub scheduler: Arc<SimulatedScheduler>,
+    pub disk: SimulatedDisk,
+    pub model: RefCell<&'a mut Model>,
+    pub(crate) coverage: RefCell<&'a mut Coverage>,
+    /// The disk's crash count when the process started.
+    pub(crate) crash_count: u64,
+    pub(crate) start_time: Instant,
+    pub(crate) is_traced: bool,
+}
+
+/// Tells the model about a request whose future is dropped.
+struct CallGuard<'a, 'b>(&'a Process<'b>, Option<CallId>);
+
+impl Drop for CallGuard<'_, '_> {
+    fn drop(&mut self) {
+        if let Some(call_id) = self.1 {
+            self.0.print_trace(|| format!("call {call_id} dropped"));
+            self.0.coverage.borrow_mut().add_count("reply", "dropped", 1);
+            self.0.model.borrow_mut().abandon_call(call_id);
+        }
+    }
+}
+
+impl Process<'_> {
+    pub(crate) fn print_trace(&self, get_message: impl FnOnce() -> String) {
+        if self.is_traced {
+            let (time_ms, durable_sequence) =
+                (self.start_time.elapsed().as_millis(), self.engine.get_durable_sequence());
+            eprintln!("{time_ms:>6} ms, durable {durable_sequence}: {}", get_message());
+        }
+    }
+
+    /// Fails if `future` deadlocks, or with [`ProcessStopped`] if the process dies first.
+    pub async fn wait_for<T>(&self, name: &str, future: impl Future<Output = T>) -> Result<T> {
+        let result = timeout(DEADLOCK_TIMEOUT, future).await;
+        ensure!(self.disk.get_crash_count() == self.crash_count, ProcessStopped);
+        result.with_context(|| format!("{name} took more than {DEADLOCK_TIMEOUT:?}"))
+    }
+
+    async fn handle_request(&self, request: Request) -> Result<Reply> {
+        self.wait_for("a request", self.engine.handle(request, &Arc::from("simulation"))).await
+    }
+
+    /// Joins all pages into one reply.
+    async fn list_all_pages(&self, mut request: xalog_proto::RecoverRequest) -> Result<Reply> {
+        let mut listing = RecoverResponse::default();
+        loop {
+            let reply = self.handle_request(Request::Recover(request.clone())).await?;
+            let Response::Recover(page) = reply.response else { return Ok(reply) };
+            let count = page.branches.len() + page.heuristic_branches.len();
+            ensure!(
+                request.page_size == 0 || count <= request.page_size as usize,
+                "a page has {count} branches"
+            );
+            listing.branches.extend(page.branches);
+            listing.heuristic_branches.extend(page.heuristic_branches);
+            if page.next_page_token.is_empty() {
+                return Ok(Reply { response: Response::Recover(listing), durable_at: reply.durable_at });
+            }
+            request.page_token = page.next_page_token;
+            self.wait_until_durable(reply.durable_at).await?;
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// Returns the checked reply without waiting until it may be sent.
+    pub async fn submit_request(&self, request: Request) -> Result<Reply> {
+        let call_id = self.model.borrow_mut().start_call(&request);
+        self.print_trace(|| format!("call {call_id}: {}", abbreviate(&request)));
+        let mut guard = CallGuard(self, Some(call_id));
+        let reply = match request {
+            Request::Recover(request) => self.list_all_pages(request).await?,
+            request => self.handle_request(request).await?,
+        };
+        guard.1 = None;
+        self.print_trace(|| {
+            format!("call {call_id} durable at {}: {}", reply.durable_at, abbreviate(&reply.response))
+        });
+        let name =
+            if let Response::Error(error) = &reply.response { error.code().as_str_name() } else { "success" };
+        self.coverage.borrow_mut().add_count("reply", name, 1);
+        self.model.borrow_mut().finish_call(call_id, &reply.response, reply.durable_at)?;
+        Ok(reply)
+    }
+
+    pub async fn wait_until_durable(&self, sequence: u64) -> Result<()> {
+        let result = self.wait_for("a sync", self.engine.wait_until_durable(sequence)).await?;
+        result.map_err(|_| ProcessStopped.into())
+    }
+
+    /// Returns the checked response once a client could have received it.
+    pub async fn send_request(&self, request: Request) -> Result<Response> {
+        let reply = self.submit_request(request).await?;
+        self.wait_until_durable(reply.durable_at).await?;
+        Ok(reply.response)
+    }
+
+    /// Presents the last acknowledged history point, which must never make the store stale.
+    pub async fn check_history_point(&self) -> Result<()> {
+        let known_point = self.model.borrow().get_history_point();
+        let request = Request::GetStoreInfo(GetStoreInfoRequest { known_point, ..Default::default() });
+        if let Response::GetStoreInfo(response) = self.send_request(request).await? {
+            self.model.borrow_mut().set_history_point(response.point);
+        }
+        Ok(())
+    }
+
+    /// Must be the first use of the process: it tells the model what survived the crash.
+    pub(crate) async fn check_recovery(&self) -> Result<()> {
+        let (mut replies, mut durable_at) = (Vec::new(), 0);
+        let branch_indexes = self.model.borrow().list_branches(|_| true);
+        for index in branch_indexes {
+            let request = build_get_branch(self.model.borrow().get_xid(index));
+            let reply = self.handle_request(request).await?;
+            if matches!(&reply.response, Response::Error(error) if error.code() == ErrorCode::Unavailable) {
+                bail!(ProcessStopped);
+            }
+            durable_at = durable_at.max(reply.durable_at);
+            replies.push((index, reply.response));
+        }
+        self.wait_until_durable(durable_at).await?;
+        self.model.borrow_mut().check_recovery(&replies)
+    }
+
+    /// Reads every row that is not locked and lists the in-doubt branches. Changes nothing.
+    pub async fn check_rows(&self, workload: &Workload) -> Result<()> {
+        for key in workload.keys.iter() {
+            self.submit_request(build_read(vec![build_get(key, false)])).await?;
+        }
+        self.send_request(build_recover(0)).await.map(drop)
+    }
+
+    /// Checks the whole state: rows, shared, exclusive and range locks, and the writes of in-doubt
+    /// branches. It decides those branches and uses up the probe XIDs.
+    pub async fn check_state(
+        &self,
+        workload: &Workload,
+        mut choose_commit: impl FnMut() -> bool,
+    ) -> Result<()> {
+        self.check_history_point().await?;
+        self.check_rows(workload).await?;
+        for (key_index, key) in workload.keys.iter().enumerate() {
+            let xid = self.model.borrow().get_xid(workload.get_probe_index(key_index));
+            self.submit_request(build_execute(xid, vec![build_get(key, true)], Completion::Commit)).await?;
+        }
+        let undecided_indexes = self.model.borrow().list_branches(Phase::holds_locks);
+        let decisions: Vec<_> = undecided_indexes
+            .into_iter()
+            .map(|index| build_decision(self.model.borrow().get_xid(index), choose_commit(), None))
+            .collect();
+        try_join_all(decisions.into_iter().map(|request| self.send_request(request))).await?;
+        self.send_request(build_read(vec![build_scan(&[], &[], 0)])).await.map(drop)
+    }
+}

@@ -1,0 +1,66 @@
+//! Constructors for operations and requests.
+
+use xalog_proto::{
+    Add, Check, CommitRequest, Completion, Delete, ExecuteRequest, ForgetRequest, Get, GetBranchRequest,
+    Operation, Put, ReadRequest, RecoverRequest, Request, RollbackRequest, Scan, Xid, operation::Kind,
+};
+
+pub fn build_get(key: &[u8], for_update: bool) -> Operation {
+    Operation { kind: Some(Kind::Get(Get { key: key.into(), for_update })) }
+}
+
+pub fn build_put(key: &[u8], value: &[u8]) -> Operation {
+    Operation { kind: Some(Kind::Put(Put { key: key.into(), value: value.into() })) }
+}
+
+pub fn build_delete(key: &[u8]) -> Operation {
+    Operation { kind: Some(Kind::Delete(Delete { key: key.into() })) }
+}
+
+pub fn build_add(key: &[u8], delta: i64, minimum: Option<i64>) -> Operation {
+    Operation { kind: Some(Kind::Add(Add { key: key.into(), delta, minimum })) }
+}
+
+pub fn build_check(key: &[u8], expected_value: Option<Vec<u8>>) -> Operation {
+    Operation { kind: Some(Kind::Check(Check { key: key.into(), expected_value })) }
+}
+
+pub fn build_scan(start_key: &[u8], end_key: &[u8], limit: u32) -> Operation {
+    Operation { kind: Some(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit })) }
+}
+
+/// Starts a branch that does not wait for locks.
+pub fn build_execute(xid: Xid, operations: Vec<Operation>, completion: Completion) -> Request {
+    Request::Execute(ExecuteRequest {
+        xid: Some(xid),
+        operations,
+        completion: completion.into(),
+        lock_timeout_ms: Some(0),
+        ..Default::default()
+    })
+}
+
+pub fn build_decision(xid: Xid, is_commit: bool, heuristic_reason: Option<String>) -> Request {
+    if is_commit {
+        Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason })
+    } else {
+        Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason })
+    }
+}
+
+/// A read that does not wait for locks.
+pub fn build_read(operations: Vec<Operation>) -> Request {
+    Request::Read(ReadRequest { operations, lock_timeout_ms: Some(0) })
+}
+
+pub fn build_recover(page_size: u32) -> Request {
+    Request::Recover(RecoverRequest { page_size, page_token: Vec::new() })
+}
+
+pub fn build_get_branch(xid: Xid) -> Request {
+    Request::GetBranch(GetBranchRequest { xid: Some(xid) })
+}
+
+pub fn build_forget(xid: Xid) -> Request {
+    Request::Forget(ForgetRequest { xid: Some(xid) })
+}

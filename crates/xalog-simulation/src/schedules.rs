@@ -1,0 +1,257 @@
+//! Crash schedules. One schedule is a history of requests and faults that ends in a crash, followed
+//! by a checked recovery and by a checked rebuild from the log alone.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::Rng;
+use xalog_log::simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind};
+use xalog_proto::ErrorCode;
+
+use crate::{
+    clients::run_clients,
+    inspection::LogContents,
+    workload::choose_one,
+    world::{Stop, World},
+};
+
+const UNLIMITED_CAPACITY: u64 = 1 << 40;
+const RANDOM_PROCESS_COUNT: usize = 12;
+
+/// What happens in the life of one process.
+#[derive(Clone, Debug, Default)]
+struct Plan {
+    action_count: usize,
+    fault: Option<Fault>,
+    /// Another user of the volume leaves only this many bytes free, from before the restart or from
+    /// the middle of the workload, and frees the space some time later.
+    free_bytes: Option<u64>,
+    is_full_at_start: bool,
+    closes_engine: bool,
+}
+
+impl World {
+    fn choose_fault(&mut self, effect: FaultEffect) -> Fault {
+        use IoKind::{Allocate, Create, Remove, Rename, Sync, SyncDirectory, Write};
+        let random = &mut self.random;
+        // A filter makes the operations that are rare as likely to be hit as the common ones.
+        let kind = random.random_bool(0.4).then(|| {
+            choose_one(random, &[Write, Sync, Sync, Allocate, Create, Remove, Rename, SyncDirectory])
+        });
+        let path_substring = choose_one(random, &["", "", "", "head", "sealed", "manifest", "index"]);
+        let max_skip_count =
+            if kind.is_some() || !path_substring.is_empty() { 12 } else { choose_one(random, &[12, 200]) };
+        Fault { effect, kind, path_substring, skip_count: random.random_range(0..max_skip_count) }
+    }
+
+    fn choose_plan(&mut self) -> Plan {
+        let effect = choose_one(
+            &mut self.random,
+            &[None, Some(FaultEffect::Error), Some(FaultEffect::Crash), Some(FaultEffect::Crash)],
+        );
+        let fault = effect.map(|effect| self.choose_fault(effect));
+        let random = &mut self.random;
+        Plan {
+            action_count: choose_one(random, &[0, 5, 20, 50, 50, 120]),
+            fault,
+            free_bytes: random
+                .random_bool(0.12)
+                .then(|| choose_one(random, &[0, 0, 1, 5, 20]) * BLOCK_SIZE as u64),
+            is_full_at_start: random.random(),
+            closes_engine: random.random_bool(0.08),
+        }
+    }
+
+    /// Returns whether the planned fault occurred.
+    fn run_plan(&mut self, plan: &Plan) -> Result<bool> {
+        self.print_trace(format_args!("{plan:?}"));
+        let disk = self.disk.clone();
+        let fill_disk =
+            || plan.free_bytes.inspect(|free_bytes| disk.set_capacity(disk.get_used_bytes() + free_bytes));
+        let tolerated_codes = &mut self.model.tolerated_codes;
+        tolerated_codes.clear();
+        if plan.free_bytes.is_some() {
+            tolerated_codes.extend([ErrorCode::StorageFull, ErrorCode::Overloaded]);
+            self.coverage.add_count("process", "with a full disk", 1);
+        }
+        if let Some(fault) = &plan.fault {
+            tolerated_codes.extend((fault.effect == FaultEffect::Error).then_some(ErrorCode::Unavailable));
+            disk.schedule_fault(fault.clone());
+        }
+        if plan.is_full_at_start {
+            fill_disk();
+        }
+        let (seed, reads_rows): (u64, bool) = (self.random.random(), self.random.random_bool(0.3));
+        let full_duration = Duration::from_millis(choose_one(&mut self.random, &[50, 500, 5_000]));
+        let mut has_started = false;
+        let result = self.try_run_process(async |process, workload| {
+            has_started = true;
+            if reads_rows {
+                process.check_rows(workload).await?;
+            }
+            let vary_capacity = async {
+                if plan.free_bytes.is_some() {
+                    tokio::time::sleep(Duration::from_millis(seed % 100)).await;
+                    fill_disk();
+                    tokio::time::sleep(full_duration).await;
+                    disk.set_capacity(UNLIMITED_CAPACITY);
+                }
+                std::future::pending().await
+            };
+            let work = async {
+                run_clients(process, workload, plan.action_count, seed).await?;
+                if plan.closes_engine {
+                    process.wait_for("closing", process.engine.close()).await?;
+                }
+                Ok(())
+            };
+            tokio::select! { biased; result = vary_capacity => result, result = work => result }
+        })?;
+        disk.set_capacity(UNLIMITED_CAPACITY);
+        self.model.tolerated_codes.clear();
+
+        let faults = disk.take_injected_faults();
+        self.print_trace(format_args!("injected faults: {faults:?}, stop: {:?}", result.as_ref().err()));
+        faults.iter().for_each(|fault| self.coverage.add_fault(fault));
+        self.coverage.add_count(
+            "process",
+            if has_started { "stopped while serving" } else { "stopped during recovery" },
+            1,
+        );
+        match result {
+            Err(Stop::OpenFailed(error)) if error.is_storage_full() && plan.free_bytes.is_some() => {
+                self.coverage.add_count("process", "cannot start on a full disk", 1);
+            }
+            Err(stop) if faults.is_empty() => bail!("the node stopped without a fault: {stop:?}"),
+            _ => {}
+        }
+        Ok(!faults.is_empty())
+    }
+
+    /// The process is already dead. This decides whether the page cache is lost with it.
+    fn choose_power_loss(&mut self) {
+        let loses_power = self.random.random_bool(0.6);
+        self.coverage.add_count("crash", if loses_power { "power loss" } else { "process only" }, 1);
+        if loses_power {
+            self.print_trace(format_args!("power loss"));
+            self.disk.lose_power();
+        }
+    }
+
+    /// Restarts a copy of the disk, and checks its whole state. Then does the same for a copy of the
+    /// recovered disk that has only its log left, which must give exactly the same state.
+    pub fn verify_recovery_and_rebuild(&mut self) -> Result<()> {
+        self.print_trace(format_args!("verifying a copy"));
+        let seed = self.random.random();
+        let mut restarted = self.fork(seed);
+        let mut random = restarted.random.clone();
+        let (disk, model) = restarted
+            .run_process(async |process, workload| {
+                let recovered = (process.disk.fork(random.random()), process.model.borrow().clone());
+                process.check_state(workload, || random.random_bool(0.7)).await.map(|()| recovered)
+            })
+            .context("after a restart")?;
+
+        (restarted.disk, restarted.model) = (disk, model);
+        restarted.disk.lose_power();
+        restarted.delete_derived_state();
+        restarted
+            .run_process(async |process, workload| {
+                process.check_state(workload, || random.random_bool(0.7)).await
+            })
+            .context("after a rebuild")?;
+        let log_contents = LogContents::read_from(&self.disk)?;
+        log_contents.count_changes(&self.log_contents, &mut self.coverage);
+        self.log_contents = log_contents;
+        self.coverage.add_count("total", "crash schedules", 1);
+        self.print_trace(format_args!("the copy is verified"));
+        Ok(())
+    }
+
+    /// A creation that a crash interrupts either has succeeded or can be repeated.
+    fn create_store_with_crash(&mut self) -> Result<()> {
+        let skip_count = self.random.random_range(0..60);
+        self.disk.schedule_fault(Fault::crash_after(skip_count));
+        let result = self.create_store();
+        self.disk.crash_process();
+        ensure!(
+            result.is_ok() == self.disk.take_injected_faults().is_empty(),
+            "create_store returned {result:?}"
+        );
+        self.choose_power_loss();
+        if result.is_err() {
+            let repeated_result = self.create_store();
+            self.run_process(async |_, _| Ok(()))
+                .with_context(|| format!("repeating create_store gave {repeated_result:?}"))?;
+        }
+        Ok(())
+    }
+
+    fn run_random_process(&mut self) -> Result<()> {
+        let plan = self.choose_plan();
+        self.run_plan(&plan)?;
+        self.choose_power_loss();
+        if self.random.random_bool(0.1) {
+            self.delete_derived_state();
+            self.coverage.add_count("process", "starts with a rebuild", 1);
+        }
+        Ok(())
+    }
+
+    /// One history of a dozen processes, each ended by a random fault.
+    pub fn run_random_schedules(&mut self) -> Result<()> {
+        self.create_store_with_crash()?;
+        for index in 0..RANDOM_PROCESS_COUNT {
+            self.run_random_process()
+                .and_then(|()| self.verify_recovery_and_rebuild())
+                .with_context(|| format!("process {index}"))?;
+        }
+        Ok(())
+    }
+
+    /// After a random history, repeats the life of one process, its recovery or rebuild included, with
+    /// a fault at each of its I/O operations in turn. Half are followed by a crash during recovery.
+    pub fn run_exhaustive_schedules(&mut self) -> Result<()> {
+        self.create_store_with_crash()?;
+        for _ in 0..self.random.random_range(0..6) {
+            self.run_random_process()?;
+        }
+        if self.random.random_bool(0.2) {
+            self.delete_derived_state();
+        }
+        self.log_contents = LogContents::read_from(&self.disk)?;
+        let seed = self.random.random();
+        let effect = if self.random.random_bool(0.75) { FaultEffect::Crash } else { FaultEffect::Error };
+        for skip_count in 0.. {
+            let mut world = self.fork(seed);
+            let fault = Fault { effect, ..Fault::crash_after(skip_count) };
+            let plan = Plan { action_count: 30, fault: Some(fault), ..Plan::default() };
+            let mut run_schedule = || -> Result<bool> {
+                let has_fault_occurred = world.run_plan(&plan)?;
+                self.coverage.merge_counts(&world.coverage);
+                world = world.fork(self.random.random());
+                world.choose_power_loss();
+                if world.random.random() {
+                    let fault = Fault::crash_after(world.random.random_range(0..16));
+                    world.run_plan(&Plan { fault: Some(fault), ..Plan::default() })?;
+                    world.choose_power_loss();
+                }
+                world.verify_recovery_and_rebuild()?;
+                self.coverage.merge_counts(&world.coverage);
+                Ok(has_fault_occurred)
+            };
+            if !run_schedule().with_context(|| format!("{effect:?} after {skip_count} operations"))? {
+                break;
+            }
+        }
+        self.coverage.add_count("total", "processes with a fault at every operation", 1);
+        Ok(())
+    }
+
+    /// The schedules of one seed. One seed in 32 is exhaustive, which gives about a third of all schedules.
+    pub fn run_schedules(&mut self, seed: u64) -> Result<()> {
+        self.print_trace(format_args!("{:?}, {:?}", self.options, self.delays));
+        self.coverage.add_count("total", "seeds", 1);
+        if seed % 32 == 31 { self.run_exhaustive_schedules() } else { self.run_random_schedules() }
+    }
+}

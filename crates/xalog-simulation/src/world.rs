@@ -1,0 +1,234 @@
+//! Everything that outlives a process: the disk, the model and the run's configuration.
+
+use std::{cell::RefCell, path::Path, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::{Instant, timeout};
+use xalog_engine::{Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, RecoveryProgress, create_store};
+use xalog_log::{
+    simulated_disk::SimulatedDisk,
+    simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
+};
+
+use crate::{
+    coverage::Coverage,
+    inspection::LogContents,
+    model::Model,
+    panics::catch_task_panics,
+    process::{Process, ProcessStopped},
+    workload::{Workload, choose_one},
+};
+
+pub const DATA_DIRECTORY: &str = "/data";
+
+/// Sizes so small that a few requests roll a segment, cut a checkpoint and compact the index.
+fn choose_options(random: &mut SmallRng) -> EngineOptions {
+    EngineOptions {
+        segment_size: choose_one(random, &[16 << 10, 16 << 10, 32 << 10, 64 << 10]),
+        cache_size: choose_one(random, &[0, 16 << 10, 1 << 20]),
+        checkpoint_log_bytes: choose_one(random, &[8 << 10, 32 << 10, 1 << 20]),
+        checkpoint_memtable_bytes: choose_one(random, &[1 << 10, 8 << 10, 1 << 20]),
+        index_table_size: choose_one(random, &[256, 4 << 10, 1 << 20]),
+        rebuild_memory_bytes: choose_one(random, &[2 << 10, 32 << 10, 1 << 20]),
+        ..EngineOptions::default()
+    }
+}
+
+fn choose_delays(random: &mut SmallRng) -> Delays {
+    Delays {
+        yield_probability: choose_one(random, &[0.0, 0.3, 0.9]),
+        sleep_probability: choose_one(random, &[0.0, 0.05, 0.3, 0.7]),
+        max_sleep_ms: choose_one(random, &[1, 4, 20]),
+    }
+}
+
+/// Why a process did not finish its work.
+#[derive(Debug)]
+pub enum Stop {
+    Crashed,
+    OpenFailed(xalog_engine::StoreError),
+    Failed(Failure),
+}
+
+pub struct World {
+    pub disk: SimulatedDisk,
+    pub model: Model,
+    pub workload: Workload,
+    pub options: EngineOptions,
+    pub delays: Delays,
+    pub random: SmallRng,
+    pub coverage: Coverage,
+    /// Prints every request, reply and fault.
+    pub is_traced: bool,
+    unix_time_offset_ms: i64,
+    /// As of the last verification.
+    pub(crate) log_contents: LogContents,
+}
+
+impl World {
+    /// The disk is empty until [`Self::create_store`].
+    pub fn new(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let workload = Workload::new(random.random());
+        let disk = SimulatedDisk::new(random.random());
+        disk.set_cache_miss_probability(choose_one(&mut random, &[0.0, 0.2, 1.0]));
+        Self {
+            disk,
+            model: Model::new(workload.list_xids()),
+            workload,
+            options: choose_options(&mut random),
+            delays: choose_delays(&mut random),
+            random,
+            coverage: Coverage::default(),
+            is_traced: false,
+            unix_time_offset_ms: 0,
+            log_contents: LogContents::default(),
+        }
+    }
+
+    /// Returns a copy without coverage counts. Copies with the same `seed` behave alike.
+    pub fn fork(&self, seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        Self {
+            disk: self.disk.fork(random.random()),
+            model: self.model.clone(),
+            workload: self.workload.clone(),
+            options: self.options.clone(),
+            random,
+            coverage: Coverage::default(),
+            log_contents: self.log_contents.clone(),
+            ..*self
+        }
+    }
+
+    pub fn print_trace(&self, message: std::fmt::Arguments<'_>) {
+        if self.is_traced {
+            eprintln!("--- {message}");
+        }
+    }
+
+    pub fn create_store(&mut self) -> Result<(), xalog_engine::StoreError> {
+        let runtime = build_runtime();
+        let _context = runtime.enter();
+        let environment = SimulatedScheduler::new(self.random.random()).create_environment(&self.disk);
+        create_store(&environment, Path::new(DATA_DIRECTORY)).map(drop)
+    }
+
+    /// Deletes every file outside the log's directory, which forces a rebuild.
+    pub fn delete_derived_state(&self) {
+        self.print_trace(format_args!("deleting the derived state"));
+        let log_directory = Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME);
+        let paths = self.disk.list_files(DATA_DIRECTORY);
+        paths
+            .iter()
+            .filter(|path| !path.starts_with(&log_directory))
+            .for_each(|path| self.disk.delete_file(path));
+    }
+
+    /// Starts the node, checks what it recovered, runs `work` and kills the process. The outer error
+    /// is a violation; the inner one must be justified by a fault that the caller injected.
+    pub fn try_run_process<T>(
+        &mut self,
+        work: impl AsyncFnOnce(&Process<'_>, &mut Workload) -> Result<T>,
+    ) -> Result<Result<T, Stop>> {
+        self.print_trace(format_args!("starting with {:?}", self.disk.list_files(DATA_DIRECTORY)));
+        // The wall clock usually advances between processes, but may step back.
+        self.unix_time_offset_ms += self.random.random_range(-5_000..60_000);
+        catch_task_panics(|| build_runtime().block_on(self.supervise_process(work)))?
+    }
+
+    /// As [`Self::try_run_process`], for a process that no fault affects.
+    pub fn run_process<T>(
+        &mut self,
+        work: impl AsyncFnOnce(&Process<'_>, &mut Workload) -> Result<T>,
+    ) -> Result<T> {
+        self.try_run_process(work)?.or_else(|stop| bail!("the node stopped without a fault: {stop:?}"))
+    }
+
+    async fn supervise_process<T>(
+        &mut self,
+        work: impl AsyncFnOnce(&Process<'_>, &mut Workload) -> Result<T>,
+    ) -> Result<Result<T, Stop>> {
+        let scheduler = SimulatedScheduler::new(self.random.random());
+        scheduler.set_delays(self.delays);
+        scheduler.adjust_unix_time(self.unix_time_offset_ms);
+        let crash_count = self.disk.get_crash_count();
+        let environment = scheduler.create_environment(&self.disk);
+        let progress = RecoveryProgress::default();
+        let engine =
+            match Engine::open(environment, Path::new(DATA_DIRECTORY), self.options.clone(), &progress) {
+                Ok(engine) => engine,
+                Err(_) if self.disk.get_crash_count() != crash_count => return Ok(Err(Stop::Crashed)),
+                Err(error) => {
+                    self.disk.crash_process();
+                    return Ok(Err(Stop::OpenFailed(error)));
+                }
+            };
+        let process = Process {
+            engine,
+            scheduler,
+            disk: self.disk.clone(),
+            model: RefCell::new(&mut self.model),
+            coverage: RefCell::new(&mut self.coverage),
+            crash_count,
+            start_time: Instant::now(),
+            is_traced: self.is_traced,
+        };
+        let mut work = std::pin::pin!(async {
+            process.check_recovery().await.context("wrong state after a restart")?;
+            work(&process, &mut self.workload).await
+        });
+        let exit_delay = Duration::from_millis(self.random.random_range(0..10));
+        let result = tokio::select! {
+            biased;
+            result = &mut work => result,
+            // A failed node serves requests until its process exits.
+            failure = process.engine.wait_for_failure() => match failure {
+                Failure::Closed => work.as_mut().await,
+                _ => timeout(exit_delay, &mut work).await.unwrap_or_else(|_| Err(ProcessStopped.into())),
+            }
+        };
+        let result = match result {
+            Err(error) if error.is::<ProcessStopped>() && self.disk.get_crash_count() != crash_count => {
+                Err(Stop::Crashed)
+            }
+            Err(error) if error.is::<ProcessStopped>() => {
+                let failure = timeout(Duration::from_secs(1), process.engine.wait_for_failure()).await;
+                Err(Stop::Failed(failure.context("the engine stopped, but reports no failure")?))
+            }
+            Err(error) => {
+                let failure = timeout(Duration::ZERO, process.engine.wait_for_failure()).await.ok();
+                return Err(error.context(format!("engine failure: {failure:?}")));
+            }
+            Ok(value) => Ok(value),
+        };
+        let result = match timeout(Duration::ZERO, process.engine.wait_for_failure()).await {
+            // As the server does. The next start rebuilds the index.
+            Ok(failure @ Failure::IndexDamaged(_)) if self.disk.get_crash_count() == crash_count => {
+                process.engine.close().await;
+                Err(Stop::Failed(failure))
+            }
+            _ => result,
+        };
+        process.model.borrow_mut().acknowledge_replies(process.engine.get_durable_sequence());
+        process.print_trace(|| format!("process ends: {:?}", result.as_ref().err()));
+        for (point, count) in process.scheduler.get_visit_counts() {
+            process.coverage.borrow_mut().add_count("point", point, count);
+        }
+        let status = process.engine.get_status();
+        let counts = [
+            ("checkpoints", status.checkpoint_count),
+            ("cleaned segments", status.cleaned_segment_count),
+            ("lock waits", status.lock_wait_count),
+            ("throttling periods", status.throttle_count),
+            ("rebuilds", status.recovery.was_rebuilt.into()),
+        ];
+        counts
+            .into_iter()
+            .for_each(|(name, count)| process.coverage.borrow_mut().add_count("engine", name, count));
+        // Before the engine and its tasks are dropped, so that no destructor reaches the disk.
+        self.disk.crash_process();
+        Ok(result)
+    }
+}

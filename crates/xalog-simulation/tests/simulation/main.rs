@@ -1,0 +1,6 @@
+mod corruption;
+mod fuzzing;
+mod races;
+mod rebuild;
+mod schedules;
+mod script;

@@ -1,0 +1,64 @@
+//! The quick, fixed set of crash schedules.
+
+use xalog_simulation::{Campaign, DATA_DIRECTORY, World};
+
+#[test]
+fn promises_hold_in_crash_schedules_that_reach_every_path() {
+    let campaign = Campaign {
+        seeds: 0..256,
+        thread_count: 4,
+        max_schedule_count: u64::MAX,
+        max_violation_count: 1,
+        is_traced: false,
+    };
+    let report = campaign.run_seeds(|_| ());
+    if let Some((seed, error)) = report.violations.first() {
+        panic!("repeat with `cargo run -p xalog-simulation -- --trace {seed}`: {error:#}");
+    }
+    #[rustfmt::skip]
+    let required_paths: [(_, &[_]); 7] = [
+        ("log", &["relocated prepares", "prepares with two copies", "dropped tombstones", "dropped decisions", "torn tails"]),
+        ("engine", &["checkpoints", "cleaned segments", "lock waits", "rebuilds"]),
+        ("process", &["stopped during recovery", "with a full disk"]),
+        ("crash", &["power loss", "process only"]),
+        ("crash in", &[
+            "Create head.segment", "Write head.segment", "Sync head.segment", "Rename head.segment", "Remove head.segment",
+            "Write sealed.segment", "Sync sealed.segment", "Remove sealed.segment", "Rename manifest", "SyncDirectory log",
+            "Write table", "Sync table", "Remove table", "Rename checkpoint", "SyncDirectory index",
+        ]),
+        ("error in", &["Write head.segment", "Sync head.segment", "Sync sealed.segment", "Sync table", "Sync manifest.tmp"]),
+        ("reply", &[
+            "dropped", "ERROR_CODE_LOCK_CONFLICT", "ERROR_CODE_STORAGE_FULL", "ERROR_CODE_CONDITION_FAILED",
+            "ERROR_CODE_UNKNOWN_XID", "ERROR_CODE_DUPLICATE_XID", "ERROR_CODE_ALREADY_DECIDED", "ERROR_CODE_INVALID_STATE",
+            "ERROR_CODE_OUTCOME_RELEASED",
+        ]),
+    ];
+    for (category, names) in required_paths {
+        for name in names {
+            assert!(
+                report.coverage.get_count(category, name) > 0,
+                "no run reached {category}: {name}\n{}",
+                report.coverage
+            );
+        }
+    }
+}
+
+#[test]
+fn seed_determines_every_count_and_every_byte_on_disk() {
+    let run_seed = |seed| {
+        let mut world = World::new(seed);
+        world.run_random_schedules().unwrap();
+        let files: Vec<_> = world
+            .disk
+            .list_files(DATA_DIRECTORY)
+            .into_iter()
+            .map(|path| (world.disk.read_file(&path), path))
+            .collect();
+        (world.coverage, files)
+    };
+    for seed in 0..20 {
+        let on_other_thread = std::thread::spawn(move || run_seed(seed));
+        assert!(run_seed(seed) == on_other_thread.join().unwrap(), "seed {seed} is not deterministic");
+    }
+}

@@ -253,3 +253,6 @@ pub(crate) struct Table {
     /// Whether the file has entries below `first_key`.
     pub is_trimmed: bool,
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,4 +1,9 @@
 //! Tests of the public API on a simulated disk.
 
+mod builder;
+mod compaction;
+mod concurrency;
+mod faults;
 mod model;
+mod reads;
 mod support;

@@ -38,3 +38,32 @@ pub fn is_live(entry: &Entry) -> bool {
 pub fn scan_all(index: &Index) -> Result<Model, IndexError> {
     Ok(index.scan(&[], END_KEY, usize::MAX, ReadMode::Blocking)?.entries.into_iter().collect())
 }
+
+pub fn get_small_options() -> IndexOptions {
+    IndexOptions { cache_size: 1 << 20, table_size: 16 << 10, block_size: 256, ..IndexOptions::default() }
+}
+
+pub fn create_index(options: &IndexOptions) -> (SimulatedDisk, Index) {
+    let disk = SimulatedDisk::new(1);
+    let index = try_open_index(&disk, options, &IndexState::default()).unwrap();
+    (disk, index)
+}
+
+pub fn create_key(number: u64) -> Key {
+    Key::from_parts(&[b"\x01row", &number.to_be_bytes()])
+}
+
+pub fn insert_entries(index: &Index, numbers: impl Iterator<Item = u64>, create_entry: fn(u64) -> Entry) {
+    numbers.for_each(|number| index.insert(create_key(number), create_entry(number)));
+}
+
+pub fn flush_memtable(index: &Index) {
+    index.freeze();
+    index.flush(&|_, _| false).unwrap();
+}
+
+pub fn flush_and_compact(index: &Index) {
+    flush_memtable(index);
+    while index.compact(&|_, _| false).unwrap() {}
+    index.delete_obsolete_tables().unwrap();
+}

@@ -1,0 +1,86 @@
+//! What reads cost, and when they block.
+
+use xalog_index::{IndexError, IndexOptions};
+use xalog_log::{
+    file_system::ReadMode::{Blocking, CachedOnly},
+    simulated_disk::IoKind,
+};
+
+use crate::support::*;
+
+#[test]
+fn open_reads_nothing_and_a_cold_lookup_reads_three_blocks() {
+    let options = get_small_options();
+    let (disk, index) = create_index(&options);
+    insert_entries(&index, (0..20_000).map(|number| number * 2), create_location);
+    flush_memtable(&index);
+    let read_count = disk.get_operation_count(Some(IoKind::Read));
+    let index = try_open_index(&disk, &options, &index.pin_state().get_state()).unwrap();
+    assert!(matches!(index.get(&create_key(500), CachedOnly), Err(IndexError::WouldBlock)));
+    assert_eq!(index.get(&create_key(40_000), CachedOnly).unwrap(), None);
+    assert_eq!(disk.get_operation_count(Some(IoKind::Read)), read_count);
+
+    assert_eq!(index.get(&create_key(500), Blocking).unwrap(), Some(create_location(500)));
+    assert_eq!(index.get(&create_key(500), CachedOnly).unwrap(), Some(create_location(500)));
+    assert_eq!(disk.get_operation_count(Some(IoKind::Read)), read_count + 3);
+}
+
+#[test]
+fn filters_exclude_99_percent_of_absent_keys() {
+    let (_, index) = create_index(&IndexOptions { cache_size: 0, ..IndexOptions::default() });
+    insert_entries(&index, (0..20_000).map(|number| number * 2), create_location);
+    flush_memtable(&index);
+    let read_count = index.get_statistics().block_read_count;
+    for number in 0..10_000 {
+        assert_eq!(index.get(&create_key(number * 2 + 1), Blocking).unwrap(), None);
+    }
+    // Without a cache, each lookup reads the root and a partition.
+    assert!(index.get_statistics().block_read_count - read_count - 20_000 < 100);
+}
+
+#[test]
+fn get_since_reads_no_older_run() {
+    let (_, index) = create_index(&IndexOptions { cache_size: 0, ..get_small_options() });
+    insert_entries(&index, 0..100, create_outcome);
+    flush_memtable(&index);
+    let (generation, read_count) = (index.get_generation(), index.get_statistics().block_read_count);
+    assert_eq!(index.get_since(&create_key(5), generation, Blocking).unwrap(), None);
+    assert_eq!(index.get_statistics().block_read_count, read_count);
+}
+
+#[test]
+fn replace_fails_after_a_newer_tombstone_was_dropped() {
+    let (_, index) = create_index(&get_small_options());
+    insert_entries(&index, 0..1, create_location);
+    flush_memtable(&index);
+    let generation = index.get_generation();
+    insert_entries(&index, 0..1, create_tombstone);
+    flush_and_compact(&index);
+    assert_eq!(index.get_statistics().entry_count, 0);
+    assert!(
+        !index.replace_if_equal(&create_key(0), create_location(0), create_location(9), generation).unwrap()
+    );
+    assert_eq!(index.get(&create_key(0), Blocking).unwrap(), None);
+}
+
+#[test]
+fn repeated_scans_skip_a_deleted_range_until_a_key_is_inserted_into_it() {
+    // The second queue has a stalled first entry.
+    for first_deleted_number in [0, 1] {
+        let (_, index) = create_index(&get_small_options());
+        insert_entries(&index, 0..10_001, create_location);
+        flush_memtable(&index);
+        insert_entries(&index, first_deleted_number..10_000, create_tombstone);
+        let scan_last_version = |mode| {
+            let page = index.scan(&[], END_KEY, first_deleted_number as usize + 1, mode)?;
+            Ok::<_, IndexError>(page.entries.last().unwrap().1.version)
+        };
+        assert!(matches!(scan_last_version(CachedOnly), Err(IndexError::WouldBlock)));
+        for mode in [Blocking, Blocking, CachedOnly] {
+            assert_eq!(scan_last_version(mode).unwrap(), 10_000);
+        }
+        assert!(index.scan(&create_key(1), &create_key(10_000), 1, CachedOnly).unwrap().max_version >= 9999);
+        insert_entries(&index, 7000..7001, create_location);
+        assert_eq!(scan_last_version(CachedOnly).unwrap(), 7000);
+    }
+}

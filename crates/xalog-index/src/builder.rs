@@ -35,7 +35,11 @@ impl IndexBuilder {
         options: IndexOptions,
         memory_limit: usize,
     ) -> Result<Self, IndexError> {
-        let storage = Storage::new(file_system, directory, IndexOptions { cache_size: 0, ..options });
+        let storage = Storage::new(
+            file_system,
+            directory,
+            IndexOptions { cache_size: 0, sync_interval: u64::MAX, ..options },
+        );
         for number in storage.list_tables()? {
             storage.remove_table(number)?;
         }

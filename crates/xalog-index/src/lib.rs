@@ -53,6 +53,8 @@ pub struct IndexOptions {
     pub table_size: u64,
     /// Target bytes per data block.
     pub block_size: usize,
+    /// A table is synced after this many bytes, so that no single sync occupies the device for long.
+    pub sync_interval: u64,
     /// Limit on cached file handles.
     pub max_open_files: usize,
 }
@@ -64,6 +66,7 @@ impl Default for IndexOptions {
             row_cache_percent: 40,
             table_size: 64 << 20,
             block_size: 2048,
+            sync_interval: 2 << 20,
             max_open_files: 256,
         }
     }

@@ -13,8 +13,9 @@ const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 /// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
 const CHUNK_BITS: u32 = 15;
 const MIN_CHUNK_SIZE: usize = 128;
-/// Up to this many new keys are added to the sorted order by insertion rather than by a merge.
-const MAX_INSERTION_SORT_COUNT: usize = 64;
+/// A scan adds at most this many keys to a shard's sorted order and filters the other new ones, so
+/// that an occasional scan does not sort a whole shard while it holds the lock.
+const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
 
 pub(crate) fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
@@ -123,7 +124,7 @@ impl Shard {
         std::iter::successors(first_offset, get_next_offset)
     }
 
-    /// Appends up to `limit` entries of `start..end`. Returns the next key of that range, if any.
+    /// Appends the first `limit` entries of `start..end` in any order. Returns the next key, if any.
     pub fn copy_range(
         &self,
         start: &[u8],
@@ -131,34 +132,34 @@ impl Shard {
         limit: usize,
         output: &mut Vec<(Key, Entry)>,
     ) -> Option<Key> {
-        let mut order = self.order.lock();
-        let SortedOrder { offsets, newest_offset } = &mut *order;
         let get_key = |offset: &u32| self.get_key(*offset as usize);
-        let new_offsets = self
-            .list_offsets(*newest_offset)
-            .inspect(|offset| *newest_offset = Some(*offset))
-            .map(|offset| offset as u32);
-        if self.buckets.len() - offsets.len() <= MAX_INSERTION_SORT_COUNT {
-            for offset in new_offsets {
-                offsets.insert(
-                    offsets.partition_point(|other| compare_keys(get_key(other), get_key(&offset)).is_lt()),
-                    offset,
-                );
-            }
-        } else {
-            offsets.extend(new_offsets);
-            offsets.sort_by(|left, right| compare_keys(get_key(left), get_key(right)));
-        }
+        let compare = |left: &u32, right: &u32| compare_keys(get_key(left), get_key(right));
+        let is_before = |offset: &u32, bound: &[u8]| compare_keys(get_key(offset), bound).is_lt();
 
-        let first_index = offsets.partition_point(|offset| compare_keys(get_key(offset), start).is_lt());
-        let mut range = offsets[first_index..].iter().take_while(|offset| get_key(offset) < end);
+        let mut order = self.order.lock();
+        let mut unsorted_offsets = self.list_offsets(order.newest_offset).map(|offset| offset as u32);
+        for offset in unsorted_offsets.by_ref().take(MAX_SORTED_COUNT_PER_SCAN) {
+            let index = order.offsets.partition_point(|other| compare(other, &offset).is_lt());
+            order.offsets.insert(index, offset);
+            order.newest_offset = Some(offset as usize);
+        }
+        let first_index = order.offsets.partition_point(|offset| is_before(offset, start));
+        let sorted_offsets = order.offsets[first_index..].iter().copied();
+        let mut offsets: Vec<u32> =
+            sorted_offsets.take(limit + 1).take_while(|offset| is_before(offset, end)).collect();
+        drop(order);
+
+        let end = offsets.get(limit).map_or(end, get_key);
+        offsets.extend(unsorted_offsets.filter(|offset| is_before(offset, end) && !is_before(offset, start)));
+        let next_key =
+            (offsets.len() > limit).then(|| get_key(offsets.select_nth_unstable_by(limit, compare).1).into());
         output.extend(
-            range
-                .by_ref()
+            offsets
+                .iter()
                 .take(limit)
                 .map(|offset| (get_key(offset).into(), self.get_entry(*offset as usize))),
         );
-        range.next().map(|offset| get_key(offset).into())
+        next_key
     }
 }
 

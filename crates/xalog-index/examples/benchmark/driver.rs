@@ -6,6 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use hdrhistogram::Histogram;
+use xalog_log::file_system::File;
+
 use crate::{process::get_thread_cpu_seconds, subject::Subject};
 
 const CHECKPOINT_INSERT_COUNT: u64 = 200_000;
@@ -96,5 +99,24 @@ pub fn run_workers<T: Send>(
             flush_cpu_seconds: checkpointer.join().unwrap(),
             compaction_cpu_seconds: compactors.into_iter().map(|compactor| compactor.join().unwrap()).sum(),
         }
+    })
+}
+
+/// Runs `work` beside a thread that overwrites and syncs one block each millisecond, as a log would.
+pub fn measure_log_syncs<T: Send>(work: impl FnOnce() -> T + Send) -> (T, Histogram<u64>) {
+    let file = tempfile::tempfile().unwrap();
+    let mut histogram = Histogram::new(2).unwrap();
+    thread::scope(|scope| {
+        let worker = scope.spawn(work);
+        while !worker.is_finished() {
+            let start = Instant::now();
+            file.write_at(&[1; 4096], 0).and_then(|()| file.sync()).unwrap();
+            // A stall also delays the writes that were due during it.
+            histogram
+                .record_correct(start.elapsed().as_nanos() as u64, POLL_INTERVAL.as_nanos() as u64)
+                .unwrap();
+            thread::sleep(POLL_INTERVAL);
+        }
+        (worker.join().unwrap(), histogram)
     })
 }

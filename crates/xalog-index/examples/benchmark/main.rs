@@ -20,7 +20,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{Entry, IndexOptions, Value};
 
 use crate::{
-    driver::run_workers,
+    driver::{measure_log_syncs, run_workers},
     lsm_tree_subject::LsmTree,
     process::{evict_files, get_io_counter, get_memory_mib},
     subject::{RELEASE_TIME, Subject, XalogIndex},
@@ -66,6 +66,8 @@ struct Arguments {
     table_size: u64,
     #[arg(long, default_value_t = IndexOptions::default().row_cache_percent)]
     row_cache_percent: u8,
+    #[arg(long, default_value_t = IndexOptions::default().sync_interval)]
+    sync_interval: u64,
     /// The directory in which the second process reopens the index.
     #[arg(long, hide = true)]
     reopen: Option<PathBuf>,
@@ -103,11 +105,17 @@ fn record_latency<T>(histogram: &mut Histogram<u64>, operation: impl FnOnce() ->
     result
 }
 
+fn print_latencies(name: &str, histogram: &Histogram<u64>) {
+    let [median, tail] = [0.5, 0.999].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
+    println!("  {name}: mean {:.2} p50 {median:.2} p99.9 {tail:.0} us", histogram.mean() / 1e3);
+}
+
 impl Arguments {
     fn open_subject(&self, directory: &Path) -> Box<dyn Subject> {
         let options = IndexOptions {
             table_size: self.table_size,
             row_cache_percent: self.row_cache_percent,
+            sync_interval: self.sync_interval,
             ..IndexOptions::default()
         };
         match self.implementation {
@@ -201,9 +209,7 @@ impl Arguments {
         for (index, name) in ["hot get", "new row get", "XID get", "insert"].into_iter().enumerate() {
             let histogram: Histogram<u64> =
                 report.results.iter().map(|(_, latencies)| latencies[index].clone()).sum();
-            let [median, tail] =
-                [0.5, 0.999].map(|quantile| histogram.value_at_quantile(quantile) as f64 / 1e3);
-            println!("  {name}: mean {:.2} p50 {median:.2} p99.9 {tail:.1} us", histogram.mean() / 1e3);
+            print_latencies(name, &histogram);
         }
         report.results.into_iter().map(|(versions, _)| versions).collect()
     }
@@ -272,7 +278,9 @@ impl Arguments {
         let insert_time = time_operations(200_000, |number| {
             subject.insert(&self.get_row_key(scatter(number) % self.key_count), create_location(number));
         });
-        println!("replay: {insert_time:.2} us per insert");
+        let scan_time =
+            time_operations(1, |_| assert!(subject.count_range(&self.get_row_key(0), &[1], 20) > 0));
+        println!("replay: {insert_time:.2} us per insert, first scan {:.1} ms", scan_time / 1e3);
     }
 }
 
@@ -288,7 +296,8 @@ fn main() {
     let directory = tempfile::tempdir().unwrap();
     let subject = arguments.open_subject(directory.path());
     arguments.load_rows(&*subject);
-    let versions = arguments.run_branches(&*subject);
+    let (versions, sync_latencies) = measure_log_syncs(|| arguments.run_branches(&*subject));
+    print_latencies("log sync", &sync_latencies);
     arguments.time_cached_reads(&*subject, &versions);
     arguments.time_queue(&*subject);
     subject.write_checkpoint();

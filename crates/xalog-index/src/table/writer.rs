@@ -31,6 +31,7 @@ struct TableWriter {
     /// The bytes that follow the first `written_length`.
     buffer: Vec<u8>,
     written_length: u64,
+    synced_length: u64,
     first_key: Key,
     last_key: Vec<u8>,
     block: BlockBuilder,
@@ -54,6 +55,7 @@ impl TableWriter {
             file: file.map_err(|error| storage.report_io_error(number, error))?,
             buffer: Vec::new(),
             written_length: 0,
+            synced_length: 0,
             first_key: first_key.into(),
             last_key: first_key.into(),
             block: BlockBuilder::default(),
@@ -102,6 +104,9 @@ impl TableWriter {
             }
             if self.buffer.len() >= WRITE_SIZE {
                 self.write_buffer(storage)?;
+                if self.written_length - self.synced_length >= storage.options.sync_interval {
+                    self.sync_file(storage)?;
+                }
             }
         }
         Ok(())
@@ -160,6 +165,11 @@ impl TableWriter {
         Ok(())
     }
 
+    fn sync_file(&mut self, storage: &Storage) -> Result<(), IndexError> {
+        self.synced_length = self.written_length;
+        self.file.sync().map_err(|error| storage.report_io_error(self.number, error))
+    }
+
     fn finish(mut self, storage: &Storage) -> Result<Table, IndexError> {
         if !self.block.is_empty() {
             self.finish_block();
@@ -174,7 +184,7 @@ impl TableWriter {
             samples,
         });
         self.write_buffer(storage)?;
-        self.file.sync().map_err(|error| storage.report_io_error(self.number, error))?;
+        self.sync_file(storage)?;
         let Self { number, entry_count, tombstone_count, outcome_count, .. } = self;
         Ok(Table {
             file: TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count }),

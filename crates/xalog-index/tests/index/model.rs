@@ -59,6 +59,7 @@ impl Simulation {
             table_size: [1, 300, 2000, 1 << 20][random.random_range(0..4)],
             block_size: [1, 40, 500][random.random_range(0..3)],
             max_open_files: [1, 8, 256][random.random_range(0..3)],
+            ..IndexOptions::default()
         };
         let index = try_open_index(&disk, &options, &IndexState::default()).unwrap();
         Self {

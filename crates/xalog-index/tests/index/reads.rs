@@ -84,3 +84,13 @@ fn repeated_scans_skip_a_deleted_range_until_a_key_is_inserted_into_it() {
         assert_eq!(scan_last_version(CachedOnly).unwrap(), 7000);
     }
 }
+
+#[test]
+fn scan_is_exact_while_a_large_memtable_is_partly_sorted() {
+    let (_, index) = create_index(&get_small_options());
+    insert_entries(&index, (0..30_000).map(|number| number * 7919 % 30_000), create_location);
+    for (start, limit) in [(29_990, 20), (5, 1), (100, 300), (0, 30_000), (77, 77)] {
+        let page = index.scan(&create_key(start), END_KEY, limit as usize, CachedOnly).unwrap();
+        assert!(page.entries.iter().map(|(_, entry)| entry.version).eq(start..(start + limit).min(30_000)));
+    }
+}

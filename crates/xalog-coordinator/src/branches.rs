@@ -14,6 +14,7 @@ use crate::{
     coordinator::Shared,
     decision::build_decision_request,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
+    key_order::KeyOrder,
     key_queue::KeyClaims,
     store::{Store, Stream},
 };
@@ -35,7 +36,8 @@ pub type BranchResults = Vec<Vec<OperationResult>>;
 pub enum LockPolicy {
     /// All nodes at once. Fastest without contention; needs a short timeout with it.
     Parallel { lock_timeout: Duration },
-    /// One node after another, in store ID order. Such calls cannot deadlock across nodes.
+    /// One node after another in store ID order, and each node's keys in ascending order unless the
+    /// branch scans. Such calls cannot deadlock with each other.
     Ordered { lock_timeout: Duration },
 }
 
@@ -69,6 +71,7 @@ struct PendingRequest {
     handle_index: usize,
     /// Where the operations' results go.
     result_index: Option<usize>,
+    key_order: KeyOrder,
     response: ResponseFuture<Response>,
 }
 
@@ -177,17 +180,6 @@ impl BranchSet {
         encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
     }
 
-    fn send_request(
-        &mut self,
-        handle_index: usize,
-        result_index: Option<usize>,
-        request: Request,
-    ) -> PendingRequest {
-        self.handles[handle_index].status = BranchStatus::Open;
-        let response = self.get_stream(handle_index).client.send_request(request);
-        PendingRequest { handle_index, result_index, response }
-    }
-
     /// Runs `branches`. A `completion` applies to every branch of the transaction.
     pub async fn execute_branches(
         &mut self,
@@ -210,11 +202,14 @@ impl BranchSet {
         };
         let mut send_execute =
             |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
-                let operations = result_index.map(|index| std::mem::take(&mut branches[index].operations));
+                let mut operations =
+                    result_index.map_or(Vec::new(), |index| std::mem::take(&mut branches[index].operations));
+                let key_order =
+                    if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
                 let request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
-                    operations: operations.unwrap_or_default(),
+                    operations,
                     completion: i32::from(completion),
                     lock_timeout_ms: Some(convert_to_milliseconds(lock_timeout)),
                     branch_timeout_ms: options.branch_timeout.map(convert_to_milliseconds),
@@ -224,7 +219,9 @@ impl BranchSet {
                         Vec::new()
                     },
                 };
-                this.send_request(handle_index, result_index, Request::Execute(request))
+                this.handles[handle_index].status = BranchStatus::Open;
+                let response = this.get_stream(handle_index).client.send_request(Request::Execute(request));
+                PendingRequest { handle_index, result_index, key_order, response }
             };
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
@@ -261,7 +258,7 @@ impl BranchSet {
                 coordinator_context: self.build_context(),
             };
             let response = self.get_stream(handle_index).client.send_request(Request::Prepare(request));
-            PendingRequest { handle_index, result_index: None, response }
+            PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default(), response }
         };
         let requests = (0..self.handles.len()).map(send_prepare).collect();
         self.collect_responses(requests, &mut []).await
@@ -290,6 +287,7 @@ impl BranchSet {
                     handle.token = response.branch_token;
                     if let Some(result_index) = request.result_index {
                         results[result_index] = response.results;
+                        request.key_order.restore_results(&mut results[result_index]);
                     }
                 }
                 Ok(Response::Prepare(response)) if response.state() == BranchState::Prepared => {}
@@ -297,9 +295,13 @@ impl BranchSet {
                     handle.status = BranchStatus::Finished;
                 }
                 response => {
-                    let source = response.err().unwrap_or_else(create_unexpected_response_error);
-                    if source.get_node_error().is_some_and(|error| error.state() == BranchState::RolledBack) {
-                        handle.status = BranchStatus::Finished;
+                    let mut source = response.err().unwrap_or_else(create_unexpected_response_error);
+                    if let ClientError::Node(error) = &mut source {
+                        error.operation_index =
+                            error.operation_index.map(|index| request.key_order.restore_index(index));
+                        if error.state() == BranchState::RolledBack {
+                            handle.status = BranchStatus::Finished;
+                        }
                     }
                     return Err(TransactionError::Node { node_index: handle.node_index, source });
                 }

@@ -25,6 +25,7 @@ mod decision_log;
 mod error;
 mod id;
 mod inquiry;
+mod key_order;
 mod key_queue;
 mod maintenance;
 mod node;

@@ -8,7 +8,8 @@ use crate::cluster::*;
 const BOOKING_COUNT: i64 = 25;
 const WORKER_COUNT: usize = 8;
 
-/// Workers add to one key on each of three nodes, which they list in different orders. Returns the retry count.
+/// Workers add to two keys on each of three nodes, and list both in different orders.
+/// Returns the retry count.
 async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<LockPolicy>) -> u32 {
     let workers = (0..WORKER_COUNT).map(|worker| {
         let coordinator = coordinators[worker % coordinators.len()].clone();
@@ -17,7 +18,9 @@ async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<L
             for round in 0..BOOKING_COUNT {
                 let booking = coordinator.run_with_retries(|mut transaction| async move {
                     policy.into_iter().for_each(|policy| transaction.set_lock_policy(policy));
-                    let operations = vec![operation::add("hot", 1, None)];
+                    let mut operations =
+                        vec![operation::add("hot", 1, None), operation::add("warm", 1, None)];
+                    operations.rotate_left(worker / 2 % 2);
                     let branches = (0..3).map(|index| Branch {
                         node_index: (index + worker) % 3,
                         operations: operations.clone(),
@@ -89,4 +92,25 @@ async fn key_of_a_stalled_transaction_gives_a_retryable_conflict_and_blocks_no_o
     commit_puts(&coordinator, [0], "k").await;
     drop(stalled);
     commit_puts(&coordinator, 0..2, "k").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ordered_call_reports_results_and_errors_in_the_callers_order() {
+    let cluster = Cluster::start(1).await;
+    let coordinator = cluster.open_coordinator().await;
+    let mut transaction = coordinator.begin();
+    transaction.set_lock_policy(LockPolicy::Ordered { lock_timeout: TIMEOUT });
+    let additions = [("c", 1), ("a", 2), ("d", 3), ("c", 4), ("b", 6), ("a", 7)];
+    let results =
+        transaction.execute(0, additions.map(|(key, delta)| operation::add(key, delta, None)).into()).await;
+    let sums: Vec<_> = results.unwrap().into_iter().map(|result| result.value.unwrap()).collect();
+    assert_eq!(sums, [1, 2, 3, 5, 6, 9].map(i64::to_be_bytes));
+
+    let operations = vec![operation::put("z", ""), operation::scan("x", "", 0), operation::put("y", "")];
+    assert_eq!(transaction.execute(0, operations).await.unwrap()[1].rows.len(), 1);
+
+    let error =
+        transaction.execute(0, vec![operation::check("d", None), operation::get("a")]).await.unwrap_err();
+    let TransactionError::Node { source, .. } = error else { panic!("{error}") };
+    assert_eq!(source.get_node_error().unwrap().operation_index, Some(0));
 }

@@ -47,6 +47,7 @@ pub struct Runner<'a> {
     pub owner: &'a BranchId,
     workspace: &'a Mutex<Workspace>,
     lock_timeout: Duration,
+    pub priority: Option<u64>,
     /// Set at the first wait: the timeout covers all waits of the request together.
     lock_deadline: Option<Instant>,
     /// The newest record whose effect the results reveal.
@@ -69,6 +70,7 @@ impl<'a> Runner<'a> {
             owner,
             workspace,
             lock_timeout,
+            priority: None,
             lock_deadline: None,
             durable_at: 0,
             response_bytes: 0,
@@ -265,7 +267,7 @@ impl<'a> Runner<'a> {
                 None => self.charge_lock(&mut workspace, user_key.len())?,
             }
             workspace.keys.entry(key.clone()).or_default().mode = mode;
-            self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
+            self.node.locks.acquire_key_with_priority(&key, self.owner, mode, self.may_wait(), self.priority)
         };
         self.wait_for_lock(&key, acquisition).await?;
         Ok(key)

@@ -110,7 +110,6 @@ impl Branch {
             completion: completion.into(),
             lock_timeout_ms: self.lock_timeout_ms,
             branch_timeout_ms: self.branch_timeout_ms,
-            priority: None,
             coordinator_context,
         };
         let response = self.client.execute(request).await?;

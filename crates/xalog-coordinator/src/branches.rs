@@ -13,7 +13,6 @@ use crate::{
     Coordinator, Decision, TransactionError,
     coordinator::Shared,
     decision::build_decision_request,
-    experiment::{POLICY, Policy},
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
     key_order::KeyOrder,
     key_queue::KeyClaims,
@@ -191,16 +190,13 @@ impl BranchSet {
         let is_first_call = self.handles.is_empty();
         let handle_indexes = self.add_participants(&branches).await?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
-        if is_first_call && options.lock_policy.is_none() && *POLICY == Policy::KeyQueues {
+        if is_first_call && options.lock_policy.is_none() {
             self.claim_keys(&branches, options.priority).await?;
         }
         let defaults = &self.coordinator.get_shared().options;
         let (is_ordered, lock_timeout) = match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
-            None if *POLICY == Policy::Timeout => (false, defaults.parallel_lock_timeout),
-            None if *POLICY == Policy::Ordered => (true, defaults.lock_timeout),
-            None if *POLICY == Policy::WaitDie => (false, defaults.lock_timeout),
             None if options.is_contended || self.handles.len() == 1 => (true, defaults.lock_timeout),
             None => (false, defaults.parallel_lock_timeout),
         };
@@ -215,7 +211,6 @@ impl BranchSet {
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
                     operations,
                     completion: i32::from(completion),
-                    priority: (*POLICY == Policy::WaitDie).then_some(options.priority),
                     lock_timeout_ms: Some(convert_to_milliseconds(lock_timeout)),
                     branch_timeout_ms: options.branch_timeout.map(convert_to_milliseconds),
                     coordinator_context: if completion == Completion::Prepare {

@@ -22,6 +22,8 @@ use crate::{Branch, StoreKey};
 const SHARD_COUNT: u64 = 256;
 /// A call with more operations is a bulk load, whose keys would cost more to track than they save.
 const MAX_OPERATION_COUNT: usize = 256;
+/// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
+const MAX_YIELDING_WAIT_COUNT: u32 = 16;
 
 /// Hashes of (store, key), sorted and distinct.
 pub(crate) type KeyHashes = SmallVec<[u64; 12]>;
@@ -158,8 +160,7 @@ impl KeyQueues {
         while let Some((awaited_hash, grant)) = &mut claims.awaited {
             wait_count += 1;
             // Only keys below the awaited one are ever kept, so the waits cannot form a cycle.
-            let kept_bound =
-                if wait_count > *crate::experiment::MAX_YIELDING_WAIT_COUNT { *awaited_hash } else { 0 };
+            let kept_bound = if wait_count > MAX_YIELDING_WAIT_COUNT { *awaited_hash } else { 0 };
             claims.claimed.retain(|&mut hash| {
                 if hash >= kept_bound {
                     self.release_key(hash);
@@ -229,7 +230,7 @@ mod tests {
         );
         assert!(!queues.try_claim_keys(&mut waiter, &[0, 1], 1));
         let mut claim = pin!(queues.claim_keys(&mut waiter, &[0, 1], 1));
-        let is_claimed = (0..4 * u64::from(*crate::experiment::MAX_YIELDING_WAIT_COUNT)).any(|step| {
+        let is_claimed = (0..4 * u64::from(MAX_YIELDING_WAIT_COUNT)).any(|step| {
             let holder = &mut holders[step as usize % 2];
             queues.release_keys(holder);
             let is_claimed = claim.as_mut().now_or_never().is_some();

@@ -23,7 +23,6 @@ mod coordinator;
 mod decision;
 mod decision_log;
 mod error;
-mod experiment;
 mod id;
 mod inquiry;
 mod key_order;

@@ -49,9 +49,7 @@ impl Default for CoordinatorOptions {
             recovery_interval: Duration::from_secs(5),
             release_interval: Some(Duration::from_millis(200)),
             lock_timeout: Duration::from_secs(1),
-            parallel_lock_timeout: Duration::from_millis(
-                crate::experiment::read_variable("XALOG_PARALLEL_TIMEOUT_MS").unwrap_or(5),
-            ),
+            parallel_lock_timeout: Duration::from_millis(5),
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,
             tls: None,

@@ -72,7 +72,6 @@ impl Node {
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
         let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms);
-        runner.priority = request.priority;
         let results = runner.run_operations(request.operations).await;
         self.environment.yield_at("execute.before_completion").await;
         guard.0 = None;

@@ -47,7 +47,6 @@ pub struct Runner<'a> {
     pub owner: &'a BranchId,
     workspace: &'a Mutex<Workspace>,
     lock_timeout: Duration,
-    pub priority: Option<u64>,
     /// Set at the first wait: the timeout covers all waits of the request together.
     lock_deadline: Option<Instant>,
     /// The newest record whose effect the results reveal.
@@ -70,7 +69,6 @@ impl<'a> Runner<'a> {
             owner,
             workspace,
             lock_timeout,
-            priority: None,
             lock_deadline: None,
             durable_at: 0,
             response_bytes: 0,
@@ -267,7 +265,7 @@ impl<'a> Runner<'a> {
                 None => self.charge_lock(&mut workspace, user_key.len())?,
             }
             workspace.keys.entry(key.clone()).or_default().mode = mode;
-            self.node.locks.acquire_key_with_priority(&key, self.owner, mode, self.may_wait(), self.priority)
+            self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
         };
         self.wait_for_lock(&key, acquisition).await?;
         Ok(key)

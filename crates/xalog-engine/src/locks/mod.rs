@@ -47,7 +47,6 @@ struct Waiter {
     mode: LockMode,
     /// The owner already has a shared lock on the key, so it waits at the front.
     is_upgrade: bool,
-    priority: Option<u64>,
     grant: oneshot::Sender<Fence>,
 }
 
@@ -55,8 +54,6 @@ struct Waiter {
 struct KeyLock {
     mode: LockMode,
     holders: SmallVec<[BranchId; 1]>,
-    /// Of the latest holder.
-    priority: Option<u64>,
     waiters: VecDeque<Waiter>,
 }
 
@@ -156,38 +153,21 @@ impl LockTable {
 
     /// Whatever the result, the owner must later call [`Self::release_key`].
     pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, may_wait: bool) -> Acquisition {
-        self.acquire_key_with_priority(key, owner, mode, may_wait, None)
-    }
-
-    pub fn acquire_key_with_priority(
-        &self,
-        key: &Key,
-        owner: &BranchId,
-        mode: LockMode,
-        may_wait: bool,
-        priority: Option<u64>,
-    ) -> Acquisition {
         let Shard { keys, context } = &mut *self.lock_shard(key);
         let lock = keys.entry(key.clone()).or_default();
         let is_first_in_line = lock.waiters.is_empty() || self.is_holder(context, key, lock, owner);
         if is_first_in_line && self.is_compatible(context, key, lock, owner, mode) {
             Self::add_holder(lock, owner, mode);
-            lock.priority = priority;
             return Acquisition::Granted(context.get_fence(mode));
         }
         let is_upgrade = self.is_holder(context, key, lock, owner);
-        // The queue's priorities decrease, so its last waiter is the oldest.
-        let oldest_priority = lock.waiters.back().map_or(lock.priority, |waiter| waiter.priority);
-        if priority.zip(oldest_priority).is_some_and(|(own, oldest)| own > oldest) {
-            return Acquisition::Refused;
-        }
         // Two upgrades of one key wait for each other.
         if !may_wait || (is_upgrade && lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade)) {
             return Acquisition::Refused;
         }
         let (grant, receiver) = oneshot::channel();
         let index = if is_upgrade { 0 } else { lock.waiters.len() };
-        lock.waiters.insert(index, Waiter { owner: owner.clone(), mode, is_upgrade, priority, grant });
+        lock.waiters.insert(index, Waiter { owner: owner.clone(), mode, is_upgrade, grant });
         Acquisition::Queued(receiver)
     }
 
@@ -199,7 +179,6 @@ impl LockTable {
         {
             let waiter = lock.waiters.pop_front().expect("the queue has a front");
             Self::add_holder(lock, &waiter.owner, waiter.mode);
-            lock.priority = waiter.priority;
             // A waiter that timed out is about to release the key.
             let _ = waiter.grant.send(context.get_fence(waiter.mode));
         }

@@ -91,7 +91,8 @@ def test_unresolved_commit_is_not_retryable(client, proxy, connect):
             lambda: client.get_branch_state(transaction.xid) is BranchState.COMMITTED,
         )
     assert not caught.value.retryable
-    assert transaction.state is BranchState.UNKNOWN
+    with pytest.raises(xalog.OutcomeUnknownError):
+        transaction.commit()
     assert client.resolve_outcome(caught.value.xid)
 
 

@@ -35,9 +35,12 @@ def test_exception_rolls_back_and_frees_locks(client):
     assert client.get(b"a") is None
 
 
-def test_explicit_rollback_ends_the_block_quietly(client):
+@pytest.mark.parametrize("expected_value", [b"1", b"other"])
+def test_explicit_rollback_ends_the_block_without_an_exception(client, expected_value):
     with client.begin_transaction() as transaction:
         transaction.put(b"a", b"1")
+        with suppress(xalog.ConditionFailedError):
+            transaction.check(b"a", expected_value)
         transaction.rollback()
     assert client.get(b"a") is None
 

@@ -63,6 +63,11 @@ class _Session(Reader):
 
         It cannot fail: if the node is unreachable, the branch's timeout frees its locks.
         """
+        self._abort()
+        if self.state is BranchState.ROLLED_BACK:
+            self._failure = None
+
+    def _abort(self) -> None:
         if self.state is BranchState.ACTIVE:
             self.state = BranchState.ROLLED_BACK
             if self._is_started:
@@ -79,6 +84,8 @@ class _Session(Reader):
         """Refuses a finished branch, and rolls back on any exception, KeyboardInterrupt included."""
         if self.state is not BranchState.ACTIVE:
             message = f"XID {self.xid} is in state {self.state.name}"
+            if self.state is BranchState.UNKNOWN:
+                raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=self.xid)
             if self.state is not BranchState.ROLLED_BACK:
                 raise XalogError(ErrorCode.INVALID_STATE, message, state=self.state)
             is_retryable = isinstance(self._failure, XalogError) and self._failure.retryable
@@ -94,7 +101,7 @@ class _Session(Reader):
                 self.state = BranchState.ACTIVE
                 # A duplicate XID belongs to another branch, which a rollback from this one would destroy.
                 self._is_started &= failure.code is not ErrorCode.DUPLICATE_XID
-            self.rollback()
+            self._abort()
             raise
 
     def _send_execute(self, request: proto.ExecuteRequest) -> proto.ExecuteResponse:
@@ -113,8 +120,8 @@ class _Session(Reader):
 
     def _exit_block(self, exception: BaseException | None, complete: Callable[[], object]) -> None:
         if exception is not None:
-            self.rollback()
-        # A failure that the block caught must not pass for success.
+            self._abort()
+        # A failure that the block caught must not pass for success, unless the block then called rollback.
         elif self.state is BranchState.ACTIVE or self._failure is not None:
             complete()
 

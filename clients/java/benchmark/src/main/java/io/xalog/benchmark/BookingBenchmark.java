@@ -146,7 +146,7 @@ public final class BookingBenchmark {
             processes.push(server);
             return server.getJdbcUrl();
         }
-        XalogNode node = new XalogNode(nodeDirectory);
+        XalogNode node = new XalogNode(nodeDirectory, settings.serveOptions.toArray(new String[0]));
         processes.push(node);
         return node.getEndpoint();
     }

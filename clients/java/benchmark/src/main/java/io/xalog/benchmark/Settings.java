@@ -37,6 +37,8 @@ final class Settings {
     Path directory = Path.of(System.getProperty("java.io.tmpdir"));
     @Option(names = "--jvm-option", description = "option for the load generators' JVMs")
     List<String> jvmOptions = new ArrayList<>();
+    @Option(names = "--serve-option", description = "option for xalog serve")
+    List<String> serveOptions = new ArrayList<>();
     @Option(names = "--help", usageHelp = true, description = "prints this text")
     boolean showsHelp;
 

@@ -5,6 +5,7 @@ import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.SynchronizationContext;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.ResourceManagerGrpc;
@@ -21,6 +22,9 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     private final ManagedChannel channel;
     private final ClientCall<MultiplexRequest, MultiplexResponse> call;
+    /** Serializes the sends without blocking: a thread that finds it busy leaves its request to the busy one. */
+    private final SynchronizationContext sender =
+            new SynchronizationContext((thread, failure) -> close(Status.INTERNAL.withCause(failure)));
     private final AtomicLong nextRequestId = new AtomicLong();
     private final ConcurrentHashMap<Long, CompletableFuture<MultiplexResponse>> pendingRequests =
             new ConcurrentHashMap<>();
@@ -50,9 +54,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         if (isClosed()) {
             failPendingRequests();
         } else {
-            synchronized (call) {
-                call.sendMessage(request);
-            }
+            sender.execute(() -> call.sendMessage(request));
         }
         return response;
     }

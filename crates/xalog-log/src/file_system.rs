@@ -77,7 +77,15 @@ impl File for fs::File {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        // Trial: XALOG_TRIAL_WRITE_KIB bounds each write call, and so the page cache's folios.
+        static WRITE_SIZE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+            std::env::var("XALOG_TRIAL_WRITE_KIB").map_or(1 << 20, |size| size.parse().unwrap()) << 10
+        });
+        let size = if bytes.len() >= 1 << 20 { *WRITE_SIZE } else { 1 << 20 };
+        (offset..)
+            .step_by(size)
+            .zip(bytes.chunks(size))
+            .try_for_each(|(offset, chunk)| self.write_all_at(chunk, offset))
     }
 
     fn sync(&self) -> io::Result<()> {

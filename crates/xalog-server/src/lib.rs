@@ -15,6 +15,7 @@ mod request_metrics;
 mod resource_manager;
 mod server;
 mod status_code;
+mod transport;
 
 pub use server::{ServerError, ServerOptions, run_server};
 pub use tonic::transport::{Certificate, Identity};

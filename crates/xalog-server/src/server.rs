@@ -1,18 +1,17 @@
 //! The listeners, and the life cycle of the engine within the process.
 
-use std::{convert::Infallible, io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration,
+};
 
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::{JoinHandle, spawn_blocking},
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use tonic::transport::{
-    Certificate, Identity, ServerTlsConfig,
-    server::{Router, TcpIncoming},
-};
+use tonic::transport::{Certificate, Identity, ServerTlsConfig, server::Router};
 use tonic_health::pb::health_server::HealthServer;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreError};
 use xalog_proto::{
@@ -25,6 +24,7 @@ use crate::{
     node::{Node, OpenEngine, Phase},
     prometheus,
     resource_manager::ResourceManagerService,
+    transport::start_transport,
 };
 
 /// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
@@ -37,7 +37,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTEN_BACKLOG: u32 = 4096;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// At shutdown, the time for sending finished responses, and then for closing the engine.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
@@ -47,6 +46,8 @@ pub struct ServerOptions {
     pub data_directory: PathBuf,
     pub engine: EngineOptions,
     pub listen_address: SocketAddr,
+    /// Threads that run requests, counting the caller's runtime as one. A connection stays on one.
+    pub thread_count: NonZeroUsize,
     /// Plain HTTP: `/metrics` and `/health`.
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
@@ -148,17 +149,9 @@ pub async fn run_server(
         tracing::info!(%address, "serving /metrics and /health");
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
-    let connections = TcpIncoming::from(listener).with_nodelay(Some(true)).then(|result| async {
-        // Without a delay, running out of file descriptors would spin the accept loop.
-        if let Err(error) = &result {
-            tracing::warn!(%error, "cannot accept a connection");
-            sleep(ACCEPT_RETRY_DELAY).await;
-        }
-        result
-    });
     let drain_token = CancellationToken::new();
-    let transport =
-        tokio::spawn(router.serve_with_incoming_shutdown(connections, drain_token.clone().cancelled_owned()));
+    let transport = start_transport(&router, listener, options.thread_count, drain_token.clone());
+    let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
     let result = tokio::select! {
         biased;

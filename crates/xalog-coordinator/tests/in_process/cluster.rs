@@ -107,6 +107,7 @@ impl Node {
 
     pub async fn start(&mut self) {
         let options = ServerOptions {
+            thread_count: std::num::NonZeroUsize::MIN,
             data_directory: self.directory.clone(),
             engine: EngineOptions { segment_size: 1 << 20, cache_size: 4 << 20, ..EngineOptions::default() },
             listen_address: "127.0.0.1:0".parse().unwrap(),

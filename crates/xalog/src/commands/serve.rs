@@ -22,7 +22,7 @@ use crate::{
     output::print_line,
 };
 
-const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Threads for reads that miss the cache, and so the disk's queue depth.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
@@ -122,7 +122,12 @@ fn build_server_options(arguments: Arguments) -> anyhow::Result<ServerOptions> {
         ..EngineOptions::default()
     };
     engine.limits.max_branch_memory_bytes = arguments.branch_memory.try_into()?;
+    let thread_count = match arguments.threads {
+        Some(count) => count,
+        None => thread::available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT),
+    };
     Ok(ServerOptions {
+        thread_count,
         data_directory: arguments.data_directory,
         engine,
         listen_address: arguments.listen,
@@ -134,21 +139,19 @@ fn build_server_options(arguments: Arguments) -> anyhow::Result<ServerOptions> {
 }
 
 fn serve_until_signal(arguments: Arguments) -> anyhow::Result<()> {
-    let thread_count = match arguments.threads {
-        Some(count) => count.get(),
-        None => thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT),
-    };
-    let options = build_server_options(arguments)?;
+    let mut options = build_server_options(arguments)?;
     // A large store keeps thousands of segments and index tables open.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .enable_all()
-        .build()?;
+    // Trial: XALOG_TRIAL_WORK_STEALING selects one work-stealing runtime for all connections.
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    if std::env::var_os("XALOG_TRIAL_WORK_STEALING").is_some() {
+        builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(std::mem::replace(&mut options.thread_count, NonZeroUsize::MIN).get());
+    }
+    let runtime = builder.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -1,0 +1,79 @@
+//! Accepts connections and gives each to one request thread for its whole life.
+//!
+//! A thread reads, runs and answers its connections' requests without waking another. With a
+//! work-stealing runtime, most messages wake a second thread; see `journal/threading.md`.
+
+use std::{io, net, num::NonZeroUsize, thread, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::Builder,
+    sync::{mpsc, oneshot},
+    time::sleep,
+};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::server::Router;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+async fn serve_connections(
+    router: Router,
+    mut connections: mpsc::UnboundedReceiver<net::TcpStream>,
+    drain_token: CancellationToken,
+) {
+    // Registering a socket here ties it to this thread's event loop.
+    let connections = stream::poll_fn(move |context| connections.poll_recv(context)).map(TcpStream::from_std);
+    if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
+    {
+        tracing::error!(%error, "a request thread stopped");
+    }
+}
+
+async fn accept_connection(listener: &TcpListener) -> io::Result<net::TcpStream> {
+    let (connection, _) = listener.accept().await?;
+    connection.set_nodelay(true)?;
+    connection.into_std()
+}
+
+/// Uses the caller's runtime and `thread_count - 1` more threads. The returned future accepts
+/// connections until `drain_token` is cancelled, and then waits for them to close.
+pub fn start_transport(
+    router: &Router,
+    listener: TcpListener,
+    thread_count: NonZeroUsize,
+    drain_token: CancellationToken,
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let (mut senders, mut servers) = (Vec::new(), Vec::new());
+    for index in 0..thread_count.get() {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        senders.push(sender);
+        let server = serve_connections(router.clone(), receiver, drain_token.clone());
+        if index == 0 {
+            servers.push(server.boxed());
+            continue;
+        }
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (guard, has_ended) = oneshot::channel::<()>();
+        thread::Builder::new()
+            .name("requests".into())
+            .spawn(move || (runtime.block_on(server), drop(guard)))?;
+        servers.push(has_ended.map(drop).boxed());
+    }
+    let accept = async move {
+        for sender in senders.iter().cycle() {
+            match accept_connection(&listener).await {
+                // The receiver is gone only while the node stops.
+                Ok(connection) => drop(sender.send(connection)),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    // Without a delay, running out of file descriptors would spin this loop.
+                    sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    };
+    Ok(async move {
+        tokio::join!(drain_token.run_until_cancelled(accept), join_all(servers));
+    })
+}

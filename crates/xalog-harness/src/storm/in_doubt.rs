@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     ops::AddAssign,
     sync::OnceLock,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
@@ -13,7 +13,7 @@ use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_coordinator::{Branch, Coordinator, DecidedTransaction};
-use xalog_proto::{BranchState, CommitRequest, ErrorCode, Request, RollbackRequest, Xid};
+use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, Request, RollbackRequest, Xid};
 
 use super::RECOVERY_TIMEOUT;
 use crate::{
@@ -104,22 +104,40 @@ impl InDoubtSet {
 
     pub async fn resend_all_decisions(&self, node: usize, client: &Client) -> Result<ResendCounts> {
         let mut total = ResendCounts::default();
-        let mut resends = self.resend_decisions(node, client);
+        let mut resends = self.resend_decisions(node, client, usize::MAX);
         while let Some((_, counts)) = resends.try_next().await? {
             total += counts;
         }
         Ok(total)
     }
 
-    /// Returns, with further decisions in flight, when the node has acknowledged a third of them.
-    pub async fn resend_some_decisions(&self, node: usize) -> Result<Vec<&Xid>> {
+    /// Decides a random third of the node's branches, and returns their XIDs.
+    pub async fn resend_some_decisions(&self, node: usize) -> Result<HashSet<&Xid>> {
         let client = self.connect_node(node).await?;
-        let count = self.get_branch_count() / self.endpoints.len() / 3;
-        self.resend_decisions(node, &client).take(count).map_ok(|(xid, _)| xid).try_collect().await
+        let resends =
+            self.resend_decisions(node, &client, self.get_branch_count() / self.endpoints.len() / 3);
+        resends.map_ok(|(xid, _)| xid).try_collect().await
+    }
+
+    /// Returns when the coordinator, which delivers the oldest first, has committed one more branch.
+    pub async fn wait_for_further_decision(&self, node: usize, decided_xids: &HashSet<&Xid>) -> Result<()> {
+        let client = self.connect_node(node).await?;
+        let mut xids = self
+            .list_transactions(node)
+            .filter(|index| is_committed(*index))
+            .map(|index| self.get_xid(index));
+        let Some(xid) = xids.find(|xid| !decided_xids.contains(xid)) else { return Ok(()) };
+        let start_time = Instant::now();
+        while client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await?.state()
+            == BranchState::Prepared
+        {
+            ensure!(start_time.elapsed() < RECOVERY_TIMEOUT, "{xid} is in doubt after {RECOVERY_TIMEOUT:?}");
+        }
+        Ok(())
     }
 
     /// Fails if the node lists one of `decided_xids`.
-    pub async fn count_listed_branches(&self, node: usize, decided_xids: &[&Xid]) -> Result<usize> {
+    pub async fn count_listed_branches(&self, node: usize, decided_xids: &HashSet<&Xid>) -> Result<usize> {
         let listed: HashSet<Xid> = list_in_doubt_xids(&self.connect_node(node).await?).await?;
         if let Some(xid) = decided_xids.iter().find(|xid| listed.contains(**xid)) {
             bail!("rack node {node} acknowledged the decision for {xid}, and lists it after a crash");
@@ -158,15 +176,17 @@ impl InDoubtSet {
         try_join_all((0..self.endpoints.len()).map(audit_node)).await.map(drop)
     }
 
-    /// Races the coordinator with a shuffled copy of each decision, and contradicts some afterwards.
+    /// Sends up to `max_count` of the node's decisions in random order, and contradicts some afterwards.
     fn resend_decisions<'s: 'c, 'c>(
         &'s self,
         node: usize,
         client: &'c Client,
+        max_count: usize,
     ) -> impl Stream<Item = Result<(&'s Xid, ResendCounts)>> + Unpin + 'c {
         let mut random = SmallRng::seed_from_u64(self.seed ^ node as u64);
         let mut transactions: Vec<usize> = self.list_transactions(node).collect();
         transactions.shuffle(&mut random);
+        transactions.truncate(max_count);
         let resend_decision = move |transaction: usize| {
             let (xid, should_commit) = (self.get_xid(transaction), is_committed(transaction));
             let should_contradict = random.random_bool(CONTRADICTION_RATIO);

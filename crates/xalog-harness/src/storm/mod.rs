@@ -6,6 +6,7 @@ mod rack;
 mod report;
 
 use std::{
+    collections::HashSet,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -14,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio::task::block_in_place;
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
+use xalog_proto::Xid;
 
 use crate::{
     bench::{
@@ -153,20 +155,22 @@ async fn open_coordinator(options: &StormOptions, endpoints: &[String]) -> Resul
         .await?)
 }
 
-/// Restarts the rack and its coordinator, and crashes both again when each node has answered a part
-/// of the decisions. Returns the number of branches that are then in doubt.
+/// Restarts the rack, decides a third of its branches, and crashes it again while the restarted
+/// coordinator delivers the rest. Returns the number of branches that are then in doubt.
 async fn crash_during_resolution(
     options: &StormOptions,
     rack: &mut Rack,
     in_doubt: &InDoubtSet,
 ) -> Result<usize> {
     block_in_place(|| rack.start_nodes())?;
-    let coordinator = open_coordinator(options, in_doubt.get_endpoints()).await?;
-    let resend_until_paused = async |node: usize| {
-        let acknowledged = in_doubt.resend_some_decisions(node).await?;
-        rack.pause_node(node).map(|()| acknowledged)
+    let acknowledged =
+        try_join_all((0..rack.get_size()).map(|node| in_doubt.resend_some_decisions(node))).await?;
+    let pause_during_delivery = async |(node, decided_xids): (usize, &HashSet<&Xid>)| {
+        in_doubt.wait_for_further_decision(node, decided_xids).await?;
+        rack.pause_node(node)
     };
-    let acknowledged = try_join_all((0..rack.get_size()).map(resend_until_paused)).await?;
+    let pauses = try_join_all(acknowledged.iter().enumerate().map(pause_during_delivery));
+    let (coordinator, _) = tokio::try_join!(open_coordinator(options, in_doubt.get_endpoints()), pauses)?;
     block_in_place(|| rack.crash_nodes())?;
     coordinator.close().await;
     block_in_place(|| rack.start_nodes())?;

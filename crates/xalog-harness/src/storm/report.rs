@@ -35,6 +35,7 @@ pub struct StormReport {
     pub worst: LoadSample,
     pub survivor_failed_count: u64,
     pub fleet_failed_count: u64,
+    pub first_failure: Option<String>,
     pub survivor_seconds: Vec<LoadSample>,
     /// Bookings that use any nodes, and are retried while one is down.
     pub fleet_seconds: Vec<LoadSample>,
@@ -101,6 +102,7 @@ impl StormReport {
             },
             survivor_failed_count: survivors.failed_count,
             fleet_failed_count: fleet.failed_count,
+            first_failure: survivors.first_failure.or(fleet.first_failure),
             survivor_seconds,
             fleet_seconds,
         }
@@ -155,6 +157,9 @@ impl fmt::Display for StormReport {
             formatter,
             "failed      {survivor_count} bookings on the surviving nodes, {fleet_count} on all nodes"
         )?;
+        if let Some(message) = &self.first_failure {
+            writeln!(formatter, "            first with: {}", message.escape_debug())?;
+        }
         write!(formatter, "audit       passed: every row is right, and nothing is in doubt")
     }
 }

@@ -436,6 +436,8 @@ fn branches_and_application_must_agree_on_the_outcome() {
         script
     };
     commit_first_of_two().commit("x").report_result("x", true, &[0, 1]).expect(&[]);
+    commit_first_of_two().report_result("x", true, &[0, 1]).expect(&[]);
+    commit_first_of_two().start_audit().expect(&[PartialCommit, UnresolvedBranch, IncompleteAudit]);
     commit_first_of_two().roll_back("x").expect(&[PartialCommit]);
     commit_first_of_two().commit("x").report_result("x", false, &[0, 1]).expect(&[WrongResultReported]);
     commit_first_of_two().commit("x").report_result("x", true, &[0, 1, 2]).expect(&[WrongResultReported]);

@@ -4,7 +4,10 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     net::{Ipv4Addr, SocketAddr},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,8 @@ use crate::history::Recorder;
 pub const MAX_DELAY: Duration = Duration::from_millis(300);
 /// Each new entry replaces a random one, so some are many seconds and several crashes old.
 const REPLAY_CAPACITY: usize = 20_000;
+
+static NEXT_STREAM: AtomicU64 = AtomicU64::new(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Condition {
@@ -142,9 +147,10 @@ impl Link {
         // A request is recorded when an established connection takes it, so it cannot reach a later
         // process than the one that is running at the recorded time.
         let pending_requests = Arc::new(Mutex::new(HashMap::new()));
+        let stream = NEXT_STREAM.fetch_add(1, Ordering::Relaxed);
         let (link, sent_requests) = (self.clone(), pending_requests.clone());
         let outgoing = UnboundedReceiverStream::new(outgoing).map(move |(client_request_id, request)| {
-            let request_id = link.recorder.record_request(link.node, &request);
+            let request_id = link.recorder.record_request(link.node, stream, &request);
             let pending = PendingRequest { client_request_id, contradiction: create_contradiction(&request) };
             sent_requests.lock().insert(request_id, pending);
             MultiplexRequest { request_id, request: Some(request) }

@@ -14,7 +14,7 @@ impl Display for Event {
         let node = self.node;
         match &self.kind {
             Some(EventKind::Request(message)) => {
-                write!(formatter, "node {node} request #{} ", message.request_id)?;
+                write!(formatter, "node {node} request #{} on stream {} ", message.request_id, self.stream)?;
                 message.request.iter().try_for_each(|request| write_request(formatter, request))
             }
             Some(EventKind::Response(message)) => {

@@ -30,6 +30,9 @@ pub struct Event {
     pub unix_microseconds: u64,
     #[prost(uint32, tag = "2")]
     pub node: u32,
+    /// The `Multiplex` stream that carried a request. Unique in the history.
+    #[prost(uint64, tag = "10")]
+    pub stream: u64,
     #[prost(oneof = "EventKind", tags = "3, 4, 5, 6, 7, 8, 9")]
     pub kind: Option<EventKind>,
 }
@@ -74,6 +77,7 @@ pub struct TransactionResult {
 /// One request and its response. The request took effect, if at all, between the two times.
 pub struct Exchange {
     pub node: u32,
+    pub stream: u64,
     pub request: Request,
     pub sent_at: Time,
     pub response: Option<Response>,
@@ -106,6 +110,7 @@ impl History {
             Some(EventKind::Request(MultiplexRequest { request: Some(request), .. })) => {
                 self.exchanges.push(Exchange {
                     node,
+                    stream: event.stream,
                     request,
                     sent_at: time,
                     response: None,

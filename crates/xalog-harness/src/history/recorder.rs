@@ -37,7 +37,7 @@ impl Recorder {
     }
 
     /// Call it before the request is sent. Returns the ID for [`record_response`](Self::record_response).
-    pub fn record_request(&self, node: usize, request: &Request) -> u64 {
+    pub fn record_request(&self, node: usize, stream: u64, request: &Request) -> u64 {
         let mut request = request.clone();
         if let Request::Execute(execute) = &mut request {
             for operation in &mut execute.operations {
@@ -51,7 +51,11 @@ impl Recorder {
         let mut state = self.state.lock();
         let request_id = state.request_count;
         state.request_count += 1;
-        state.write_event(node, EventKind::Request(MultiplexRequest { request_id, request: Some(request) }));
+        state.write_event(
+            node,
+            stream,
+            EventKind::Request(MultiplexRequest { request_id, request: Some(request) }),
+        );
         request_id
     }
 
@@ -70,7 +74,7 @@ impl Recorder {
     }
 
     pub fn record_node_event(&self, node: usize, kind: EventKind) {
-        self.state.lock().write_event(node, kind);
+        self.state.lock().write_event(node, 0, kind);
     }
 
     pub fn record_event(&self, kind: EventKind) {
@@ -87,9 +91,9 @@ impl Recorder {
 }
 
 impl State {
-    fn write_event(&mut self, node: usize, kind: EventKind) {
+    fn write_event(&mut self, node: usize, stream: u64, kind: EventKind) {
         let unix_microseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let event = Event { unix_microseconds, node: node as u32, kind: Some(kind) };
+        let event = Event { unix_microseconds, node: node as u32, stream, kind: Some(kind) };
         if self.write_result.is_ok() {
             self.write_result = self.file.write_all(&event.encode_length_delimited_to_vec());
         }

@@ -17,6 +17,7 @@ mod outcomes;
 mod recover;
 mod report;
 mod serializability;
+mod sessions;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -38,7 +39,9 @@ pub fn check_history(history: &History) -> Report {
     report.add_count("requests without a response", unanswered.count());
 
     let branches = branches::Branches::collect(history, &mut report);
-    outcomes::check_outcomes(history, &branches, &mut report);
+    let fences = sessions::Fences::collect(history);
+    fences.check_fenced_requests(history, &mut report);
+    outcomes::check_outcomes(history, &branches, &fences, &mut report);
     recover::check_listings(history, &branches, &mut report);
     atomicity::check_atomicity(history, &branches, &mut report);
     locks::check_refusals(history, &branches, &mut report);

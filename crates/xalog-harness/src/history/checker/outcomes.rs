@@ -5,15 +5,16 @@ use xalog_proto::{BranchState, ErrorCode, Request, Response};
 use super::{
     Report, ViolationKind,
     branches::{Branch, Branches, Observation, Phase, State, Step},
+    sessions::Fences,
 };
 use crate::history::{Exchange, History, NEVER, Time};
 
-pub fn check_outcomes(history: &History, branches: &Branches, report: &mut Report) {
+pub fn check_outcomes(history: &History, branches: &Branches, fences: &Fences, report: &mut Report) {
     history.exchanges.iter().for_each(|exchange| check_response_type(exchange, report));
     for branch in &branches.all {
         let find_stop = |after: Time, before: Time| find_node_stop(history, branch.node, after, before);
         branch.observations.iter().for_each(|observation| check_observation(branch, observation, report));
-        branch.exchanges.iter().for_each(|exchange| check_decision(branch, exchange, report));
+        branch.exchanges.iter().for_each(|exchange| check_decision(branch, exchange, fences, report));
         check_tokens(branch, find_stop, report);
         if branch.prepared_at != NEVER {
             check_prepared_branch(branch, report);
@@ -102,7 +103,7 @@ fn check_observation(branch: &Branch, &Observation { state, exchange }: &Observa
 }
 
 /// A decision for a prepared or decided branch succeeds, unless it contradicts the outcome.
-fn check_decision(branch: &Branch, exchange: &Exchange, report: &mut Report) {
+fn check_decision(branch: &Branch, exchange: &Exchange, fences: &Fences, report: &mut Report) {
     let requested = match exchange.request {
         Request::Commit(_) => BranchState::Committed,
         Request::Rollback(_) => BranchState::RolledBack,
@@ -117,6 +118,7 @@ fn check_decision(branch: &Branch, exchange: &Exchange, report: &mut Report) {
                 report.add_count("contradictory decisions refused", 1);
             }
             ErrorCode::OutcomeReleased => report.add_count("decisions refused after a release", 1),
+            ErrorCode::InvalidState if fences.may_be_fenced(exchange) => {}
             // `check_observation` reports an unknown XID.
             ErrorCode::Unavailable | ErrorCode::UnknownXid => {}
             code => report.add_violation(

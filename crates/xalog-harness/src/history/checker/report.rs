@@ -31,6 +31,7 @@ pub enum ViolationKind {
     OwnWriteMissing,
     UnwrittenValue,
     RequestExecutedTwice,
+    FencedRequestExecuted,
     UnexpectedResponse,
     ProcessFailure,
     IncompleteAudit,
@@ -48,6 +49,7 @@ impl ViolationKind {
             Self::OutcomeLost => "promises 4 and 5",
             Self::PartialCommit | Self::WrongResultReported | Self::UnresolvedBranch => "atomicity",
             Self::LostUpdate | Self::DependencyCycle | Self::OwnWriteMissing => "serializability",
+            Self::FencedRequestExecuted => "fencing",
             Self::UnwrittenValue | Self::RequestExecutedTwice | Self::UnexpectedResponse => "protocol",
             Self::ProcessFailure | Self::IncompleteAudit => "availability",
         }

@@ -9,11 +9,12 @@ use xalog_proto::{
 use super::{ViolationKind, ViolationKind::*, check_history};
 use crate::history::{Event, EventKind, History, TransactionResult};
 
-/// Appends to a history. Requests go to `node`.
+/// Appends to a history. Requests go to `node`, on `stream`.
 #[derive(Default)]
 struct Script {
     history: History,
     node: u32,
+    stream: u64,
 }
 
 fn create_xid(name: &str) -> Option<Xid> {
@@ -57,13 +58,26 @@ fn create_rollback(name: &str) -> Request {
 
 impl Script {
     fn append(&mut self, kind: EventKind) -> &mut Self {
-        self.history.append(Event { unix_microseconds: 0, node: self.node, kind: Some(kind) }).unwrap();
+        self.history
+            .append(Event { unix_microseconds: 0, node: self.node, stream: self.stream, kind: Some(kind) })
+            .unwrap();
         self
     }
 
     fn select_node(&mut self, node: u32) -> &mut Self {
         self.node = node;
         self
+    }
+
+    fn select_stream(&mut self, stream: u64) -> &mut Self {
+        self.stream = stream;
+        self
+    }
+
+    fn start_session(&mut self, owner_id: &str, epoch: u64) -> &mut Self {
+        let session = Some(Session { owner_id: owner_id.into(), epoch });
+        let request = Request::GetStoreInfo(GetStoreInfoRequest { session, ..Default::default() });
+        self.call(request, Response::GetStoreInfo(GetStoreInfoResponse::default()))
     }
 
     fn send(&mut self, request: Request) -> &mut Self {
@@ -407,6 +421,20 @@ fn decision_must_be_idempotent_and_final() {
     start_with_prepared_branch()
         .refuse(create_commit("x"), ErrorCode::Overloaded, Prepared)
         .expect(&[WrongDecisionResponse]);
+}
+
+#[test]
+fn stream_must_be_fenced_by_a_later_session_of_its_owner_and_by_nothing_else() {
+    let start_second_session = |owner_id, epoch| {
+        let mut script = start_with_prepared_branch();
+        script.start_session("a", 1).select_stream(1).start_session(owner_id, epoch).select_stream(0);
+        script
+    };
+    let (code, state) = (ErrorCode::InvalidState, BranchState::Unspecified);
+    start_second_session("a", 2).refuse(create_commit("x"), code, state).expect(&[]);
+    start_second_session("a", 2).commit("x").expect(&[FencedRequestExecuted]);
+    start_second_session("a", 1).refuse(create_commit("x"), code, state).expect(&[WrongDecisionResponse]);
+    start_second_session("b", 2).refuse(create_commit("x"), code, state).expect(&[WrongDecisionResponse]);
 }
 
 #[test]

@@ -81,9 +81,9 @@ fn validate_endpoints(endpoints: &[String], options: &CoordinatorOptions) -> Res
 }
 
 async fn run_blocking<T: Send + 'static>(
+    environment: Environment,
     job: impl FnOnce(&Environment) -> Result<T, LogError> + Send + 'static,
 ) -> Result<T, LogError> {
-    let environment = Environment::from_os();
     tokio::task::spawn_blocking(move || job(&environment)).await.unwrap_or(Err(LogError::Closed))
 }
 
@@ -149,12 +149,23 @@ impl Coordinator {
         endpoints: &[String],
         options: CoordinatorOptions,
     ) -> Result<Self, OpenError> {
+        Self::open_in(Environment::from_os(), directory, endpoints, options).await
+    }
+
+    /// [`Self::open`] with the decision log on another file system, such as a simulated one.
+    pub async fn open_in(
+        environment: Environment,
+        directory: &Path,
+        endpoints: &[String],
+        options: CoordinatorOptions,
+    ) -> Result<Self, OpenError> {
         options.validate()?;
         let nodes = validate_endpoints(endpoints, &options)?;
         let (directory, log_options) =
             (directory.to_owned(), LogOptions { segment_size: options.log_segment_size });
         let (log, mut state) =
-            run_blocking(move |environment| open_log(environment, &directory, log_options)).await?;
+            run_blocking(environment, move |environment| open_log(environment, &directory, log_options))
+                .await?;
         let id = match start_epoch(&log, &mut state, &options).await {
             Ok(id) => id,
             Err(error) => {
@@ -194,7 +205,7 @@ impl Coordinator {
         let directory = directory.to_owned();
         let read_state =
             move |environment: &_| Ok(replay_log(environment, &directory, LogOptions::default())?.1);
-        let state = match run_blocking(read_state).await {
+        let state = match run_blocking(Environment::from_os(), read_state).await {
             Err(LogError::NoStore(_)) => return Ok(None),
             result => result?,
         };

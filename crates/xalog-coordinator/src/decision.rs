@@ -1,5 +1,7 @@
 //! Phase two: logs a decision and delivers it.
 
+use std::sync::atomic::Ordering;
+
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -154,6 +156,7 @@ impl PreparedTransaction {
         let log_sequence = decided.append_commit();
         let shared = decided.branch_set.coordinator.get_shared();
         if let Err(error) = shared.log.wait_until_durable(log_sequence).await {
+            shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }
         Ok(decided)

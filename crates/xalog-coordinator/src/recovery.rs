@@ -5,7 +5,7 @@
 
 use std::{collections::hash_map, sync::atomic::Ordering, time::Duration};
 
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use xalog_client::ClientError;
 use xalog_proto::{
     BranchState, ErrorCode, ForgetRequest, GetBranchRequest, RecoverRequest, Request, Response, Xid,
@@ -56,9 +56,10 @@ impl<'a> RecoveryWorker<'a> {
                 let _ = timeout(RETRY_DELAY, store.connection_signal.notified()).await;
                 continue;
             }
-            let scan_time = self.last_scan_time + self.shared.options.recovery_interval;
-            if Instant::now() >= scan_time
-                || timeout_at(scan_time, store.work_signal.notified()).await.is_err()
+            let time_until_scan =
+                self.shared.options.recovery_interval.saturating_sub(self.last_scan_time.elapsed());
+            if time_until_scan.is_zero()
+                || timeout(time_until_scan, store.work_signal.notified()).await.is_err()
             {
                 store.request_scan();
             }

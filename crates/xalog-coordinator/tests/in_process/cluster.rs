@@ -30,7 +30,7 @@ pub fn build_options() -> CoordinatorOptions {
     CoordinatorOptions {
         request_timeout: TIMEOUT,
         delivery_timeout: TIMEOUT,
-        recovery_interval: 10 * TIMEOUT,
+        recovery_interval: Duration::MAX,
         release_interval: None,
         lock_timeout: TIMEOUT,
         log_segment_size: 256 << 10,

@@ -4,6 +4,7 @@
 mod cluster;
 mod contention;
 mod heuristics;
+mod log_faults;
 mod old_disks;
 mod proxy;
 mod recovery;

@@ -34,6 +34,7 @@ pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
 
+/// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
     pub store_id: StoreId,
@@ -57,7 +58,7 @@ pub struct PublishedCheckpoint {
     /// Only releases that are durable may discard outcomes from the index.
     pub released: Arc<ReleasedRanges>,
     /// Keeps the checkpoint's tables on disk.
-    pub _index_pin: PinnedState,
+    pub index_pin: PinnedState,
 }
 
 pub struct Checkpointer {
@@ -194,7 +195,7 @@ impl Node {
             file_length: bytes.len() as u64,
             time: Instant::now(),
             released,
-            _index_pin: index_pin,
+            index_pin,
         });
         self.counters.add_checkpoint(bytes.len());
         self.cleaner.trigger.wake_workers();

@@ -19,6 +19,7 @@ use crate::{
     cleaner::Cleaner,
     error::{Failure, StoreError},
     locks::LockTable,
+    mirroring::needs_fence,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node},
     refusal::Refusal,
@@ -211,14 +212,19 @@ impl Engine {
     /// and throttling. Dropping the future of an `Execute` rolls its branch back.
     pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
         let node = self.get_node();
-        node.dispatch(request, client).await.unwrap_or_else(|refusal| {
+        let sent_sequence = node.log.get_sent_sequence().filter(|_| needs_fence(&request));
+        let mut reply = node.dispatch(request, client).await.unwrap_or_else(|refusal| {
             let response = Response::Error(*refusal.error);
             if refusal.reveals_state {
                 node.reply_at_log_end(response)
             } else {
                 Reply { response, durable_at: 0 }
             }
-        })
+        });
+        if let Some(sent_sequence) = sent_sequence {
+            node.fence_reply(&mut reply, sent_sequence);
+        }
+        reply
     }
 
     /// [`Self::handle`], followed by the wait that makes its response safe to use.

@@ -16,6 +16,7 @@ mod error;
 mod execute;
 mod keys;
 mod locks;
+pub mod mirroring;
 mod monitor;
 mod operations;
 mod options;

@@ -53,6 +53,8 @@ pub struct EngineOptions {
     /// Turning this off lets the log grow without bound. It exists to measure the cleaner's cost;
     /// see `journal/cleaner.md`.
     pub is_cleaner_enabled: bool,
+    /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
+    pub incarnation: Option<u64>,
 }
 
 impl Default for EngineOptions {
@@ -67,6 +69,7 @@ impl Default for EngineOptions {
             index_table_size: xalog_index::IndexOptions::default().table_size,
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,
+            incarnation: None,
         }
     }
 }

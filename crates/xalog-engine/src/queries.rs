@@ -109,6 +109,11 @@ impl Node {
                 "a client saw position {} of incarnation {}, which this log does not contain",
                 point.synced_position, point.incarnation
             );
+            if point.incarnation < self.log.get_manifest().get_accepted_loss_bound() {
+                let message =
+                    format!("store {store_id} was restored, and its operator accepted that {reason}");
+                return Err(Refusal::new(ErrorCode::StaleStore, message));
+            }
             return Err(self.mark_stale(reason).await);
         }
         let point = HistoryPoint {

@@ -97,7 +97,10 @@ impl Node {
                 ReadFailure::DamagedValue(error) => {
                     self.counters.add_damaged_read();
                     tracing::error!(%error, "cannot read a value");
-                    return Err(Refusal::new(ErrorCode::DataCorrupted, error.to_string()));
+                    if !self.repair_from_mirror(&error).await {
+                        return Err(Refusal::new(ErrorCode::DataCorrupted, error.to_string()));
+                    }
+                    read(self, ReadMode::CachedOnly)
                 }
                 ReadFailure::Store(error) => {
                     self.stop_with(error.into());

@@ -23,6 +23,7 @@ use crate::{
     error::StoreError,
     keys::HEURISTIC_SPACE,
     locks::{Acquisition, LockMode, LockTable},
+    mirroring::check_standalone,
     options::EngineOptions,
     queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
@@ -46,6 +47,10 @@ pub struct RecoveryProgress {
 }
 
 impl RecoveryProgress {
+    pub fn report_locked(&self) {
+        let _ = self.locked.set(());
+    }
+
     /// Returns once the directory is locked and known to hold a store of a supported format.
     pub async fn wait_until_locked(&self) {
         self.locked.wait().await;
@@ -89,7 +94,8 @@ pub(crate) fn recover_node(
     loop {
         let log_options = LogOptions { segment_size: options.segment_size };
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
-        let _ = progress.locked.set(());
+        check_standalone(&environment, log.get_directory().get_path(), &options)?;
+        progress.report_locked();
         let reserve = Reserve::open(&*environment.file_system, data_directory)?;
         let has_reserve = reserve.get_length() > 0;
         match assemble_node(&environment, data_directory, &options, progress, log, reserve, must_rebuild) {
@@ -132,7 +138,10 @@ fn assemble_node(
     // Every step that can fail precedes the start of the log's threads.
     let (locks, admission) = restore_locks(&state)?;
     restore_heuristics(&state, log.get_directory())?;
-    let log = log.start()?;
+    let log = match options.incarnation {
+        Some(incarnation) => log.start_incarnation(incarnation)?,
+        None => log.start()?,
+    };
     let stale_reason =
         log.get_manifest().properties.get(STALE_PROPERTY).cloned().map_or_else(OnceLock::new, OnceLock::from);
     let published = PublishedCheckpoint {
@@ -141,7 +150,7 @@ fn assemble_node(
         file_length: 0,
         time: Instant::now(),
         released: state.released.read().clone(),
-        _index_pin: state.index.pin_state(),
+        index_pin: state.index.pin_state(),
     };
     Ok(Node {
         environment: environment.clone(),

@@ -65,6 +65,13 @@ impl IndexState {
         self.list_files().map(|file| format_file_name(file.number)).collect()
     }
 
+    /// Returns each table's file name, length and root checksum. That checksum covers all others.
+    pub fn list_file_identities(&self) -> Vec<(String, u64, u32)> {
+        self.list_files()
+            .map(|file| (format_file_name(file.number), file.get_size(), file.root.checksum))
+            .collect()
+    }
+
     /// Validates the state and returns its trees. Run IDs count from 0, and all generations are 0.
     pub(crate) fn into_trees(self, storage: &Storage) -> Result<BTreeMap<u8, Tree>, IndexError> {
         let report_damage =

@@ -22,6 +22,7 @@ use crate::{
     file_system::{File, FileSystem, ReadMode},
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
+    pin::Pins,
     reader::SegmentReader,
     scheduler::Environment,
     segment::{Location, SegmentId},
@@ -102,6 +103,7 @@ pub struct LogDirectory {
     recyclable_files: Mutex<Vec<(SegmentId, u32)>>,
     /// Segment files that the manifest did not list at startup.
     unlisted_files: Mutex<Vec<SegmentId>>,
+    pub(crate) pins: Mutex<Pins>,
 }
 
 impl LogDirectory {
@@ -144,10 +146,13 @@ impl LogDirectory {
             open_segments: Cache::new(MAX_OPEN_FILE_COUNT),
             recyclable_files: Mutex::default(),
             unlisted_files: Mutex::new(unlisted_files),
+            pins: Mutex::default(),
         })
     }
 
     pub(crate) fn unlock(&self) {
+        // The next owner of the directory deletes them.
+        self.pins.lock().files.clear();
         self.lock.lock().take();
     }
 
@@ -168,7 +173,7 @@ impl LogDirectory {
     }
 
     /// Readers see the change only once it is durable.
-    fn update_manifest(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), LogError> {
+    pub(crate) fn update_manifest(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), LogError> {
         let mut is_dirty = self.is_manifest_dirty.lock();
         let mut manifest = Manifest::clone(&self.get_manifest());
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
@@ -295,7 +300,12 @@ impl LogDirectory {
             removed_files
                 .extend(segments.iter().filter_map(|segment| manifest.segments.remove_entry(segment)));
         })?;
-        for (segment, length) in removed_files {
+        self.release_files(removed_files)
+    }
+
+    /// Recycles or deletes the files of removed segments, as soon as no pin keeps them.
+    pub(crate) fn release_files(&self, removed_files: Vec<(SegmentId, u32)>) -> Result<(), LogError> {
+        for (segment, length) in self.take_unpinned_files(removed_files)? {
             self.open_segments.remove(&segment);
             let mut recyclable_files = self.recyclable_files.lock();
             if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
@@ -308,10 +318,11 @@ impl LogDirectory {
         Ok(())
     }
 
-    /// Deletes the files that wait to be recycled, and those that a crash left unlisted.
+    /// Deletes the files that wait to be recycled or are pinned, and those that a crash left unlisted.
     pub fn delete_unused_files(&self) -> Result<(), LogError> {
         let mut segments = std::mem::take(&mut *self.unlisted_files.lock());
         segments.extend(self.recyclable_files.lock().drain(..).map(|(segment, _)| segment));
+        segments.extend(self.pins.lock().files.drain(..).map(|(segment, _)| segment));
         segments.into_iter().try_for_each(|segment| self.delete_file(segment))
     }
 
@@ -319,7 +330,8 @@ impl LogDirectory {
         self.recyclable_files.lock().iter().map(|(_, length)| u64::from(*length)).sum()
     }
 
-    fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {
+    pub(crate) fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {
+        self.open_segments.remove(&segment);
         let path = self.get_segment_path(segment);
         self.environment.file_system.remove_file(&path).with_path("delete", &path)
     }

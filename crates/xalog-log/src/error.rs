@@ -18,6 +18,8 @@ pub enum LogError {
     Corrupted { path: PathBuf, offset: u64, reason: String },
     #[error("cannot {action} {}: {cause}", .path.display())]
     Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    #[error("{0}")]
+    Fenced(String),
     #[error("the log is closed")]
     Closed,
 }

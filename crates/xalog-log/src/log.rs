@@ -3,7 +3,7 @@
 use std::{
     ops::Deref,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -19,6 +19,7 @@ use crate::{
     queue::{Appended, BatchQueue},
     record::RecordBuffer,
     recovery::LogEnd,
+    replication::{LogTip, Replication},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
     watermark::Watermark,
@@ -50,6 +51,7 @@ pub(crate) struct WriterState {
     pub needs_marker: bool,
     /// The end of the last synced batch.
     pub synced_end: Location,
+    pub tip: Option<LogTip>,
     pub statistics: LogStatistics,
 }
 
@@ -58,6 +60,7 @@ pub(crate) struct Shared {
     pub incarnation: u64,
     pub state: Mutex<WriterState>,
     pub durable: Watermark,
+    pub replication: OnceLock<Replication>,
     pub pending_bytes: AtomicU64,
     /// Set by [`Log::limit_segment_size`].
     pub segment_size_limit: AtomicU64,
@@ -96,13 +99,14 @@ fn get_segment_length(directory: &LogDirectory, segment: SegmentId, default_leng
 }
 
 /// Dropping the log stops its threads; [`Log::close`] also waits for them.
-pub struct Log(Arc<Shared>);
+pub struct Log(pub(crate) Arc<Shared>);
 
 impl Log {
     pub(crate) fn start(
         directory: Arc<LogDirectory>,
         options: LogOptions,
         end: LogEnd,
+        incarnation: u64,
     ) -> Result<Self, LogError> {
         let max_segment_size = options.segment_size.clamp(MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE);
         let min_segment_size =
@@ -110,10 +114,6 @@ impl Log {
         if !directory.get_manifest().segments.contains_key(&end.next_batch.segment) {
             directory.add_head_segment(min_segment_size as u32, &AtomicBool::new(false))?;
         }
-        let previous_incarnation =
-            directory.get_manifest().incarnations.last().map_or(0, |incarnation| incarnation.id);
-        let incarnation = ((previous_incarnation >> 32) + 1) << 32
-            | directory.environment.scheduler.generate_random() >> 32;
         let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
         let shared = Arc::new(Shared {
             directory,
@@ -123,9 +123,11 @@ impl Log {
                 is_writer_idle: false,
                 needs_marker: false,
                 synced_end: end.next_batch,
+                tip: None,
                 statistics: LogStatistics::default(),
             }),
             durable: Watermark::new(end.position.sequence),
+            replication: OnceLock::new(),
             pending_bytes: AtomicU64::new(0),
             segment_size_limit: AtomicU64::new(u64::MAX),
             target_segment_size: AtomicU64::new(min_segment_size),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::segment::SegmentId;
+use crate::{replication::ACCEPTED_LOSS_PROPERTY, segment::SegmentId};
 
 pub const IDENTITY_FILE_NAME: &str = "identity";
 pub const MANIFEST_FILE_NAME: &str = "manifest";
@@ -58,7 +58,25 @@ pub struct Manifest {
     pub properties: BTreeMap<String, String>,
 }
 
+impl Incarnation {
+    /// Returns an ID whose counter follows that of `previous_id`.
+    pub fn generate_id(previous_id: u64, random: u64) -> u64 {
+        ((previous_id >> 32) + 1) << 32 | random >> 32
+    }
+}
+
 impl Manifest {
+    /// Incarnations below this ID may belong to a history whose loss the operator accepted.
+    pub fn get_accepted_loss_bound(&self) -> u64 {
+        let counter = self.properties.get(ACCEPTED_LOSS_PROPERTY).and_then(|value| value.parse::<u32>().ok());
+        u64::from(counter.unwrap_or(0)) << 32
+    }
+
+    /// The ID that the next incarnation must follow.
+    pub fn get_incarnation_floor(&self) -> u64 {
+        self.incarnations.last().map_or(0, |incarnation| incarnation.id).max(self.get_accepted_loss_bound())
+    }
+
     /// Whether the log contains the history that `incarnation_id` had written up to `sequence`.
     pub fn contains_point(&self, incarnation_id: u64, sequence: u64, last_sequence: u64) -> bool {
         self.incarnations.iter().position(|incarnation| incarnation.id == incarnation_id).is_some_and(

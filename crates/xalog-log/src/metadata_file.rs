@@ -42,13 +42,18 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, LogEr
 
 /// Returns `None` if the file does not exist.
 pub fn read<T: DeserializeOwned>(file_system: &dyn FileSystem, path: &Path) -> Result<Option<T>, LogError> {
+    read_bytes(file_system, path)?.map(|bytes| decode(&bytes, path)).transpose()
+}
+
+/// [`read`], without decoding.
+pub fn read_bytes(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Vec<u8>>, LogError> {
     let file = match file_system.open_for_reading(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         result => result.with_path("open", path)?,
     };
     let mut bytes = vec![0; file.get_length().with_path("read", path)? as usize];
     file.read_at(&mut bytes, 0, ReadMode::Blocking).with_path("read", path)?;
-    decode(&bytes, path).map(Some)
+    Ok(Some(bytes))
 }
 
 /// Durably replaces the file at `path`. An error for which [`LogError::is_storage_full`] holds

@@ -24,6 +24,12 @@ pub struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
+    /// Returns `None` unless `bytes` start with a whole batch that was written for `location`.
+    pub fn parse(bytes: &'a [u8], tag: SegmentTag, location: Location) -> Option<Self> {
+        let header = BatchHeader::parse(bytes.get(..BLOCK_SIZE)?, tag, location.offset)?;
+        Some(Self { header, location, bytes: bytes.get(..header.get_batch_length())?, path: Path::new("") })
+    }
+
     fn get_body(&self) -> &'a [u8] {
         &self.bytes[BATCH_HEADER_SIZE..][..self.header.body_length as usize]
     }
@@ -74,12 +80,7 @@ pub struct SegmentReader {
 }
 
 impl SegmentReader {
-    pub(crate) fn new(
-        file: Arc<dyn File>,
-        path: PathBuf,
-        segment: SegmentId,
-        salt: u64,
-    ) -> Result<Self, LogError> {
+    pub fn new(file: Arc<dyn File>, path: PathBuf, segment: SegmentId, salt: u64) -> Result<Self, LogError> {
         let file_length = file.get_length().with_path("read", &path)?.min(u32::MAX.into()) as usize;
         Ok(Self {
             file,

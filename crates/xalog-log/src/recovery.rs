@@ -15,6 +15,7 @@ use crate::{
     metadata_file,
     reader::{Batch, SegmentReader},
     record::Record,
+    replication::LogTip,
     scheduler::Environment,
     segment::{Location, LogPosition, SegmentId},
 };
@@ -33,6 +34,8 @@ pub struct LogEnd {
     pub position: LogPosition,
     /// Where the next batch goes.
     pub next_batch: Location,
+    /// The last batch, if there is one.
+    pub tip: Option<LogTip>,
     pub torn_tail: Option<TornTail>,
     pub replayed_bytes: u64,
 }
@@ -70,6 +73,7 @@ impl RecoveringLog {
             end: LogEnd {
                 position: from.unwrap_or(LogPosition::START),
                 next_batch: from.unwrap_or(LogPosition::START).batch,
+                tip: None,
                 torn_tail: None,
                 replayed_bytes: 0,
             },
@@ -118,19 +122,33 @@ impl RecoveringLog {
     /// Cuts off a torn tail, and starts a new incarnation after the last [`Self::replay`]. The
     /// incarnation is durable when this returns.
     pub fn start(self) -> Result<Log, LogError> {
+        let random = self.directory.environment.scheduler.generate_random();
+        let floor = self.directory.get_manifest().get_incarnation_floor();
+        self.start_incarnation(Incarnation::generate_id(floor, random))
+    }
+
+    /// [`Self::start`], with an incarnation ID that the caller has agreed with mirrors.
+    pub fn start_incarnation(self, incarnation: u64) -> Result<Log, LogError> {
+        if incarnation <= self.directory.get_manifest().get_incarnation_floor() {
+            return Err(LogError::Fenced(format!(
+                "another process has started since incarnation {incarnation} was chosen"
+            )));
+        }
         let end = self.end.expect("replay precedes start");
         self.directory.synced_sequence.store(end.position.sequence, Ordering::Release);
         self.directory.delete_unused_files()?;
         if let Some(torn_tail) = end.torn_tail {
-            self.cut_torn_tail(torn_tail)?;
+            self.directory.cut_torn_tail(torn_tail)?;
         }
-        Log::start(self.directory, self.options, end)
+        Log::start(self.directory, self.options, end, incarnation)
     }
+}
 
+impl LogDirectory {
     /// The bytes are saved because media damage to the very last batch looks the same.
-    fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
-        let file_system = &*self.directory.environment.file_system;
-        let path = self.directory.get_segment_path(location.segment);
+    pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
+        let file_system = &*self.environment.file_system;
+        let path = self.get_segment_path(location.segment);
         let file = file_system.open_for_writing(&path).with_path("open", &path)?;
         let mut bytes = vec![0; length as usize];
         file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking).with_path("read", &path)?;
@@ -270,6 +288,7 @@ impl Replay<'_> {
             }
         }
         self.next_sequence = Some(next_sequence);
+        self.end.tip = Some(LogTip::new(&batch.header, batch.location, next_sequence - 1));
         self.end.replayed_bytes += batch.bytes.len() as u64;
         Ok(())
     }

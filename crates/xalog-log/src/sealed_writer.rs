@@ -48,7 +48,9 @@ impl SealedWriter {
         let start = self.batch.start;
         let end = Location { segment: start.segment, offset: self.batch.get_end_offset(0) as u32 };
         let batch = mem::replace(&mut self.batch, BatchBuilder::new(end, 0, Vec::new()));
-        let bytes = batch.finish(self.directory.identity.salt, 0);
+        // A number can be reused after a restart, so copies are compared by incarnation as well.
+        let incarnation = self.directory.get_manifest().get_incarnation_floor();
+        let bytes = batch.finish(self.directory.identity.salt, incarnation);
         self.file.write_at(&bytes, start.offset.into()).with_path("write", &self.path)?;
         self.batch = BatchBuilder::new(end, 0, bytes);
         self.file.sync().with_path("sync", &self.path)

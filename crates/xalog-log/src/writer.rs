@@ -14,6 +14,7 @@ use crate::{
     error::{IoContext, LogError},
     file_system::File,
     log::Shared,
+    replication::LogTip,
     segment::{Location, SegmentId},
 };
 
@@ -40,12 +41,19 @@ impl HeadFile {
     }
 }
 
+fn compute_tip(shared: &Shared, batch: &BatchBuilder, sequence: u64) -> LogTip {
+    let length = batch.get_end_offset(0) - batch.start.offset as usize;
+    let next_batch = batch.start.skip_batch(length, batch.ends_segment);
+    LogTip { incarnation: shared.incarnation, last_batch: batch.start, next_batch, sequence }
+}
+
 /// Records the new incarnation, and the sync of everything that recovery replayed.
 pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     let get_segment_length = |segment| shared.get_segment_length(segment);
     let mut state = shared.state.lock();
     state.queue.close_batch(false, get_segment_length);
-    let (batch, _) = state.queue.pop_batch(get_segment_length).expect("a batch was just queued");
+    let (batch, sequence) = state.queue.pop_batch(get_segment_length).expect("a batch was just queued");
+    state.tip = Some(compute_tip(shared, &batch, sequence));
     let start = batch.start;
     let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
     let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
@@ -146,7 +154,11 @@ async fn write_batch(
     if end_offset > head.length {
         extend_head(shared, head, end_offset).await?;
     }
+    let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
     let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
+    if let Some(replication) = replication {
+        replication.send_batch(tip, &bytes);
+    }
     environment.yield_at("log.before_write").await;
     let start_time = Instant::now();
     head.file.write_at(&bytes, offset.into()).with_path("write", &head.path)?;
@@ -156,13 +168,18 @@ async fn write_batch(
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     environment.yield_at("log.after_sync").await;
     shared.pending_bytes.fetch_sub(body_length as u64, Ordering::Relaxed);
-    let mut state = shared.state.lock();
-    state.statistics.record_batch(bytes.len(), latency);
-    if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
-        state.queue.spare_buffer = bytes;
+    {
+        let mut state = shared.state.lock();
+        state.statistics.record_batch(bytes.len(), latency);
+        if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
+            state.queue.spare_buffer = bytes;
+        }
+        state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
+        state.tip = Some(tip);
     }
-    state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
-    drop(state);
+    if let Some(replication) = replication {
+        replication.wait_for_copy(shared, tip).await?;
+    }
     shared.durable.advance_to(last_sequence);
     Ok(())
 }

@@ -111,7 +111,10 @@ impl Node {
     async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
         self.environment.yield_at("cleaner.before_plan").await;
         let Some(plan) = self.plan_pass(effort) else { return Ok(false) };
-        let result = self.clean_victims(&plan).await;
+        let result = match self.clean_victims(&plan).await {
+            Err(CopyError::DamagedVictim(_, error)) if self.repair_from_mirror(&error).await => Ok(()),
+            result => result,
+        };
         let mut segments = self.state.segments.lock();
         plan.victims.iter().for_each(|victim| segments.set_availability(*victim, Availability::Cleanable));
         match result {

@@ -1,0 +1,134 @@
+//! What mirrors and backups need from the engine. `docs/mirror.md` describes them.
+
+use std::{path::Path, sync::Arc};
+
+use serde::Deserialize;
+use xalog_index::IndexState;
+use xalog_log::{
+    Environment, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
+    metadata_file,
+};
+use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
+
+pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, queries::STALE_PROPERTY};
+use crate::{
+    checkpoint::PublishedCheckpoint,
+    engine::{Engine, Node, Reply},
+    options::EngineOptions,
+    records::LogRecord,
+};
+
+/// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
+pub const REPLICA_FILE_NAME: &str = "replica";
+
+/// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
+pub(crate) fn check_standalone(
+    environment: &Environment,
+    log_directory: &Path,
+    options: &EngineOptions,
+) -> Result<(), LogError> {
+    let names = environment.file_system.list_directory(log_directory).with_path("list", log_directory)?;
+    if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
+        let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
+        return Err(LogError::Fenced(message));
+    }
+    Ok(())
+}
+
+/// The leading fields of a checkpoint file.
+#[derive(Deserialize)]
+pub struct CheckpointHeader {
+    pub store_id: StoreId,
+    pub incarnation: u64,
+    pub position: LogPosition,
+    pub index: IndexState,
+}
+
+/// A checkpoint and a manifest that belong together, and whose files stay while this exists.
+pub struct StorePin {
+    /// The file's content. `None` from a rebuild until the next checkpoint.
+    pub checkpoint: Option<Vec<u8>>,
+    pub segments: SegmentPin,
+    _tables: Arc<PublishedCheckpoint>,
+}
+
+/// Buffering a write in an active branch reveals nothing and promises nothing.
+pub(crate) fn needs_fence(request: &Request) -> bool {
+    let Request::Execute(request) = request else { return true };
+    request.completion() != Completion::Unspecified
+        || !request
+            .operations
+            .iter()
+            .all(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_))))
+}
+
+impl Node {
+    /// Makes `reply` wait for a batch that is sent after its request arrived, when `sent_sequence`
+    /// was the last record sent. A mirror confirms that batch only if no other node has taken over.
+    pub(crate) fn fence_reply(&self, reply: &mut Reply, sent_sequence: u64) {
+        let is_refusal = matches!(&reply.response, Response::Error(error)
+            if error.retryable || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
+        if reply.durable_at <= sent_sequence && !is_refusal {
+            reply.durable_at = self.ensure_record_after(sent_sequence);
+        }
+    }
+
+    /// Appends an empty record unless the log already has one after `sequence`. Returns its number.
+    fn ensure_record_after(&self, sequence: u64) -> u64 {
+        if self.log.get_end_position().sequence <= sequence {
+            let record = RecordBuffer::encode(&LogRecord::Update { decision: None, writes: Vec::new() }, 8);
+            let mut shard = self.state.branches.lock_each_shard().next().expect("there are shards");
+            self.append_record(&mut shard, &record);
+        }
+        sequence + 1
+    }
+
+    /// Returns whether the damage that `error` reports is gone.
+    pub(crate) async fn repair_from_mirror(&self, error: &LogError) -> bool {
+        let (Some(replicator), LogError::Corrupted { path, .. }) = (self.log.get_replicator(), error) else {
+            return false;
+        };
+        match path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?)) {
+            Some(segment) => replicator.repair_segment(segment).await,
+            None => false,
+        }
+    }
+}
+
+impl Engine {
+    pub fn get_log(&self) -> &Log {
+        &self.get_node().log
+    }
+
+    /// Makes the writer write a batch, and returns a sequence number that is durable after it.
+    pub fn request_batch(&self) -> u64 {
+        self.get_node().ensure_record_after(self.get_log().get_end_position().sequence)
+    }
+
+    /// Changes whenever a checkpoint is published.
+    pub fn get_checkpoint_time(&self) -> tokio::time::Instant {
+        self.get_node().checkpointer.get_published().time
+    }
+
+    /// Returns `None` if a checkpoint is being published; the caller tries again. Blocks.
+    pub fn pin_store(&self) -> Result<Option<StorePin>, LogError> {
+        let node = self.get_node();
+        let published = node.checkpointer.get_published();
+        let path = node.index_directory.join(CHECKPOINT_FILE_NAME);
+        let mut checkpoint = None;
+        if published.position.is_some() {
+            checkpoint = metadata_file::read_bytes(&*node.environment.file_system, &path)?;
+        }
+        match checkpoint.as_ref().map(|bytes| metadata_file::decode::<CheckpointHeader>(bytes, &path)) {
+            Some(Ok(header)) if header.index.list_file_names() != published.index_pin.list_file_names() => {
+                return Ok(None);
+            }
+            Some(Err(_)) => checkpoint = None,
+            _ => {}
+        }
+        let segments = SegmentPin::new(node.log.get_directory());
+        // The segments that a checkpoint needs are removed only after the next one is published.
+        let is_current = Arc::ptr_eq(&published, &node.checkpointer.get_published());
+        Ok(is_current.then_some(StorePin { checkpoint, segments, _tables: published }))
+    }
+}

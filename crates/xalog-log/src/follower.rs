@@ -1,0 +1,295 @@
+//! A log that receives finished batches of another log, at the same locations.
+//!
+//! Recovery relies on every batch being written after all earlier ones are synced. A follower that
+//! lags writes many at once, so it first syncs their extent to the group file. Opening the log cuts
+//! an incomplete group off at its first damaged batch, which restores the rule.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering},
+    },
+};
+
+use parking_lot::Mutex;
+
+use crate::{
+    batch::{BLOCK_SIZE, SegmentTag},
+    directory::LogDirectory,
+    error::{IoContext, LogError},
+    file_system::File,
+    log::{LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE},
+    manifest::{Incarnation, Manifest},
+    metadata_file,
+    reader::Batch,
+    recovery::{RecoveringLog, TornTail},
+    replication::LogTip,
+    scheduler::Environment,
+    segment::{Location, LogPosition, SegmentId},
+};
+
+pub const GROUP_FILE_NAME: &str = "group";
+const SPARE_SEGMENT_COUNT: u64 = 2;
+/// For a segment that a batch is already waiting for.
+const URGENT_SEGMENT_SIZE: u32 = 1 << 20;
+
+/// Segment, start offset and end offset. Byte arrays keep the file's length constant.
+type Group = ([u8; 8], [u8; 4], [u8; 4]);
+
+struct Allocator {
+    directory: Arc<LogDirectory>,
+    /// Held while a head segment is added.
+    lock: Mutex<()>,
+    segment_size: AtomicU32,
+    is_cancelled: AtomicBool,
+}
+
+impl Allocator {
+    fn allocate_through(&self, number: u64, max_length: u32) -> Result<(), LogError> {
+        while self.directory.get_manifest().next_head_number <= number {
+            let _guard = self.lock.lock();
+            if self.is_cancelled.load(Ordering::Acquire) {
+                return Err(LogError::Closed);
+            }
+            if self.directory.get_manifest().next_head_number <= number {
+                let length = self.segment_size.load(Ordering::Relaxed).min(max_length);
+                self.directory.add_head_segment(length, &self.is_cancelled)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An error for which [`LogError::is_storage_full`] holds has no effect. Any other is final.
+pub struct FollowerLog {
+    allocator: Arc<Allocator>,
+    tip: Option<LogTip>,
+    /// Dealt with before the first append, so that opening a log changes nothing in it.
+    cleanup: Option<Option<TornTail>>,
+    head: Option<(SegmentId, Arc<dyn File>, u64)>,
+    group_file: Option<Arc<dyn File>>,
+}
+
+impl FollowerLog {
+    /// Locks the log, and verifies it from `checkpoint` to its end.
+    pub fn open(
+        environment: &Environment,
+        path: &Path,
+        checkpoint: Option<LogPosition>,
+    ) -> Result<Self, LogError> {
+        let mut log = RecoveringLog::open(environment, path, LogOptions::default())?;
+        let directory = log.get_directory().clone();
+        cut_incomplete_group(&directory)?;
+        let manifest = directory.get_manifest();
+        let is_outdated = |position: &LogPosition| {
+            let mut numbers = position.batch.segment.get_number()..manifest.next_head_number;
+            numbers.any(|number| !manifest.segments.contains_key(&SegmentId::from_head_number(number)))
+        };
+        let from = checkpoint.filter(|position| !is_outdated(position));
+        let end = log.replay(from, |_| Ok::<(), LogError>(()))?;
+        directory.synced_sequence.store(end.position.sequence, Ordering::Release);
+        let allocator = Allocator {
+            directory,
+            lock: Mutex::default(),
+            segment_size: AtomicU32::new(0),
+            is_cancelled: AtomicBool::new(false),
+        };
+        let cleanup = Some(end.torn_tail);
+        Ok(Self { allocator: Arc::new(allocator), tip: end.tip, cleanup, head: None, group_file: None })
+    }
+
+    pub fn get_directory(&self) -> &Arc<LogDirectory> {
+        &self.allocator.directory
+    }
+
+    /// `None` if no node has started on the log yet.
+    pub fn get_tip(&self) -> Option<LogTip> {
+        self.tip
+    }
+
+    /// Verifies, writes and syncs batches of one segment that follow `self.get_tip()`. New segments
+    /// get `segment_size` bytes. Returns `None`, without any effect, if `bytes` are not such batches.
+    pub fn append_batches(&mut self, bytes: &[u8], segment_size: u64) -> Result<Option<LogTip>, LogError> {
+        let Some((previous, tips)) = self.tip.and_then(|tip| Some((tip, self.parse_batches(tip, bytes)?)))
+        else {
+            return Ok(None);
+        };
+        let directory = self.get_directory().clone();
+        self.clean_up()?;
+        let start = previous.next_batch;
+        let end_offset = start.offset + bytes.len() as u32;
+        let path = directory.get_segment_path(start.segment);
+        let file = self.open_head(start.segment, end_offset.into(), segment_size)?;
+        if tips.len() > 1 {
+            self.record_group(start, end_offset)?;
+        }
+        file.write_at(bytes, start.offset.into()).with_path("write", &path)?;
+        file.sync().with_path("sync", &path)?;
+        let mut last = previous;
+        for tip in tips {
+            if tip.incarnation != last.incarnation {
+                directory
+                    .add_incarnation(Incarnation { id: tip.incarnation, first_sequence: last.sequence + 1 });
+            }
+            last = tip;
+        }
+        directory.synced_sequence.store(last.sequence, Ordering::Release);
+        self.tip = Some(last);
+        Ok(self.tip)
+    }
+
+    /// Cuts off a torn tail and deletes unlisted files, once.
+    pub fn clean_up(&mut self) -> Result<(), LogError> {
+        let Some(torn_tail) = self.cleanup.take() else { return Ok(()) };
+        self.get_directory().delete_unused_files()?;
+        torn_tail.map_or(Ok(()), |torn_tail| self.get_directory().cut_torn_tail(torn_tail))
+    }
+
+    fn parse_batches(&self, mut tip: LogTip, mut bytes: &[u8]) -> Option<Vec<LogTip>> {
+        let segment = tip.next_batch.segment;
+        let tag = SegmentTag::new(self.get_directory().identity.salt, segment);
+        let mut tips = Vec::new();
+        while !bytes.is_empty() || tips.is_empty() {
+            let batch = Batch::parse(bytes, tag, tip.next_batch).filter(|batch| {
+                batch.location.segment == segment
+                    && batch.header.first_sequence == tip.sequence + 1
+                    && batch.header.incarnation >= tip.incarnation
+                    && batch.is_intact()
+            })?;
+            tip = LogTip::new(
+                &batch.header,
+                batch.location,
+                tip.sequence + batch.parse_records().count() as u64,
+            );
+            tips.push(tip);
+            bytes = &bytes[batch.bytes.len()..];
+        }
+        Some(tips)
+    }
+
+    /// Returns the segment's file, with space reserved for `length` bytes.
+    fn open_head(
+        &mut self,
+        segment: SegmentId,
+        length: u64,
+        segment_size: u64,
+    ) -> Result<Arc<dyn File>, LogError> {
+        let directory = self.get_directory().clone();
+        let path = directory.get_segment_path(segment);
+        let (file, mut file_length) = match self.head.take() {
+            Some((open_segment, file, file_length)) if open_segment == segment => (file, file_length),
+            _ => {
+                let allocator = self.allocator.clone();
+                let size = segment_size
+                    .clamp(MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE)
+                    .next_multiple_of(BLOCK_SIZE as u64);
+                allocator.segment_size.store(size as u32, Ordering::Relaxed);
+                allocator.allocate_through(segment.get_number(), URGENT_SEGMENT_SIZE)?;
+                directory.environment.scheduler.spawn_blocking(Box::new(move || {
+                    // The append that needs the segment repeats the attempt and reports its error.
+                    let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, u32::MAX);
+                }));
+                let file =
+                    directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+                let file_length = file.get_length().with_path("open", &path)?;
+                (file, file_length)
+            }
+        };
+        if file_length < length {
+            file.allocate(length).with_path("allocate", &path)?;
+            file_length = length;
+        }
+        Ok(self.head.insert((segment, file, file_length)).1.clone())
+    }
+
+    fn record_group(&mut self, start: Location, end_offset: u32) -> Result<(), LogError> {
+        let directory = &self.allocator.directory;
+        let (file_system, path) =
+            (&*directory.environment.file_system, directory.get_path().join(GROUP_FILE_NAME));
+        let group: Group =
+            (start.segment.0.to_le_bytes(), start.offset.to_le_bytes(), end_offset.to_le_bytes());
+        let bytes = metadata_file::encode(&group);
+        if let Some(file) = &self.group_file {
+            file.write_at(&bytes, 0).with_path("write", &path)?;
+            return file.sync().with_path("sync", &path);
+        }
+        metadata_file::replace(file_system, &path, &bytes)?;
+        self.group_file = Some(file_system.open_for_writing(&path).with_path("open", &path)?);
+        Ok(())
+    }
+}
+
+impl Drop for FollowerLog {
+    fn drop(&mut self) {
+        self.allocator.is_cancelled.store(true, Ordering::Release);
+        let _guard = self.allocator.lock.lock();
+        self.allocator.directory.unlock();
+    }
+}
+
+fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
+    let (file_system, group_path) =
+        (&*directory.environment.file_system, directory.get_path().join(GROUP_FILE_NAME));
+    let (segment, start_offset, end_offset): Group = match metadata_file::read(file_system, &group_path) {
+        Ok(Some(group)) => group,
+        // A torn record precedes its group, and follows the sync of the one before.
+        Ok(None) | Err(LogError::Corrupted { .. }) => return Ok(()),
+        Err(error) => return Err(error),
+    };
+    let (segment, end_offset) = (SegmentId(u64::from_le_bytes(segment)), u32::from_le_bytes(end_offset));
+    let manifest = directory.get_manifest();
+    let successor = segment.get_successor();
+    if manifest.segments.contains_key(&segment) {
+        let path = directory.get_segment_path(segment);
+        let file = file_system.open_for_writing(&path).with_path("open", &path)?;
+        file.sync().with_path("sync", &path)?;
+        file.drop_cache().with_path("evict", &path)?;
+        let mut reader = directory.open_reader(segment)?;
+        let has_later_batch = reader.read_header(end_offset)?.is_some()
+            || (manifest.segments.contains_key(&successor)
+                && directory.open_reader(successor)?.read_header(0)?.is_some());
+        if !has_later_batch
+            && let Some(offset) = reader.find_damage(u32::from_le_bytes(start_offset), end_offset)
+        {
+            directory.cut_torn_tail(TornTail {
+                location: Location { segment, offset },
+                length: end_offset.min(reader.get_file_length() as u32).saturating_sub(offset),
+            })?;
+        }
+    }
+    match file_system.remove_file(&group_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_path("delete", &group_path),
+    }?;
+    file_system.sync_directory(directory.get_path()).with_path("sync", directory.get_path())
+}
+
+impl LogDirectory {
+    /// Takes over the cleaning and the properties of `source`, a manifest of a prefix of this log.
+    /// `lengths` has every segment of it. Later head segments stay.
+    pub fn adopt_manifest(
+        &self,
+        source: &Manifest,
+        lengths: &BTreeMap<SegmentId, u32>,
+    ) -> Result<(), LogError> {
+        let mut removed_files = Vec::new();
+        self.update_manifest(|manifest| {
+            let is_kept = |segment: &SegmentId| {
+                lengths.contains_key(segment)
+                    || (segment.is_head() && segment.get_number() >= source.next_head_number)
+            };
+            removed_files.extend(manifest.segments.extract_if(.., |segment, _| !is_kept(segment)));
+            manifest.segments.extend(lengths);
+            manifest.next_sealed_number = manifest.next_sealed_number.max(source.next_sealed_number);
+            manifest
+                .incarnations
+                .retain(|own| source.incarnations.last().is_none_or(|last| last.id < own.id));
+            manifest.incarnations.splice(0..0, source.incarnations.iter().copied());
+            manifest.properties = source.properties.clone();
+        })?;
+        self.release_files(removed_files)
+    }
+}

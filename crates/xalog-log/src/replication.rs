@@ -1,0 +1,175 @@
+//! What copying a log needs from it: its tip, a hook in the writer, and raw batches.
+//! `docs/mirror.md` describes the protocol that uses them.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    batch::{BLOCK_SIZE, BatchHeader},
+    directory::LogDirectory,
+    error::LogError,
+    log::{Log, Shared},
+    segment::{Location, SegmentId},
+};
+
+/// The manifest property of a store whose operator accepted the loss of commits. Its value is an
+/// incarnation counter above every one of the lost history, from which new incarnations count.
+pub const ACCEPTED_LOSS_PROPERTY: &str = "accepted_loss";
+
+/// The last batch of a log. An incarnation writes each location once, so two logs that have a batch
+/// of the same incarnation at the same location are identical up to there.
+///
+/// The order is that of Raft: the later incarnation, then the longer log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogTip {
+    pub incarnation: u64,
+    pub last_batch: Location,
+    pub next_batch: Location,
+    /// The last record.
+    pub sequence: u64,
+}
+
+impl LogTip {
+    pub(crate) fn new(header: &BatchHeader, last_batch: Location, sequence: u64) -> Self {
+        let next_batch = last_batch.skip_batch(header.get_batch_length(), header.ends_segment);
+        Self { incarnation: header.incarnation, last_batch, next_batch, sequence }
+    }
+}
+
+impl Location {
+    pub(crate) fn skip_batch(self, length: usize, ends_segment: bool) -> Self {
+        if ends_segment {
+            Self { segment: self.segment.get_successor(), offset: 0 }
+        } else {
+            self.advance_by(length as u32)
+        }
+    }
+}
+
+/// Keeps other copies of the log.
+pub trait Replicator: Send + Sync {
+    /// Called before the batch that ends at `tip` is written. Must not block.
+    fn send_batch(&self, tip: LogTip, bytes: &[u8]);
+    /// Called once that batch is synced here. It is durable when this returns.
+    fn wait_for_copy(&self, tip: LogTip) -> BoxFuture<'_, ()>;
+    /// Returns whether a damaged batch of the segment was replaced with an intact copy.
+    fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
+}
+
+pub(crate) struct Replication {
+    replicator: Arc<dyn Replicator>,
+    sent_sequence: AtomicU64,
+}
+
+impl Replication {
+    pub fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
+        self.sent_sequence.store(tip.sequence, Ordering::SeqCst);
+        self.replicator.send_batch(tip, bytes);
+    }
+
+    /// Closing the log abandons a batch that no mirror has confirmed.
+    pub async fn wait_for_copy(&self, shared: &Shared, tip: LogTip) -> Result<(), LogError> {
+        let closing = async {
+            while !shared.is_closing() {
+                shared.writer_signal.notified().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.replicator.wait_for_copy(tip) => Ok(()),
+            () = closing => Err(LogError::Closed),
+        }
+    }
+}
+
+impl Log {
+    /// Applies to the batches that the writer takes from now on. Only the first call has an effect.
+    pub fn set_replicator(&self, replicator: Arc<dyn Replicator>) {
+        let sent_sequence = AtomicU64::new(self.get_end_position().sequence);
+        self.0.replication.get_or_init(|| Replication { replicator, sent_sequence });
+    }
+
+    pub fn get_replicator(&self) -> Option<&dyn Replicator> {
+        self.0.replication.get().map(|replication| &*replication.replicator)
+    }
+
+    /// With a replicator: no record after this one has been sent to it yet.
+    pub fn get_sent_sequence(&self) -> Option<u64> {
+        self.0.replication.get().map(|replication| replication.sent_sequence.load(Ordering::SeqCst))
+    }
+
+    /// The last batch that is synced in this directory.
+    pub fn get_tip(&self) -> LogTip {
+        self.0.state.lock().tip.expect("starting the log writes a batch")
+    }
+
+    /// Fails every pending and later wait for durability with `error`.
+    pub fn fail_with(&self, error: LogError) {
+        self.0.durable.fail_with(error);
+        self.0.begin_closing();
+    }
+}
+
+impl LogDirectory {
+    /// Whether the log that ends at `tip` is a prefix of this one, which ends at `own_tip`, and no
+    /// batch in between has been cleaned.
+    pub fn can_extend(&self, tip: LogTip, own_tip: LogTip) -> bool {
+        let manifest = self.get_manifest();
+        let numbers = tip.last_batch.segment.get_number()..=own_tip.last_batch.segment.get_number();
+        let read_header = || self.open_reader(tip.last_batch.segment)?.read_header(tip.last_batch.offset);
+        tip <= own_tip
+            && numbers
+                .into_iter()
+                .all(|number| manifest.segments.contains_key(&SegmentId::from_head_number(number)))
+            && (tip.incarnation == own_tip.incarnation
+                || read_header()
+                    .is_ok_and(|header| header.is_some_and(|header| header.incarnation == tip.incarnation)))
+    }
+
+    /// Returns the synced batches from `start` to `end`, or to the end of the segment, or the first
+    /// that reach `max_length` bytes.
+    pub fn read_batches(
+        &self,
+        start: Location,
+        end: Location,
+        max_length: usize,
+    ) -> Result<Vec<u8>, LogError> {
+        let mut reader = self.open_reader(start.segment)?;
+        let (mut bytes, mut location) = (Vec::new(), start);
+        while location < end && location.segment == start.segment && bytes.len() < max_length {
+            let Some(batch) = reader.read_batch(location.offset)?.filter(|batch| batch.is_intact()) else {
+                let path = self.get_segment_path(start.segment);
+                return Err(LogError::from_corruption(&path, location.offset, "batch is damaged"));
+            };
+            bytes.extend_from_slice(batch.bytes);
+            location = location.skip_batch(batch.bytes.len(), batch.header.ends_segment);
+        }
+        Ok(bytes)
+    }
+}
+
+impl crate::reader::SegmentReader {
+    /// Returns the offset of the first damaged batch from `offset` up to `end_offset`, or up to the
+    /// batch that ends the segment. An unreadable batch counts as damaged.
+    pub fn find_damage(&mut self, mut offset: u32, end_offset: u32) -> Option<u32> {
+        while offset < end_offset {
+            match self.read_batch(offset).ok().flatten().filter(|batch| batch.is_intact()) {
+                None => return Some(offset),
+                Some(batch) if batch.header.ends_segment => break,
+                Some(batch) => offset += batch.bytes.len() as u32,
+            }
+        }
+        None
+    }
+
+    /// Yields the valid headers at any offset, also those that follow damage.
+    pub fn scan_headers(&mut self) -> impl DoubleEndedIterator<Item = BatchHeader> {
+        let offsets = (0..self.get_file_length()).step_by(BLOCK_SIZE);
+        offsets.filter_map(|offset| self.read_header(offset as u32).ok().flatten())
+    }
+}

@@ -107,10 +107,20 @@ impl fmt::Display for ChaosReport {
             writeln!(formatter, "{count:>10}    {kind}")?;
         }
         if !self.maintenance.is_empty() {
-            let segment_count: usize = self.maintenance.iter().map(|node| node.removed_segment_count).sum();
-            let checkpoint_count: usize = self.maintenance.iter().map(|node| node.checkpoint_count).sum();
-            writeln!(formatter, "{segment_count:>10}  segments seen removed")?;
-            writeln!(formatter, "{checkpoint_count:>10}  checkpoints seen")?;
+            let sum_counts = |get_count: fn(&MaintenanceActivity) -> usize| {
+                self.maintenance.iter().map(get_count).sum::<usize>()
+            };
+            writeln!(
+                formatter,
+                "{:>10}  segments seen removed",
+                sum_counts(|node| node.removed_segment_count)
+            )?;
+            writeln!(
+                formatter,
+                "{:>10}  segments seen written by the cleaner",
+                sum_counts(|node| node.relocation_segment_count)
+            )?;
+            writeln!(formatter, "{:>10}  checkpoints seen", sum_counts(|node| node.checkpoint_count))?;
         }
         self.check.fmt(formatter)
     }

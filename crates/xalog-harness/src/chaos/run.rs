@@ -179,7 +179,7 @@ impl Run<'_> {
         }
         ensure!(
             !is_complete || elapsed < RESOLUTION_TIMEOUT,
-            "node {} removed no segment or wrote no checkpoint in {elapsed:.0?}; use smaller segments or a higher rate",
+            "node {} did not clean its log and write a checkpoint in {elapsed:.0?}; use smaller segments or a higher rate",
             idle_node.unwrap_or_default()
         );
         if schedule.undrawn_kinds.is_empty() {

@@ -13,7 +13,7 @@ pub struct Fences(HashMap<u64, (Time, Time)>);
 
 impl Fences {
     pub fn collect(history: &History) -> Self {
-        let mut handshakes: HashMap<(u32, &[u8]), Vec<(&Exchange, &Session)>> = HashMap::new();
+        let mut handshakes: HashMap<_, Vec<(&Exchange, &Session)>> = HashMap::new();
         for exchange in &history.exchanges {
             if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) =
                 &exchange.request

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use crossbeam_utils::CachePadded;
 use tokio::{sync::Notify, time::timeout};
 use xalog_proto::ErrorCode;
 
@@ -72,12 +73,13 @@ fn estimate_vote_memory(vote: &Vote) -> usize {
 
 #[derive(Default)]
 pub struct Admission {
-    pub memory_bytes: AtomicUsize,
-    pub prepared_count: AtomicUsize,
+    /// Every branch writes the three padded counters, and reads the flags.
+    pub memory_bytes: CachePadded<AtomicUsize>,
+    pub prepared_count: CachePadded<AtomicUsize>,
     /// Free space on the volume at the monitor's last check.
     pub available_bytes: AtomicU64,
     /// What new values may still take on the volume. The monitor renews it.
-    pub writable_bytes: AtomicI64,
+    pub writable_bytes: CachePadded<AtomicI64>,
     /// Only the reserve is left.
     pub is_storage_full: AtomicBool,
     /// Checkpoints, index compaction or the cleaner are behind.

@@ -13,7 +13,7 @@ const PREFIX_LENGTH: usize = 5;
 
 /// An XID, held as the index key of its outcome: the key space, the format ID (big-endian), the
 /// global transaction ID, the branch qualifier, and the length of the global transaction ID.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct BranchId(Arc<[u8]>);
 
 impl BranchId {

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
 
+use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use xalog_proto::{BranchState, HeuristicBranch, InDoubtBranch};
 use crate::{
     branch_id::BranchId,
     keys::HEURISTIC_SPACE,
+    lazy_order_map::LazyOrderMap,
     records::{HeuristicDetails, Outcome, Vote},
     segments::UsageChanges,
     workspace::Workspace,
@@ -121,7 +123,7 @@ impl Known {
 #[derive(Default)]
 pub struct BranchShard {
     pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
-    pub prepared: BTreeMap<BranchId, PreparedBranch>,
+    pub prepared: LazyOrderMap<BranchId, PreparedBranch>,
     pub heuristics: BTreeMap<BranchId, Heuristic>,
     /// Kept here so that a request takes no global mutex for them.
     pub usage_changes: UsageChanges,
@@ -144,28 +146,39 @@ impl BranchShard {
     }
 }
 
-#[derive(Default)]
-#[repr(align(128))]
-struct PaddedShard(Mutex<BranchShard>);
-
 pub type AllShards<'a> = Vec<MutexGuard<'a, BranchShard>>;
 
-pub struct BranchTable(Vec<PaddedShard>);
+pub struct BranchTable(Vec<CachePadded<Mutex<BranchShard>>>);
 
 impl Default for BranchTable {
     fn default() -> Self {
-        Self((0..SHARD_COUNT).map(|_| PaddedShard::default()).collect())
+        Self((0..SHARD_COUNT).map(|_| Default::default()).collect())
     }
 }
 
 impl BranchTable {
+    /// The last byte of the global transaction ID does not count. So a manager's consecutive XIDs
+    /// share a shard, which then stays in the cache of the core that serves its connection.
     pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
-        self.0[FixedState::default().hash_one(id.as_key()) as usize % SHARD_COUNT].0.lock()
+        let (transaction_key, qualifier) = id.as_key().split_at(id.get_transaction_key().len());
+        self.0[FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier))
+            as usize
+            % SHARD_COUNT]
+            .lock()
     }
 
     /// Locks each shard as the iterator reaches it.
     pub fn lock_each_shard(&self) -> impl Iterator<Item = MutexGuard<'_, BranchShard>> {
-        self.0.iter().map(|shard| shard.0.lock())
+        self.0.iter().map(|shard| shard.lock())
+    }
+
+    /// [`Self::lock_all_shards`], with the prepared branches ready to be read in order.
+    pub fn lock_sorted_shards(&self) -> AllShards<'_> {
+        // Sorting one shard at a time first leaves little to do while every append is held off.
+        self.lock_each_shard().for_each(|mut shard| shard.prepared.sort_keys());
+        let mut shards = self.lock_all_shards();
+        shards.iter_mut().for_each(|shard| shard.prepared.sort_keys());
+        shards
     }
 
     /// Holds off every append.

@@ -1,6 +1,6 @@
 //! Phase two: `Commit`, `Rollback`, `Forget` and `ReleaseOutcomes`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{ops::Bound, sync::Arc};
 
 use xalog_index::Key;
 use xalog_log::{Appended, RecordBuffer};
@@ -27,13 +27,12 @@ fn check_reason(reason: Option<&String>) -> Result<(), Refusal> {
     Refusal::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
 }
 
-/// `first` is the lowest XID in `range`.
-fn list_in_range<'a, T>(
-    branches: &'a BTreeMap<BranchId, T>,
-    first: &BranchId,
-    range: &'a KeyRange,
-) -> impl Iterator<Item = (&'a BranchId, &'a T)> + use<'a, T> {
-    branches.range(first..).take_while(|(id, _)| range.contains(id.get_transaction_key()))
+/// `branches` is in order, and starts at the lowest XID in `range`.
+fn take_in_range<'a, T: 'a>(
+    branches: impl Iterator<Item = (&'a BranchId, &'a T)>,
+    range: &KeyRange,
+) -> impl Iterator<Item = (&'a BranchId, &'a T)> {
+    branches.take_while(|(id, _)| range.contains(id.get_transaction_key()))
 }
 
 impl Node {
@@ -218,10 +217,12 @@ impl Node {
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), Refusal> {
         self.check_storage(false)?;
         let record = RecordBuffer::encode(&LogRecord::Release(range.clone()), SMALL_RECORD_CAPACITY);
-        let mut shards = self.state.branches.lock_all_shards();
+        let mut shards = self.state.branches.lock_sorted_shards();
+        let bounds = (Bound::Included(first), Bound::Unbounded);
         for shard in &shards {
-            let prepared = list_in_range(&shard.prepared, first, &range).map(|(id, _)| (id, "is prepared"));
-            let heuristic = list_in_range(&shard.heuristics, first, &range)
+            let prepared =
+                take_in_range(shard.prepared.get_range(bounds), &range).map(|(id, _)| (id, "is prepared"));
+            let heuristic = take_in_range(shard.heuristics.range(bounds), &range)
                 .map(|(id, _)| (id, "has a heuristic decision that is not forgotten"));
             if let Some((id, reason)) = prepared.chain(heuristic).next() {
                 let mut refusal = Refusal::new(
@@ -245,7 +246,7 @@ impl Node {
         self.append_record(&mut shards[0], &record);
         for shard in &mut shards {
             let branches: Vec<_> =
-                list_in_range(&shard.active, first, &range).map(|(_, branch)| branch.clone()).collect();
+                take_in_range(shard.active.range(bounds), &range).map(|(_, branch)| branch.clone()).collect();
             for branch in branches {
                 shard.active.remove(&branch.id);
                 branch.workspace.lock().release(&branch.id, &self.locks, &self.admission);

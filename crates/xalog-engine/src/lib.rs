@@ -15,6 +15,7 @@ mod engine;
 mod error;
 mod execute;
 mod keys;
+mod lazy_order_map;
 mod locks;
 pub mod mirroring;
 mod monitor;

@@ -43,9 +43,9 @@ impl Node {
             MAX_PAGE_SIZE.min(request.page_size as usize)
         };
         let bounds = (start.as_ref(), Bound::Unbounded);
-        let shards = self.state.branches.lock_all_shards();
+        let shards = self.state.branches.lock_sorted_shards();
         let sources = shards.iter().flat_map(|shard| {
-            let prepared = shard.prepared.range(bounds).map(|(id, branch)| (id, Either::Left(branch)));
+            let prepared = shard.prepared.get_range(bounds).map(|(id, branch)| (id, Either::Left(branch)));
             let heuristics =
                 shard.heuristics.range(bounds).map(|(id, heuristic)| (id, Either::Right(heuristic)));
             [Either::Left(prepared), Either::Right(heuristics)]

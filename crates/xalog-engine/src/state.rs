@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use xalog_index::{Entry, Index, Key, Value};
 use xalog_log::{Location, SegmentId};
@@ -20,7 +21,7 @@ pub struct State {
     pub branches: BranchTable,
     pub segments: Mutex<SegmentTable>,
     /// Written only while every branch shard is locked.
-    pub released: RwLock<Arc<ReleasedRanges>>,
+    pub released: CachePadded<RwLock<Arc<ReleasedRanges>>>,
 }
 
 impl State {
@@ -32,14 +33,17 @@ impl State {
     ) -> Self {
         let branches = BranchTable::default();
         for branch in prepared {
-            branches.lock_shard(&branch.vote.id).prepared.insert(branch.vote.id.clone(), branch);
+            branches
+                .lock_shard(&branch.vote.id)
+                .prepared
+                .get_or_insert_with(branch.vote.id.clone(), || branch);
         }
-        Self { index, branches, segments: Mutex::new(segments), released: RwLock::new(released) }
+        Self { index, branches, segments: Mutex::new(segments), released: RwLock::new(released).into() }
     }
 
     pub fn apply_prepare(&self, shard: &mut BranchShard, branch: PreparedBranch) {
         shard.usage_changes.add_live_bytes(branch.location.segment, branch.record_length.into());
-        shard.prepared.insert(branch.vote.id.clone(), branch);
+        shard.prepared.get_or_insert_with(branch.vote.id.clone(), || branch);
     }
 
     /// Returns the prepared branch that it decides, whose locks the caller releases.

@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -29,6 +30,8 @@ use crate::{
 pub const MIN_SEGMENT_SIZE: u64 = 4 * BLOCK_SIZE as u64;
 /// Leaves room in 32-bit offsets for a record that extends its segment.
 pub const MAX_SEGMENT_SIZE: u64 = 1 << 30;
+/// Appends publish the pending bytes in steps of this size, because every new branch reads them.
+const PENDING_BYTES_STEP: u64 = 64 << 10;
 const INITIAL_SEGMENT_SIZE: u64 = 4 << 20;
 
 #[derive(Clone, Debug)]
@@ -46,6 +49,7 @@ impl Default for LogOptions {
 
 pub(crate) struct WriterState {
     pub queue: BatchQueue,
+    pub pending_bytes: u64,
     pub is_writer_idle: bool,
     /// The last batch has records, so no later header records its sync yet.
     pub needs_marker: bool,
@@ -58,10 +62,11 @@ pub(crate) struct WriterState {
 pub(crate) struct Shared {
     pub directory: Arc<LogDirectory>,
     pub incarnation: u64,
-    pub state: Mutex<WriterState>,
-    pub durable: Watermark,
+    /// Padded, so that an append does not evict the fields that every request reads.
+    pub state: CachePadded<Mutex<WriterState>>,
+    pub durable: CachePadded<Watermark>,
+    pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
-    pub pending_bytes: AtomicU64,
     /// Set by [`Log::limit_segment_size`].
     pub segment_size_limit: AtomicU64,
     /// The size for new segments.
@@ -120,15 +125,17 @@ impl Log {
             incarnation,
             state: Mutex::new(WriterState {
                 queue: BatchQueue::new(end.position, end.next_batch, segment_length),
+                pending_bytes: 0,
                 is_writer_idle: false,
                 needs_marker: false,
                 synced_end: end.next_batch,
                 tip: None,
                 statistics: LogStatistics::default(),
-            }),
-            durable: Watermark::new(end.position.sequence),
+            })
+            .into(),
+            durable: Watermark::new(end.position.sequence).into(),
+            pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
-            pending_bytes: AtomicU64::new(0),
             segment_size_limit: AtomicU64::new(u64::MAX),
             target_segment_size: AtomicU64::new(min_segment_size),
             min_segment_size,
@@ -152,7 +159,11 @@ impl Log {
         let shared = &*self.0;
         let mut state = shared.state.lock();
         let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
-        shared.pending_bytes.fetch_add(record.get_length() as u64, Ordering::Relaxed);
+        let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;
+        state.pending_bytes += record.get_length() as u64;
+        if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
+            shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
+        }
         let was_writer_idle = std::mem::take(&mut state.is_writer_idle);
         drop(state);
         if was_writer_idle {
@@ -197,7 +208,7 @@ impl Log {
         self.get_manifest().segments.keys().copied().collect()
     }
 
-    /// Bytes of records that are appended but not synced. The caller bounds them.
+    /// Bytes of records that are appended but not synced, up to 64 KiB too few. The caller bounds them.
     pub fn get_pending_bytes(&self) -> u64 {
         self.0.pending_bytes.load(Ordering::Relaxed)
     }

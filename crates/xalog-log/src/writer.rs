@@ -167,9 +167,10 @@ async fn write_batch(
     let latency = start_time.elapsed();
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     environment.yield_at("log.after_sync").await;
-    shared.pending_bytes.fetch_sub(body_length as u64, Ordering::Relaxed);
     {
         let mut state = shared.state.lock();
+        state.pending_bytes -= body_length as u64;
+        shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         state.statistics.record_batch(bytes.len(), latency);
         if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
             state.queue.spare_buffer = bytes;

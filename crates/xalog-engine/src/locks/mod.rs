@@ -5,12 +5,9 @@
 
 mod ranges;
 
-use std::{
-    collections::{BTreeMap, VecDeque, btree_map},
-    hash::BuildHasher,
-    ops::Bound,
-};
+use std::{collections::VecDeque, hash::BuildHasher, ops::Bound};
 
+use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use smallvec::SmallVec;
@@ -18,7 +15,7 @@ use tokio::sync::oneshot;
 use xalog_index::Key;
 
 use self::ranges::RangeLocks;
-use crate::{branch_id::BranchId, keys::KeyRange};
+use crate::{branch_id::BranchId, keys::KeyRange, lazy_order_map::LazyOrderMap};
 
 const SHARD_COUNT: usize = 32;
 
@@ -84,17 +81,13 @@ impl ShardContext {
 
 #[derive(Default)]
 struct Shard {
-    keys: BTreeMap<Key, KeyLock>,
+    keys: LazyOrderMap<Key, KeyLock>,
     context: ShardContext,
 }
 
 #[derive(Default)]
-#[repr(align(128))]
-struct PaddedShard(Mutex<Shard>);
-
-#[derive(Default)]
 pub struct LockTable {
-    shards: [PaddedShard; SHARD_COUNT],
+    shards: [CachePadded<Mutex<Shard>>; SHARD_COUNT],
     /// Written only while every shard is locked.
     ranges: RwLock<RangeLocks>,
 }
@@ -105,11 +98,11 @@ fn to_bounds(range: &KeyRange) -> (Bound<&[u8]>, Bound<&[u8]>) {
 
 impl LockTable {
     fn lock_shard(&self, key: &[u8]) -> MutexGuard<'_, Shard> {
-        self.shards[FixedState::default().hash_one(key) as usize % SHARD_COUNT].0.lock()
+        self.shards[FixedState::default().hash_one(key) as usize % SHARD_COUNT].lock()
     }
 
     fn lock_all_shards(&self) -> [MutexGuard<'_, Shard>; SHARD_COUNT] {
-        self.shards.each_ref().map(|shard| shard.0.lock())
+        self.shards.each_ref().map(|shard| shard.lock())
     }
 
     fn find_range_owner(
@@ -154,7 +147,7 @@ impl LockTable {
     /// Whatever the result, the owner must later call [`Self::release_key`].
     pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, may_wait: bool) -> Acquisition {
         let Shard { keys, context } = &mut *self.lock_shard(key);
-        let lock = keys.entry(key.clone()).or_default();
+        let lock = keys.get_or_insert_with(key.clone(), KeyLock::default);
         let is_first_in_line = lock.waiters.is_empty() || self.is_holder(context, key, lock, owner);
         if is_first_in_line && self.is_compatible(context, key, lock, owner, mode) {
             Self::add_holder(lock, owner, mode);
@@ -187,8 +180,7 @@ impl LockTable {
     /// Releases the owner's lock on the key and cancels its wait for it.
     pub fn release_key(&self, key: &Key, owner: &BranchId, fence: Fence) {
         let Shard { keys, context } = &mut *self.lock_shard(key);
-        let btree_map::Entry::Occupied(mut entry) = keys.entry(key.clone()) else { return };
-        let lock = entry.get_mut();
+        let Some(lock) = keys.get_mut(key) else { return };
         let holder_index = lock.holders.iter().position(|holder| holder == owner);
         if let Some(index) = holder_index {
             lock.holders.swap_remove(index);
@@ -203,15 +195,16 @@ impl LockTable {
         }
         self.grant_waiters(context, key, lock);
         if lock.holders.is_empty() && lock.waiters.is_empty() {
-            entry.remove();
+            keys.remove(key);
         }
     }
 
     /// Takes a shared lock on a range that is not empty, or returns a key that prevents it.
     pub fn try_acquire_range(&self, range: &KeyRange, owner: &BranchId) -> Result<Fence, Key> {
         let mut shards = self.lock_all_shards();
-        for shard in &shards {
-            for (key, lock) in shard.keys.range::<[u8], _>(to_bounds(range)) {
+        for shard in &mut shards {
+            shard.keys.sort_keys();
+            for (key, lock) in shard.keys.get_range(to_bounds(range)) {
                 // Yielding to queued writers keeps a stream of scans from starving them.
                 let is_behind_waiter =
                     !lock.waiters.is_empty() && !self.is_holder(&shard.context, key, lock, owner);
@@ -238,8 +231,11 @@ impl LockTable {
                 let Shard { keys, context } = &mut *shard;
                 context.has_range_locks = has_range_locks;
                 context.raise_fence(LockMode::Shared, fence);
-                for (key, lock) in keys.range_mut::<[u8], _>(to_bounds(range)) {
-                    self.grant_waiters(context, key, lock);
+                keys.sort_keys();
+                let awaited_locks =
+                    keys.get_range(to_bounds(range)).filter(|(_, lock)| !lock.waiters.is_empty());
+                for key in awaited_locks.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+                    self.grant_waiters(context, &key, keys.get_mut(&key).expect("the key was just listed"));
                 }
             }
         }
@@ -260,7 +256,7 @@ impl LockTable {
     pub fn list_waiters(&self) -> Vec<(Key, BranchId)> {
         let mut waiters = Vec::new();
         for shard in &self.shards {
-            for (key, lock) in &shard.0.lock().keys {
+            for (key, lock) in shard.lock().keys.iter() {
                 waiters.extend(lock.waiters.iter().map(|waiter| (key.clone(), waiter.owner.clone())));
             }
         }

@@ -154,16 +154,17 @@ impl Node {
         let state = &self.state;
         self.environment.yield_at("checkpoint.before_cut").await;
         let (position, log_bytes, segments, released, prepared) = {
-            let mut shards = state.branches.lock_all_shards();
+            let shards = state.branches.lock_all_shards();
             // Held across the freeze. So every swap of a retired victim is in the frozen memtable,
             // and every segment that the frozen memtable points at is in the table.
             let mut segments = state.segments.lock();
-            segments.collect_changes(&mut shards);
+
             state.index.freeze();
             let prepared = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
             let (position, released) = (self.log.get_end_position(), state.released.read().clone());
-            drop(shards);
-            (position, self.get_log_bytes(), segments.clone(), released, prepared)
+            let log_bytes = self.get_log_bytes();
+            segments.collect_changes(shards);
+            (position, log_bytes, segments.to_snapshot(), released, prepared)
         };
         self.environment.yield_at("checkpoint.after_cut").await;
         self.log.wait_until_durable(position.sequence).await?;

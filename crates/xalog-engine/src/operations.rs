@@ -245,8 +245,8 @@ impl<'a> Runner<'a> {
         let (entry, value) = read.await?;
         self.durable_at = self.durable_at.max(entry.map_or(0, |entry| entry.version));
         let committed = entry.and_then(|entry| match entry.value {
-            Value::Location { segment, length, .. } => {
-                Some(ReplacedValue { segment: SegmentId(segment), length })
+            Value::Location { segment, offset, length } => {
+                Some(ReplacedValue { segment: SegmentId(segment), length, offset: offset.try_into().ok() })
             }
             _ => None,
         });

@@ -4,7 +4,7 @@
 //! order, each as a CRC-32C of the key and the value followed by the value. The order of fields and
 //! variants is part of the format.
 
-use std::sync::Arc;
+use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Entry, Key, Value};
@@ -63,11 +63,14 @@ pub enum Access {
 }
 
 /// The value that a write makes dead. It lets a replay update segment utilization without reading
-/// the index. It is only a hint: the cleaner decides liveness from the index.
+/// the index. The cleaner may have moved the value by the time of the commit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReplacedValue {
     pub segment: SegmentId,
     pub length: u32,
+    /// Not logged. It spares the cleaner one lookup, unless the node restarts first.
+    #[serde(skip)]
+    pub offset: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -260,10 +260,9 @@ impl Node {
         };
         let manifest = self.log.get_manifest();
         let (space, damaged_segment_count) = {
-            let mut shards = self.state.branches.lock_all_shards();
+            let shards = self.state.branches.lock_all_shards();
             let mut table = self.state.segments.lock();
-            table.collect_changes(&mut shards);
-            drop(shards);
+            table.collect_changes(shards);
             let damaged_count =
                 table.segments.values().filter(|usage| usage.availability == Availability::Damaged).count();
             (measure_space(&table, &manifest, &filter), damaged_count as u64)

@@ -160,6 +160,16 @@ impl Index {
         self.get_since(key, Generation(0), mode)
     }
 
+    /// Like [`Self::get`], for a key that is unlikely to be read again: it bypasses the row cache.
+    pub fn peek(&self, key: &[u8], mode: ReadMode) -> Result<Option<Entry>, IndexError> {
+        let hash = hash_key(key);
+        let entry = self.shards[get_shard_index(hash)].lock().memtable.get(key, hash);
+        if entry.is_some() {
+            return Ok(entry);
+        }
+        self.search_snapshot(&self.snapshot.load(), key, hash, Generation(0), mode)
+    }
+
     pub fn get_generation(&self) -> Generation {
         Generation(self.generation.load(Ordering::Acquire))
     }

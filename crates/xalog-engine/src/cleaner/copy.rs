@@ -47,19 +47,31 @@ pub struct Copier<'a> {
     /// The victims that are copied or being copied. Only they are certain to go with this pass.
     copied_count: usize,
     min_horizon: u64,
+    /// Sorted offsets of values in the current victim that need no lookup.
+    dead_offsets: Vec<u32>,
     released_ranges: BTreeSet<KeyRange>,
 }
 
 impl<'a> Copier<'a> {
     pub fn new(node: &'a Arc<Node>, plan: &'a Plan) -> Self {
         let output = Output::new(node.log.get_directory(), plan.horizon);
-        Self { node, plan, output, copied_count: 0, min_horizon: 0, released_ranges: BTreeSet::new() }
+        Self {
+            node,
+            plan,
+            output,
+            copied_count: 0,
+            min_horizon: 0,
+            dead_offsets: Vec::new(),
+            released_ranges: BTreeSet::new(),
+        }
     }
 
     /// Victims must come in the order of the plan.
     pub async fn copy_victim(&mut self, victim: SegmentId) -> Result<(), CopyError> {
         self.copied_count += 1;
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
+        self.dead_offsets = self.node.state.segments.lock().take_dead_offsets(victim);
+        self.dead_offsets.sort_unstable();
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         let mut reader = self.node.log.open_reader(victim).map_err(damaged)?;
         loop {
@@ -168,6 +180,7 @@ impl<'a> Copier<'a> {
 
     fn add_row<'b>(&self, rows: &mut Vec<Row<'b>>, record: &Record<'b>, key: &Key, entry: Entry) {
         let stored = match entry.value {
+            Value::Location { offset, .. } if self.dead_offsets.binary_search(&offset).is_ok() => return,
             Value::Location { offset, length, .. } => {
                 &record.payload[(offset - get_payload_location(record).offset) as usize..]
                     [..(length + VALUE_CHECKSUM_SIZE) as usize]
@@ -193,7 +206,7 @@ impl<'a> Copier<'a> {
         let mut entries = vec![None; rows.len()];
         let mut cold_keys = Vec::new();
         for (index, row) in rows.iter().enumerate() {
-            match self.node.state.index.get(&row.key, ReadMode::CachedOnly) {
+            match self.node.state.index.peek(&row.key, ReadMode::CachedOnly) {
                 Err(IndexError::WouldBlock) => cold_keys.push((index, row.key.clone())),
                 result => entries[index] = result?,
             }
@@ -203,8 +216,9 @@ impl<'a> Copier<'a> {
         let jobs = cold_keys.chunks(cold_keys.len().div_ceil(COLD_LOOKUP_PARALLELISM).max(1)).map(|chunk| {
             let (node, chunk) = (self.node.clone(), chunk.to_vec());
             self.node.environment.run_blocking(move || {
-                let look_up =
-                    |(index, key): (usize, Key)| Ok((index, node.state.index.get(&key, ReadMode::Blocking)?));
+                let look_up = |(index, key): (usize, Key)| {
+                    Ok((index, node.state.index.peek(&key, ReadMode::Blocking)?))
+                };
                 chunk.into_iter().map(look_up).collect::<Result<Vec<_>, StoreError>>()
             })
         });

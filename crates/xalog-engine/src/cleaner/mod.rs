@@ -164,11 +164,10 @@ impl Node {
 
     /// `output` comes with its live bytes.
     fn retire_victims(&self, victims: &[SegmentId], output: Option<(SegmentId, i64)>) {
-        let mut shards = self.state.branches.lock_all_shards();
+        let shards = self.state.branches.lock_all_shards();
         let mut segments = self.state.segments.lock();
         // Earlier changes to the victims are already reflected in the output's live bytes.
-        segments.collect_changes(&mut shards);
-        drop(shards);
+        segments.collect_changes(shards);
         if let Some((segment, live_bytes)) = output {
             segments.add_live_bytes(segment, live_bytes);
             segments.set_availability(segment, Availability::Cleanable);

@@ -11,9 +11,9 @@ use crate::{
 };
 
 /// Cleaning starts when dead data exceeds this share of live data.
-const DEAD_RATIO: f64 = 0.33;
+const DEAD_RATIO: f64 = 0.39;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
-const PINNED_RATIO: f64 = 0.08;
+const PINNED_RATIO: f64 = 0.05;
 const THOROUGH_PINNED_RATIO: f64 = 0.005;
 /// New branches are throttled above this share of live data plus [`BEHIND_SLACK`].
 const BEHIND_RATIO: f64 = 0.46;
@@ -258,15 +258,15 @@ impl Node {
     pub(super) fn plan_pass(&self, effort: Effort) -> Option<Plan> {
         // A restart replays the head segments from the checkpoint's onwards.
         let first_replayed = self.checkpointer.get_published().position?.batch.segment;
-        let mut shards = self.state.branches.lock_all_shards();
+        let shards = self.state.branches.lock_all_shards();
         let mut table = self.state.segments.lock();
-        table.collect_changes(&mut shards);
+
         let horizon = self.log.get_end_position().sequence + 1;
         let filter = OutcomeFilter {
             released: self.state.released.read().clone(),
             expiry_unix_s: self.get_outcome_expiry(),
         };
-        drop(shards);
+        table.collect_changes(shards);
 
         let manifest = self.log.get_manifest();
         let retired: BTreeSet<SegmentId> = table.retired.iter().copied().collect();

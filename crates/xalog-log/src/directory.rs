@@ -98,6 +98,8 @@ pub struct LogDirectory {
     is_manifest_dirty: Mutex<bool>,
     next_sealed_number: AtomicU64,
     open_segments: Cache<SegmentId, Arc<dyn File>>,
+    /// Grows after a segment leaves `open_segments`, and before its file can be recycled.
+    removal_count: AtomicU64,
     /// Files of removed segments, with their lengths. Their blocks are already written, so reusing
     /// one saves the zero fill.
     recyclable_files: Mutex<Vec<(SegmentId, u32)>>,
@@ -144,6 +146,7 @@ impl LogDirectory {
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
             open_segments: Cache::new(MAX_OPEN_FILE_COUNT),
+            removal_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
             unlisted_files: Mutex::new(unlisted_files),
             pins: Mutex::default(),
@@ -307,6 +310,7 @@ impl LogDirectory {
     pub(crate) fn release_files(&self, removed_files: Vec<(SegmentId, u32)>) -> Result<(), LogError> {
         for (segment, length) in self.take_unpinned_files(removed_files)? {
             self.open_segments.remove(&segment);
+            self.removal_count.fetch_add(1, Ordering::SeqCst);
             let mut recyclable_files = self.recyclable_files.lock();
             if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
                 recyclable_files.push((segment, length));
@@ -349,26 +353,30 @@ impl LogDirectory {
         SegmentReader::new(file, path, segment, self.identity.salt)
     }
 
-    fn is_listed(&self, segment: SegmentId) -> bool {
-        self.manifest.read().segments.contains_key(&segment)
+    /// Only a listed segment enters the cache, so a removal's eviction is final.
+    fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
+        let file = self.environment.file_system.open_for_reading(&self.get_segment_path(segment))?;
+        let manifest = self.manifest.read();
+        if !manifest.segments.contains_key(&segment) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        self.open_segments.insert(segment, file.clone());
+        Ok(file)
     }
 
-    /// Reads synced bytes. Success proves that the segment was still listed after the read, so a
-    /// reader needs no pin: it never sees the new content of a recycled file.
+    /// Reads synced bytes. Success proves that the file was not recycled before the read ended, so a
+    /// reader needs no pin.
     pub fn read_at(&self, location: Location, buffer: &mut [u8], mode: ReadMode) -> Result<(), ReadError> {
         let segment = location.segment;
-        let result = match self.open_segments.get(&segment) {
-            Some(file) => file.read_at(buffer, location.offset.into(), mode),
+        let removal_count = self.removal_count.load(Ordering::SeqCst);
+        let file = match self.open_segments.get(&segment) {
+            Some(file) => Ok(file),
             None if mode == ReadMode::CachedOnly => return Err(ReadError::WouldBlock),
-            None => self.environment.file_system.open_for_reading(&self.get_segment_path(segment)).and_then(
-                |file| {
-                    self.open_segments.insert(segment, file.clone());
-                    file.read_at(buffer, location.offset.into(), mode)
-                },
-            ),
+            None => self.open_segment(segment),
         };
-        if !self.is_listed(segment) {
-            self.open_segments.remove(&segment);
+        let result = file.and_then(|file| file.read_at(buffer, location.offset.into(), mode));
+        let may_be_removed = result.is_err() || self.removal_count.load(Ordering::SeqCst) != removal_count;
+        if may_be_removed && !self.manifest.read().segments.contains_key(&segment) {
             return Err(ReadError::SegmentRemoved);
         }
         match result {

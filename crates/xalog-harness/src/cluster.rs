@@ -267,7 +267,7 @@ impl LocalNode {
         lines[lines.len().saturating_sub(REPORTED_LOG_LINE_COUNT)..].join("\n")
     }
 
-    fn send_signal(&self, signal: Signal) -> Result<()> {
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
         // The child is not reaped while it is in `self.child`, so its ID cannot have been reused.
         let child = self.child.as_ref().with_context(|| format!("the node at {} is down", self.address))?;
         Ok(kill_process(Pid::from_child(child), signal)?)

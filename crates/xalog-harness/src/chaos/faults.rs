@@ -140,7 +140,7 @@ pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut
         FaultKind::Duplicate => hold_condition(Condition::Duplicate, false),
         FaultKind::CoordinatorKill | FaultKind::CoordinatorPowerLoss => {
             let coordinator = &mut *system.coordinators[index].lock();
-            coordinator.process.send_signal(Signal::STOP)?;
+            coordinator.process.send_signal(Signal::KILL)?;
             let volume = coordinator.volume.as_ref().filter(|_| kind.needs_root());
             ensure!(volume.is_some() == kind.needs_root(), "coordinator {index} has no power-loss volume");
             volume.iter().try_for_each(|volume| volume.cut_power())?;

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 
 use super::{
     ChaosOptions, FaultKind, Nodes, coordinator_load::CoordinatorLoad,
@@ -149,8 +150,9 @@ impl Node {
             Crash::Kill => self.process.kill()?,
             Crash::PowerLoss => {
                 let volume = self.volume.as_ref().context("the node has no power-loss volume")?;
-                // A machine without power does not see its disk fail.
-                self.process.pause()?;
+                // A machine without power does not see its disk fail. SIGKILL, unlike SIGSTOP, reaches
+                // every thread at once, and the cut can still interrupt a sync that is in progress.
+                self.process.send_signal(Signal::KILL)?;
                 volume.cut_power()?;
                 self.process.kill()?;
                 volume.remount()?;

@@ -3,6 +3,7 @@
 use std::thread;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use serde::Serialize;
 
 use crate::{
@@ -67,7 +68,7 @@ impl Rack {
         self.cluster.check_nodes()?;
         let nodes = &mut self.cluster.nodes[self.first_node..];
         // A machine without power does not see its disk fail.
-        nodes.iter().try_for_each(LocalNode::pause)?;
+        nodes.iter().try_for_each(|node| node.send_signal(Signal::KILL))?;
         run_in_parallel(&self.volumes, PowerLossVolume::cut_power)?;
         run_in_parallel(nodes, LocalNode::kill)?;
         run_in_parallel(&self.volumes, PowerLossVolume::remount)

@@ -1,7 +1,9 @@
 //! Nodes in this process, and the steps that the tests share.
 
 use std::{
+    ffi::OsStr,
     fs,
+    io::ErrorKind,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering},
@@ -14,6 +16,7 @@ use tokio::{sync::oneshot, task::JoinHandle};
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_coordinator::*;
 use xalog_engine::{EngineOptions, Environment};
+use xalog_log::MANIFEST_FILE_NAME;
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, RollbackRequest, Xid};
 use xalog_server::{ServerOptions, run_server};
 
@@ -180,13 +183,19 @@ impl Node {
     }
 }
 
+/// Also consistent for a log that is growing: a segment is complete before the manifest lists it.
 fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
+    let copy_file = |name: &OsStr| match fs::copy(source.join(name), target.join(name)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        result => _ = result.unwrap(),
+    };
+    copy_file(MANIFEST_FILE_NAME.as_ref());
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         if entry.path().is_dir() {
             copy_directory(&entry.path(), &target.join(entry.file_name()));
-        } else {
-            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+        } else if entry.file_name() != MANIFEST_FILE_NAME {
+            copy_file(&entry.file_name());
         }
     }
 }
@@ -234,7 +243,6 @@ impl Cluster {
         self.nodes.iter().map(|node| node.proxy.endpoint.clone()).collect()
     }
 
-    /// Nothing may write to `original` meanwhile.
     pub fn back_up(&self, original: &Path) -> Backup {
         let copy = self.get_path(&format!("backup-{}", self.backup_count.fetch_add(1, Ordering::Relaxed)));
         copy_directory(original, &copy);

@@ -143,14 +143,12 @@ async fn node_disk_that_lacks_an_acknowledged_commit_is_marked_stale() {
         // Not on the stream that scans.
         drop(coordinator.begin());
         let prepared = prepare_puts(&coordinator, 0..2, "k").await;
-        cluster.nodes[1].stop().await;
-        let backup = cluster.back_up(&cluster.nodes[1].directory);
-        cluster.nodes[1].start().await;
-        wait_until(async || coordinator.read(1, Vec::new()).await.is_ok()).await;
+        // Taken while the node runs, so that only the commit's stream has seen anything newer.
+        let backup = cluster.back_up(&cluster.nodes[1].directory.join("log"));
         assert_eq!(prepared.commit().await.unwrap(), Delivery::Complete);
         cluster.nodes[1].stop().await;
         backup.restore();
-
+        std::fs::remove_dir_all(cluster.nodes[1].directory.join("index")).unwrap();
         if restarts_coordinator {
             coordinator.close().await;
             coordinator = cluster.open_without_waiting(options).await;

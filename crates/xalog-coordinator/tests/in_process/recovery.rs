@@ -72,6 +72,16 @@ async fn reconnection_rolls_back_a_branch_whose_rollback_was_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn reconnection_alone_starts_a_scan() {
+    let cluster = Cluster::start(1).await;
+    let coordinator = cluster.open_coordinator().await;
+    let xid = coordinator.begin().get_xid();
+    cluster.nodes[0].prepare_put(&xid).await;
+    cluster.nodes[0].proxy.set_flow(Flow::Closed);
+    cluster.wait_for_states(&xid, &[RolledBack]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn periodic_scan_rolls_back_a_late_prepare() {
     let cluster = Cluster::start(1).await;
     let options = CoordinatorOptions { recovery_interval: Duration::from_millis(20), ..build_options() };

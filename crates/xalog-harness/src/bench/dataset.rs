@@ -1,8 +1,11 @@
 //! The workload's rows on one node: loading them, and reading every one back.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +19,7 @@ use crate::workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload};
 
 /// Holds the description of a completely loaded data set, or an empty value during a load.
 const DESCRIPTION_KEY: &[u8] = b"xb/dataset";
-const LOAD_BATCH_BYTES: usize = 512 << 10;
+pub const LOAD_BATCH_BYTES: usize = 512 << 10;
 const SCAN_TASK_ROW_COUNT: u64 = 20_000;
 const TASK_COUNT_PER_NODE: usize = 16;
 /// Bounds the memory of loads and scans over all nodes.
@@ -27,7 +30,8 @@ pub struct Dataset {
     pub session: NodeSession,
     pub codec: RowCodec,
     row_count: u64,
-    batch_row_count: u64,
+    max_row_bytes: usize,
+    pub load_batch_bytes: usize,
     /// Rows loaded or scanned so far, for progress reports.
     processed_row_count: Arc<AtomicU64>,
 }
@@ -49,7 +53,8 @@ impl Dataset {
             session,
             codec: RowCodec::new(workload, node_index),
             row_count: workload.keys_per_node,
-            batch_row_count: LOAD_BATCH_BYTES.div_ceil(workload.key_bytes + workload.value_bytes.max) as u64,
+            max_row_bytes: workload.key_bytes + workload.value_bytes.max,
+            load_batch_bytes: LOAD_BATCH_BYTES,
             processed_row_count: Arc::default(),
         }
     }
@@ -81,15 +86,16 @@ impl Dataset {
             return self.scan_rows().await.context("cannot verify the rows of an earlier run");
         }
         self.session.put_value(DESCRIPTION_KEY, b"").await?;
-        let first_rows = (0..self.row_count).step_by(self.batch_row_count as usize);
-        run_tasks(first_rows.map(|first_row| self.clone().load_batch(first_row)), drop).await?;
+        let batch_row_count = self.load_batch_bytes.div_ceil(self.max_row_bytes);
+        let get_batch = |first_row: u64| first_row..self.row_count.min(first_row + batch_row_count as u64);
+        let batches = (0..self.row_count).step_by(batch_row_count).map(get_batch);
+        run_tasks(batches.map(|rows| self.clone().load_batch(rows)), drop).await?;
         self.session.put_value(DESCRIPTION_KEY, &description).await?;
         self.session.release_outcomes().await?;
         Ok(ScanSummary { row_count: self.row_count, ..ScanSummary::default() })
     }
 
-    async fn load_batch(self, first_row: u64) -> Result<()> {
-        let rows = first_row..self.row_count.min(first_row + self.batch_row_count);
+    async fn load_batch(self, rows: Range<u64>) -> Result<()> {
         let build_put = |row| {
             operation::put(
                 self.codec.build_key(RowKind::Preloaded, row),
@@ -142,7 +148,7 @@ impl Dataset {
         self,
         start_key: Vec<u8>,
         end_key: Vec<u8>,
-        mut preloaded_rows: Option<std::ops::Range<u64>>,
+        mut preloaded_rows: Option<Range<u64>>,
     ) -> Result<ScanSummary> {
         let kind = if preloaded_rows.is_some() { RowKind::Preloaded } else { RowKind::Inserted };
         let describe_row = |id| format!("row {}", self.codec.build_key(kind, id).escape_ascii());

@@ -35,6 +35,8 @@ pub struct LoadOptions {
     pub interval: Duration,
     /// Each runs on its own thread. The default depends on `pace`.
     pub coordinator_count: Option<usize>,
+    /// Of each coordinator. A node serves one stream on one core.
+    pub streams_per_node: usize,
     /// Open loop: further bookings queue, and their latency keeps running. The default is the rate.
     pub max_in_flight: Option<usize>,
     /// Each coordinator keeps one transaction of its own prepared on the first node for the whole run.
@@ -50,6 +52,7 @@ impl LoadOptions {
             duration,
             interval: Duration::from_secs(1),
             coordinator_count: None,
+            streams_per_node: 1,
             max_in_flight: None,
             has_stalled_transaction: false,
         }

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
+use xalog_client::{AdminClient, ClientOptions};
 
 use super::{
     figures::{Figures, compute_rate, convert_to_mib},
@@ -32,15 +33,17 @@ use crate::{
 
 pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 /// Enough bookings in flight to saturate a node.
-pub const SATURATION: Pace = Pace::Concurrency(1024);
+pub const SATURATION: Pace = Pace::Concurrency(2048);
 /// The duration of a load that its observer ends.
 pub const UNLIMITED: Duration = Duration::MAX;
 /// Covers a rebuild of the index.
 const READY_TIMEOUT: Duration = Duration::from_secs(3600);
 
+#[derive(Clone)]
 pub struct ScenarioContext {
     /// Each node gets a new directory under `log_directory`, which replaces `data_directories`.
     pub cluster_options: ClusterOptions,
+    pub load_batch_bytes: usize,
     pub is_json: bool,
 }
 
@@ -69,7 +72,7 @@ pub fn build_mix(updates: usize, inserts: usize, deletes: usize) -> BranchMix {
 
 /// The fields drop in order: the node before its volume, and the volume before its directory.
 pub struct Fixture {
-    cluster: LocalCluster,
+    pub cluster: LocalCluster,
     volume: Option<PowerLossVolume>,
     directory: TempDir,
     /// Fields that do not describe the preloaded rows may change between loads.
@@ -95,7 +98,8 @@ impl Fixture {
             log_directory: directory.path().to_owned(),
             ..context.cluster_options.clone()
         })?;
-        let dataset = Dataset::new(connect_session(&mut cluster).await?, &workload, 0);
+        let mut dataset = Dataset::new(connect_session(&mut cluster).await?, &workload, 0);
+        dataset.load_batch_bytes = context.load_batch_bytes;
         eprintln!("Loading {} rows", workload.keys_per_node);
         let start_time = Instant::now();
         let describe_progress = || format!("{} rows", dataset.get_processed_row_count());
@@ -202,7 +206,13 @@ impl Fixture {
         }
     }
 
-    pub fn stop_node(&mut self) -> Result<()> {
+    pub fn create_admin_client(&self) -> Result<AdminClient> {
+        Ok(AdminClient::new(&self.get_node().get_endpoint(), ClientOptions::default())?)
+    }
+
+    /// The next start has no log to replay.
+    pub async fn stop_after_checkpoint(&mut self) -> Result<()> {
+        self.create_admin_client()?.write_checkpoint().await?;
         self.cluster.stop()
     }
 

@@ -55,7 +55,7 @@ pub async fn measure_memory(context: &ScenarioContext, options: &MemoryOptions) 
             )
             .add_figures(load_figures);
         // Without a tail to replay, what is resident after a start is the cost of the data's size.
-        fixture.stop_node()?;
+        fixture.stop_after_checkpoint().await?;
         fixture.start_node().await?;
         let idle_bytes = fixture.measure_process()?.resident_bytes;
         points.push((keys_per_node as f64, idle_bytes as f64));

@@ -19,6 +19,7 @@ use super::{
     figures::{Figures, compute_rate, convert_to_mib},
     fixture::{Fixture, PROGRESS_PERIOD, ScenarioContext, build_mix, build_workload},
     space::wait_for_settled_disk,
+    store_files::DiskUsage,
 };
 use crate::{
     bench::{progress::run_with_progress, report::divide_rounded, stalled::run_concurrently},
@@ -89,10 +90,10 @@ pub async fn measure_outcomes(
     };
     run_load(&mut fixture, "few outcomes").await?;
 
-    let disk_before = wait_for_settled_disk(&fixture).await;
+    let disk_before = measure_cleaned_disk(&fixture).await?;
     let numbers = next_number.load(Relaxed)..next_number.load(Relaxed) + outcome_count;
     let fill_time = add_outcomes(&fixture, style, &next_number, numbers.end).await?;
-    let disk_after = wait_for_settled_disk(&fixture).await;
+    let disk_after = measure_cleaned_disk(&fixture).await?;
     let get_growth =
         |after: u64, before: u64| divide_rounded(after as f64 - before as f64, outcome_count as f64);
     let figures = Figures::new("retained outcomes")
@@ -104,7 +105,7 @@ pub async fn measure_outcomes(
     run_load(&mut fixture, "many outcomes").await?;
 
     check_outcomes(&fixture.dataset.session.client, style, &numbers).await?;
-    fixture.stop_node()?;
+    fixture.stop_after_checkpoint().await?;
     fixture.start_node().await?;
     let idle_bytes = fixture.measure_process()?.resident_bytes;
     check_outcomes(&fixture.dataset.session.client, style, &numbers).await?;
@@ -121,6 +122,12 @@ pub async fn measure_outcomes(
             .add_value("checked_outcome_count", checked_count)
             .add_value("audited_row_count", fixture.audit_node().await?.row_count),
     )
+}
+
+/// Cleans thoroughly first, so that garbage does not count as outcomes.
+async fn measure_cleaned_disk(fixture: &Fixture) -> Result<DiskUsage> {
+    fixture.create_admin_client()?.clean_log().await?;
+    Ok(wait_for_settled_disk(fixture).await)
 }
 
 /// Runs the smallest branches that write, until `next_number` is `end_number`.

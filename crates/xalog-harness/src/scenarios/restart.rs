@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use xalog_client::AdminClient;
 
 use super::{
     figures::{Figures, compute_rate, convert_to_mib, convert_to_milliseconds},
-    fixture::{Fixture, SATURATION, ScenarioContext, UNLIMITED, build_workload, describe_disk},
-    store_files::get_checkpoint_time,
+    fixture::{Fixture, SATURATION, ScenarioContext, UNLIMITED, build_mix, build_workload},
+    store_files::DiskUsage,
 };
 use crate::{
     bench::{
@@ -22,9 +23,15 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const NORMAL_INTERVAL_COUNT: usize = 5;
 const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
-/// The replayed tail is longest just before the next checkpoint is published. Cycles vary in length,
-/// so successive crashes take these shares of the previous cycle.
-const CYCLE_SHARES: [f64; 5] = [0.9, 0.95, 0.8, 0.98, 0.85];
+/// Normal latency is measured in this time, before the node's status is polled.
+const BASELINE_TIME: Duration = Duration::from_secs(3);
+/// The node is crashed when the log that it would replay reaches this share of the cycle's peak.
+const PEAK_SHARE: f64 = 0.97;
+const SMALL_SEGMENT_BYTES: u64 = 16 << 10;
+/// What is left of a small segment after framing and padding.
+pub const ROW_BYTES_PER_SMALL_SEGMENT: u64 = 10_000;
+/// Of the index, for each row of 424 bytes.
+const INDEX_BYTES_PER_ROW: u64 = 16;
 
 pub struct RestartOptions {
     pub data_bytes: u64,
@@ -36,25 +43,58 @@ pub struct RestartOptions {
 }
 
 struct Restart {
-    crash_time: Duration,
     exec_time: Duration,
     duration: Duration,
     read_bytes: u64,
-    cycle: Duration,
+    replayed_bytes: u64,
+    disk_usage: DiskUsage,
 }
 
-pub async fn measure_restart(context: &ScenarioContext, case: &str, options: &RestartOptions) -> Result<()> {
-    let mut fixture =
+pub async fn measure_restart(context: &ScenarioContext, options: &RestartOptions) -> Result<()> {
+    let fixture =
         Fixture::start(context, build_workload(options.data_bytes, 400), options.is_power_loss).await?;
+    report_restarts(context, Figures::new("restart"), fixture, options).await
+}
+
+/// Loads `options.data_bytes` into tiny segments and tables, then crashes a node with the usual sizes.
+pub async fn measure_many_files(
+    context: &ScenarioContext,
+    options: &RestartOptions,
+    table_count: u64,
+) -> Result<()> {
+    let mut workload = build_workload(options.data_bytes, 400);
+    let table_bytes = workload.keys_per_node * INDEX_BYTES_PER_ROW / table_count;
+    // A larger record would extend its segment.
+    let mut small_context =
+        ScenarioContext { load_batch_bytes: SMALL_SEGMENT_BYTES as usize / 5, ..context.clone() };
+    let serve_arguments = &mut small_context.cluster_options.serve_arguments;
+    serve_arguments.extend([
+        format!("--segment-size={SMALL_SEGMENT_BYTES}"),
+        format!("--index-table-size={table_bytes}"),
+    ]);
+    // Updates would let the cleaner and compaction merge the small files.
+    workload.branch = build_mix(0, 3, 0);
+    let mut fixture = Fixture::start(&small_context, workload, options.is_power_loss).await?;
+    fixture.stop_after_checkpoint().await?;
+    fixture.cluster.nodes[0].serve_arguments = context.cluster_options.serve_arguments.clone();
+    fixture.start_node().await?;
+    report_restarts(context, Figures::new("many files"), fixture, options).await
+}
+
+async fn report_restarts(
+    context: &ScenarioContext,
+    figures: Figures,
+    mut fixture: Fixture,
+    options: &RestartOptions,
+) -> Result<()> {
     fixture.stalled_branches.prepare_branches(options.prepared_count).await?;
     let pace = options.rate.map_or(SATURATION, Pace::Rate);
     let (_, restart_figures) = crash_repeatedly(&mut fixture, pace, options.crash_count).await?;
-    let figures = Figures::new(case)
+    let figures = figures
         .add_value("data_mib", convert_to_mib(options.data_bytes))
         .add_value("is_power_loss", options.is_power_loss)
         .add_value("prepared_count", options.prepared_count)
-        .add_figures(restart_figures)
-        .add_figures(describe_disk(fixture.measure_disk()));
+        .add_figures(restart_figures);
     context.report_figures(figures.add_value("audited_row_count", fixture.audit_node().await?.row_count))
 }
 
@@ -67,11 +107,10 @@ pub(super) async fn crash_repeatedly(
     let options = LoadOptions { interval: INTERVAL, ..LoadOptions::new(pace, UNLIMITED) };
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
         let mut restarts = Vec::new();
-        for share in CYCLE_SHARES.into_iter().cycle().take(crash_count) {
-            wait_for_checkpoint(fixture, control).await?;
-            let cycle = wait_for_checkpoint(fixture, control).await?;
-            tokio::time::sleep(cycle.mul_f64(share)).await;
-            restarts.push(crash_and_restart(fixture, control, cycle).await?);
+        control.sleep_until(BASELINE_TIME).await;
+        for _ in 0..crash_count {
+            wait_for_longest_tail(fixture, control).await?;
+            restarts.push(crash_and_restart(fixture, control).await?);
             tokio::time::sleep(OBSERVATION_TIME).await;
         }
         Ok(restarts)
@@ -79,7 +118,7 @@ pub(super) async fn crash_repeatedly(
     let (statistics, restarts) = fixture.run_observed_load(&options, observe_load).await?;
 
     let mut before_crash = IntervalStatistics::default();
-    let interval_count = get_interval_index(restarts[0].crash_time).saturating_sub(1).max(1);
+    let interval_count = get_interval_index(BASELINE_TIME);
     statistics.intervals.iter().take(interval_count).for_each(|interval| before_crash += interval.clone());
     let normal_p99 = before_crash.latency.summarize_latency().p99;
     let list_values =
@@ -99,32 +138,46 @@ pub(super) async fn crash_repeatedly(
             "normal_p99_after_ms",
             list_values(&|restart| find_normal_latency(&statistics, restart, normal_p99)),
         )
+        .add_value("replayed_mib", list_values(&|restart| Some(convert_to_mib(restart.replayed_bytes))))
+        .add_value("min_segment_count", restarts.iter().map(|restart| restart.disk_usage.segment_count).min())
         .add_value(
-            "checkpoint_cycle_ms",
-            list_values(&|restart| Some(convert_to_milliseconds(restart.cycle))),
+            "min_index_file_count",
+            restarts.iter().map(|restart| restart.disk_usage.index_file_count).min(),
         )
         .add_value("failed_count", statistics.failed_count);
     Ok((durations[durations.len() / 2], figures))
 }
 
-/// Returns the time that it waited.
-async fn wait_for_checkpoint(fixture: &Fixture, control: &LoadControl) -> Result<Duration> {
-    let (start_time, previous) = (Instant::now(), get_checkpoint_time(fixture.get_data_directory()));
-    while get_checkpoint_time(fixture.get_data_directory()) == previous {
-        ensure!(!control.is_finished(), "the load ended before the next checkpoint");
+/// Watches two checkpoints, and returns when the log to replay is again nearly as long as it was.
+async fn wait_for_longest_tail(fixture: &Fixture, control: &LoadControl) -> Result<()> {
+    let (admin, start_time) = (fixture.create_admin_client()?, Instant::now());
+    let (mut previous_bytes, mut peak_bytes, mut checkpoint_count) = (0.0, 0.0_f64, 0);
+    loop {
+        let lag_bytes = get_metric(&admin, "checkpoint_lag_bytes").await?;
+        if lag_bytes < previous_bytes {
+            checkpoint_count += 1;
+            // The decay keeps one unusually long cycle from setting a target that no other reaches.
+            peak_bytes = (peak_bytes * PEAK_SHARE).max(previous_bytes);
+        } else if checkpoint_count >= 2 && lag_bytes >= peak_bytes * PEAK_SHARE {
+            return Ok(());
+        }
+        previous_bytes = lag_bytes;
+        ensure!(!control.is_finished(), "the load ended before the crash");
         ensure!(
             start_time.elapsed() < CHECKPOINT_TIMEOUT,
-            "no checkpoint was published in {CHECKPOINT_TIMEOUT:?}"
+            "only {checkpoint_count} checkpoints in {CHECKPOINT_TIMEOUT:?}"
         );
-        tokio::time::sleep(Duration::from_millis(2)).await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    Ok(start_time.elapsed())
+}
+
+async fn get_metric(admin: &AdminClient, name: &str) -> Result<f64> {
+    admin.get_status().await?.metrics.remove(name).with_context(|| format!("the node has no metric {name}"))
 }
 
 /// Times from exec until a conflicting write is refused, Recover has listed every stalled branch,
 /// and a cold read has returned.
-async fn crash_and_restart(fixture: &mut Fixture, control: &LoadControl, cycle: Duration) -> Result<Restart> {
-    let crash_time = control.get_elapsed();
+async fn crash_and_restart(fixture: &mut Fixture, control: &LoadControl) -> Result<Restart> {
     fixture.crash_node()?;
     let exec_time = control.get_elapsed();
     fixture.start_node().await?;
@@ -144,11 +197,11 @@ async fn crash_and_restart(fixture: &mut Fixture, control: &LoadControl, cycle: 
     let duration = control.get_elapsed() - exec_time;
     eprintln!("  restarted in {duration:.1?}");
     Ok(Restart {
-        crash_time,
         exec_time,
         duration,
         read_bytes: fixture.measure_process()?.disk_read_bytes,
-        cycle,
+        replayed_bytes: get_metric(&fixture.create_admin_client()?, "recovery_replayed_bytes").await? as u64,
+        disk_usage: fixture.measure_disk(),
     })
 }
 

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Disk use has settled when it has not fallen for this long.
-const SETTLING_TIME: Duration = Duration::from_secs(5);
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// Disk use in the four quarters of a run. The second half counts as the steady state.
 #[derive(Default)]

@@ -6,7 +6,6 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::SystemTime,
 };
 
 use rustix::fs::{Advice, fadvise};
@@ -57,11 +56,6 @@ pub fn list_segments(data_directory: &Path) -> HashSet<PathBuf> {
         .map(|(path, _)| path)
         .filter(|path| is_segment(path))
         .collect()
-}
-
-/// Changes each time that the node publishes a checkpoint.
-pub fn get_checkpoint_time(data_directory: &Path) -> Option<SystemTime> {
-    fs::metadata(data_directory.join("index/checkpoint")).and_then(|metadata| metadata.modified()).ok()
 }
 
 /// Removes a stopped node's files from the page cache.

@@ -59,6 +59,9 @@ pub struct Arguments {
     /// The number of coordinators, each with its own log, thread and streams [default: by load]
     #[arg(long, value_name = "COUNT", value_parser = create_count_parser(256))]
     coordinators: Option<usize>,
+    /// Streams from each coordinator to each node
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = create_count_parser(64))]
+    streams_per_node: usize,
     /// With --rate: further bookings queue while their latency runs [default: the rate, 256 to 65536]
     #[arg(long, value_name = "COUNT", requires = "rate", value_parser = create_count_parser(1 << 20))]
     max_in_flight: Option<usize>,
@@ -151,6 +154,7 @@ impl Arguments {
             mode: self.mode,
             warm_up: self.warm_up,
             coordinator_count: self.coordinators,
+            streams_per_node: self.streams_per_node,
             max_in_flight: self.max_in_flight,
             ..LoadOptions::new(pace, self.duration)
         };

@@ -3,6 +3,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use xalog_harness::{
+    bench::dataset::LOAD_BATCH_BYTES,
     machine::Machine,
     scenarios::{
         ScenarioContext,
@@ -10,7 +11,7 @@ use xalog_harness::{
         memory::{MemoryOptions, measure_memory},
         operations::{OperationCase, OperationOptions, measure_operation},
         outcomes::{XidStyle, measure_outcomes},
-        restart::{RestartOptions, measure_restart},
+        restart::{ROW_BYTES_PER_SMALL_SEGMENT, RestartOptions, measure_many_files, measure_restart},
         space::{self, StalledOptions},
     },
 };
@@ -54,8 +55,10 @@ enum Scenario {
     },
     /// Restart time with as many files as a store of 2 TB has, made small
     ManyFiles {
-        #[arg(long, value_name = "COUNT", default_value_t = 12_000, value_parser = create_count_parser(1 << 20))]
+        #[arg(long, value_name = "COUNT", default_value_t = 45_000, value_parser = create_count_parser(1 << 20))]
         segment_count: usize,
+        #[arg(long, value_name = "COUNT", default_value_t = 1500, value_parser = create_count_parser(1 << 20))]
+        table_count: usize,
         #[command(flatten)]
         crash: CrashArguments,
     },
@@ -192,32 +195,27 @@ fn parse_written_size(text: &str) -> Result<u64, String> {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let directory = create_temporary_directory(arguments.directory.as_deref())?;
     let cluster_options = arguments.node_arguments.build_cluster_options(directory.path(), 1)?;
-    let context = ScenarioContext { cluster_options, is_json: arguments.json };
+    let context =
+        ScenarioContext { cluster_options, load_batch_bytes: LOAD_BATCH_BYTES, is_json: arguments.json };
     context.report_figures(
         Figures::new("machine").add_value("machine", Machine::measure(directory.path())?.to_string()),
     )?;
     run_until_signal(run_scenario(context, arguments.scenario)).await
 }
 
-async fn run_scenario(mut context: ScenarioContext, scenario: Scenario) -> Result<()> {
+async fn run_scenario(context: ScenarioContext, scenario: Scenario) -> Result<()> {
     match scenario {
         Scenario::Restart { data_size, crash } => {
-            measure_restart(&context, "restart", &crash.build_options(data_size)).await?
+            measure_restart(&context, &crash.build_options(data_size)).await?
         }
         Scenario::Growth { data_sizes, crash } => {
             for data_size in data_sizes {
-                measure_restart(&context, "growth", &crash.build_options(data_size)).await?;
+                measure_restart(&context, &crash.build_options(data_size)).await?;
             }
         }
-        Scenario::ManyFiles { segment_count, crash } => {
-            const SEGMENT_BYTES: u64 = 256 << 10;
-            context.cluster_options.serve_arguments.push(format!("--segment-size={SEGMENT_BYTES}"));
-            measure_restart(
-                &context,
-                "many files",
-                &crash.build_options(segment_count as u64 * SEGMENT_BYTES),
-            )
-            .await?;
+        Scenario::ManyFiles { segment_count, table_count, crash } => {
+            let options = crash.build_options(segment_count as u64 * ROW_BYTES_PER_SMALL_SEGMENT);
+            measure_many_files(&context, &options, table_count as u64).await?;
         }
         Scenario::Memory { row_counts, prepared, concurrency, duration } => {
             measure_memory(

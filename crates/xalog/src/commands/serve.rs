@@ -52,6 +52,9 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_SEGMENT_SIZE", value_name = "SIZE", value_parser = parse_segment_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().segment_size).to_string())]
     segment_size: u64,
+    /// Size of index tables. `xalog bench-storage many-files` sets it to imitate a large store
+    #[arg(long, hide = true, value_parser = parse_size, default_value_t = EngineOptions::default().index_table_size)]
+    index_table_size: u64,
     /// Memory for index blocks; the operating system caches values
     #[arg(long, env = "XALOG_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().cache_size as u64).to_string())]
@@ -118,6 +121,7 @@ fn build_server_options(arguments: Arguments) -> anyhow::Result<ServerOptions> {
     let mut engine = EngineOptions {
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
+        index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
         ..EngineOptions::default()
     };

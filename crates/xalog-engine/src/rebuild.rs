@@ -57,7 +57,7 @@ struct Rebuild<'a> {
     /// The undecided prepare records of `current_segment`, by sequence number.
     undecided: BTreeMap<u64, PreparedBranch>,
     current_segment: Option<SegmentId>,
-    /// The end of the log, once the head segments are read.
+    /// The newest record of the head segments, which are read first.
     last_sequence: u64,
     directory: Arc<LogDirectory>,
 }
@@ -109,7 +109,6 @@ impl Rebuild<'_> {
     }
 
     fn add_record(&mut self, record: &Record<'_>) -> Result<(), StoreError> {
-        self.check_sequence(record, record.sequence)?;
         let segment = record.location.segment;
         if self.current_segment != Some(segment) {
             self.finish_segment()?;
@@ -117,7 +116,9 @@ impl Rebuild<'_> {
         }
         if segment.is_head() {
             self.segments.add_head_record(segment, record.sequence);
+            self.last_sequence = record.sequence;
         }
+        self.check_sequence(record, record.sequence)?;
         match decode_record(record)? {
             LogRecord::Prepare(vote) => {
                 drop(self.undecided.insert(record.sequence, PreparedBranch::from_record(vote, record)))
@@ -250,7 +251,7 @@ pub(crate) fn rebuild_state(
         released: ReleasedRanges::default(),
         undecided: BTreeMap::new(),
         current_segment: None,
-        last_sequence: u64::MAX,
+        last_sequence: 0,
         directory: directory.clone(),
     };
     rebuild.last_sequence = log.replay(None, |record| rebuild.add_record(&record))?.position.sequence;

@@ -212,6 +212,10 @@ impl Node {
     async fn run_compaction(&self) {
         while !self.is_stopped() {
             self.environment.yield_at("compaction.before_step").await;
+            if self.admission.is_storage_full.load(Ordering::Relaxed) && !self.has_space_for_compaction() {
+                sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                continue;
+            }
             let filter = OutcomeFilter {
                 released: self.checkpointer.get_published().released.clone(),
                 expiry_unix_s: self.get_outcome_expiry(),

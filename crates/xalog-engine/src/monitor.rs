@@ -8,7 +8,7 @@ use std::{
 use tokio::time::{Instant, sleep};
 use xalog_log::{IoContext, LogError};
 
-use crate::engine::Node;
+use crate::{engine::Node, reserve::SpaceNeeds};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Used while a checkpoint interval would pass in a few idle intervals.
@@ -19,13 +19,13 @@ const SEGMENTS_PER_FREE_SPACE: u64 = 16;
 impl Node {
     /// The first check of free space precedes the first request.
     pub fn start_monitor(self: &Arc<Self>) -> Result<(), LogError> {
-        self.update_storage(self.compute_reserve_size())?;
+        self.update_storage(self.compute_space_needs())?;
         self.spawn_worker("monitor", |node| Box::pin(node.run_monitor()));
         Ok(())
     }
 
     async fn run_monitor(self: &Arc<Self>) {
-        let (mut reserve_size, mut is_busy) = (self.compute_reserve_size(), false);
+        let (mut needs, mut is_busy) = (self.compute_space_needs(), false);
         let (mut previous_time, mut previous_log_bytes) = (Instant::now(), self.get_log_bytes());
         loop {
             let is_throttled = self.update_throttle();
@@ -34,13 +34,13 @@ impl Node {
                 let log_bytes = self.get_log_bytes();
                 is_busy = log_bytes - previous_log_bytes > self.options.get_checkpoint_log_bytes() / 16;
                 if log_bytes != previous_log_bytes || self.admission.is_storage_full.load(Ordering::Relaxed) {
-                    reserve_size = self.compute_reserve_size();
+                    needs = self.compute_space_needs();
                 }
                 (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
                 self.roll_back_expired_branches();
                 self.persist_stale_mark().await;
             }
-            if let Err(error) = self.update_storage(reserve_size) {
+            if let Err(error) = self.update_storage(needs) {
                 self.report_background_error(error.into());
             }
             if self.is_checkpoint_due() {
@@ -63,19 +63,20 @@ impl Node {
         is_throttled
     }
 
-    /// Enough to clean the largest segment, allocate head segments, and flush, compact and
-    /// checkpoint the index.
-    fn compute_reserve_size(&self) -> u64 {
-        let largest_segment = self.log.get_manifest().segments.values().copied().max().map_or(0, u64::from);
-        let index = &self.state.index;
-        let index_bytes = index.get_statistics().disk_bytes.min(4 * self.options.index_table_size)
-            + index.get_memtable_bytes() as u64;
-        let checkpoint_bytes = 2 * self.checkpointer.get_published().file_length;
-        2 * largest_segment + 2 * self.log.get_target_segment_size() + index_bytes + checkpoint_bytes
+    pub fn has_space_for_compaction(&self) -> bool {
+        let available_bytes = self.environment.file_system.get_available_bytes(self.log.get_path());
+        available_bytes
+            .is_ok_and(|available_bytes| self.compute_space_needs().permits_compaction(available_bytes))
+    }
+
+    fn compute_space_needs(&self) -> SpaceNeeds {
+        let checkpoint_length = self.checkpointer.get_published().file_length;
+        SpaceNeeds::new(&self.log.get_manifest(), &self.state.index, checkpoint_length, &self.options)
     }
 
     /// New values are admitted while the reserve file exists and as much again is free.
-    fn update_storage(&self, reserve_size: u64) -> Result<(), LogError> {
+    fn update_storage(&self, needs: SpaceNeeds) -> Result<(), LogError> {
+        let reserve_size = needs.get_reserve_size(self.log.get_target_segment_size());
         let file_system = &*self.environment.file_system;
         let get_available_bytes =
             || file_system.get_available_bytes(self.log.get_path()).with_path("inspect", self.log.get_path());
@@ -90,6 +91,7 @@ impl Node {
                 _ => available_bytes = get_available_bytes()?,
             }
         }
+        needs.set_floors(&self.log, &self.reserve);
         self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
         self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let writable_bytes = available_bytes as i64 - (reserve_size + self.log.get_pending_bytes()) as i64;

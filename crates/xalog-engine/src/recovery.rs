@@ -29,7 +29,7 @@ use crate::{
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
     records::{Access, HeuristicDetails, LogRecord, decode_record, get_payload_location},
-    reserve::Reserve,
+    reserve::{Reserve, SpaceNeeds},
     state::State,
     status::RecoveryReport,
 };
@@ -138,6 +138,13 @@ fn assemble_node(
     // Every step that can fail precedes the start of the log's threads.
     let (locks, admission) = restore_locks(&state)?;
     restore_heuristics(&state, log.get_directory())?;
+    let checkpoint_length = environment
+        .file_system
+        .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
+        .and_then(|file| file.get_length())
+        .unwrap_or(0);
+    SpaceNeeds::new(&log.get_directory().get_manifest(), &state.index, checkpoint_length, options)
+        .set_floors(log.get_directory(), &reserve);
     let log = match options.incarnation {
         Some(incarnation) => log.start_incarnation(incarnation)?,
         None => log.start()?,
@@ -147,7 +154,7 @@ fn assemble_node(
     let published = PublishedCheckpoint {
         position: checkpoint_position,
         log_bytes: 0,
-        file_length: 0,
+        file_length: checkpoint_length,
         time: Instant::now(),
         released: state.released.read().clone(),
         index_pin: state.index.pin_state(),

@@ -9,9 +9,57 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use xalog_log::{IoContext, LogError, file_system::FileSystem};
+use xalog_index::Index;
+use xalog_log::{IoContext, LogDirectory, LogError, Manifest, file_system::FileSystem};
+
+use crate::options::EngineOptions;
 
 const RESERVE_FILE_NAME: &str = "reserve";
+
+/// A checkpoint writes a table for each key space, its own file and the manifest, in whole blocks.
+const CHECKPOINT_ROUNDING_BYTES: u64 = 32 << 10;
+
+/// The free space that each kind of background work needs before it can free any.
+#[derive(Clone, Copy)]
+pub struct SpaceNeeds {
+    checkpoint_bytes: u64,
+    compaction_bytes: u64,
+    largest_segment_bytes: u64,
+}
+
+impl SpaceNeeds {
+    pub fn new(manifest: &Manifest, index: &Index, checkpoint_length: u64, options: &EngineOptions) -> Self {
+        Self {
+            checkpoint_bytes: index.get_memtable_bytes() as u64
+                + 2 * checkpoint_length
+                + CHECKPOINT_ROUNDING_BYTES,
+            compaction_bytes: index.get_statistics().disk_bytes.min(4 * options.index_table_size),
+            largest_segment_bytes: manifest.segments.values().copied().max().map_or(0, u64::from),
+        }
+    }
+
+    /// Enough to checkpoint, compact and clean, and to allocate two more head segments.
+    pub fn get_reserve_size(&self, target_segment_size: u64) -> u64 {
+        self.get_spare_segment_floor() + self.compaction_bytes + 2 * target_segment_size
+    }
+
+    /// One segment is for the cleaner's output, and one for a writer that has used up its spares.
+    fn get_spare_segment_floor(&self) -> u64 {
+        self.checkpoint_bytes + 2 * self.largest_segment_bytes
+    }
+
+    /// Ranks the uses of the last free bytes: a checkpoint, then cleaning, then spare segments.
+    pub fn set_floors(&self, directory: &LogDirectory, reserve: &Reserve) {
+        let [sealed_floor, spare_floor] = [self.checkpoint_bytes, self.get_spare_segment_floor()]
+            .map(|floor| floor.saturating_sub(reserve.get_length()));
+        directory.set_free_space_floors(sealed_floor, spare_floor);
+    }
+
+    /// Only a checkpoint frees the tables that a compaction replaces.
+    pub fn permits_compaction(&self, available_bytes: u64) -> bool {
+        available_bytes >= self.checkpoint_bytes + self.compaction_bytes
+    }
+}
 
 pub struct Reserve {
     path: PathBuf,

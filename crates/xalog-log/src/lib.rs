@@ -5,6 +5,7 @@ mod directory;
 mod error;
 pub mod file_system;
 mod follower;
+mod free_space;
 mod log;
 mod manifest;
 pub mod metadata_file;

@@ -202,7 +202,13 @@ async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
             shared.target_segment_size.load(Ordering::Relaxed)
         };
         shared.directory.environment.yield_at("log.before_allocating_head").await;
-        match shared.directory.add_head_segment(length as u32, &shared.is_closing) {
+        let directory = &shared.directory;
+        let space = if next_number > open_number {
+            directory.check_free_space(length, &directory.floors.spare_segment)
+        } else {
+            Ok(())
+        };
+        match space.and_then(|()| directory.add_head_segment(length as u32, &shared.is_closing)) {
             Err(error) if error.is_storage_full() => {
                 shared.is_out_of_space.store(true, Ordering::Relaxed);
                 let _ = timeout(TIMER_INTERVAL, shared.allocator_signal.notified()).await;

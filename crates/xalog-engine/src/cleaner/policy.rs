@@ -233,16 +233,13 @@ fn choose_victims(
         // stays logarithmic and each byte is copied a logarithmic number of times.
         let mut small: Vec<&Candidate> = candidates
             .iter()
-            .filter(|candidate| !candidate.segment.is_head() && candidate.length < output_size / 4)
+            .filter(|candidate| !candidate.segment.is_head() && candidate.length <= output_size / 4)
             .collect();
         small.sort_by_key(|candidate| candidate.length);
-        let mut kept_bytes = victims
-            .iter()
-            .map(|victim| victim.get_kept_bytes())
-            .sum::<u64>()
-            .max(xalog_log::MIN_SEGMENT_SIZE);
+        let mut kept_bytes: u64 = victims.iter().map(|victim| victim.get_kept_bytes()).sum();
         for candidate in small.into_iter().take(MAX_VICTIM_COUNT) {
-            let fits = candidate.length <= 2 * kept_bytes && kept_bytes + candidate.length <= output_size;
+            let fits = candidate.length <= 2 * kept_bytes.max(xalog_log::MIN_SEGMENT_SIZE)
+                && kept_bytes + candidate.length <= output_size;
             if fits && !victims.iter().any(|victim| victim.segment == candidate.segment) {
                 kept_bytes += candidate.length;
                 victims.push(candidate);

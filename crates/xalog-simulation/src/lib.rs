@@ -7,6 +7,7 @@ pub mod coverage;
 pub mod inspection;
 pub mod model;
 mod panics;
+mod plan;
 mod process;
 pub mod requests;
 mod schedules;

@@ -165,6 +165,28 @@ impl Process<'_> {
         self.send_request(build_recover(0)).await.map(drop)
     }
 
+    /// Rolls back the active branches and commits the others. No lock or memory may then be held.
+    pub async fn drain_branches(&self, workload: &Workload) -> Result<()> {
+        for (phase, is_commit) in [(Phase::Active, false), (Phase::Prepared, true)] {
+            let branch_indexes = self.model.borrow().list_branches(|candidate| candidate == phase);
+            for index in branch_indexes {
+                let request = build_decision(self.model.borrow().get_xid(index), is_commit, None);
+                self.submit_request(request).await?;
+            }
+        }
+        self.check_rows(workload).await?;
+        // A node that has stopped refuses the decisions.
+        if self.model.borrow().list_branches(Phase::holds_locks).is_empty() {
+            let status = self.engine.get_status();
+            let usage = (status.active_count, status.in_doubt_count, status.branch_memory_bytes);
+            ensure!(
+                usage == (0, 0, 0),
+                "active branches, in-doubt branches and bytes are {usage:?} on an idle node"
+            );
+        }
+        Ok(())
+    }
+
     /// Checks the whole state: rows, shared, exclusive and range locks, and the writes of in-doubt
     /// branches. It decides those branches and uses up the probe XIDs.
     pub async fn check_state(

@@ -1,133 +1,15 @@
 //! Crash schedules. One schedule is a history of requests and faults that ends in a crash, followed
 //! by a checked recovery and by a checked rebuild from the log alone.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use xalog_log::simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind};
-use xalog_proto::ErrorCode;
+use xalog_log::simulated_disk::{Fault, FaultEffect};
 
-use crate::{
-    clients::run_clients,
-    inspection::LogContents,
-    workload::choose_one,
-    world::{Stop, World},
-};
+use crate::{inspection::LogContents, plan::Plan, world::World};
 
-const UNLIMITED_CAPACITY: u64 = 1 << 40;
 const RANDOM_PROCESS_COUNT: usize = 12;
 
-/// What happens in the life of one process.
-#[derive(Clone, Debug, Default)]
-struct Plan {
-    action_count: usize,
-    fault: Option<Fault>,
-    /// Another user of the volume leaves only this many bytes free, from before the restart or from
-    /// the middle of the workload, and frees the space some time later.
-    free_bytes: Option<u64>,
-    is_full_at_start: bool,
-    closes_engine: bool,
-}
-
 impl World {
-    fn choose_fault(&mut self, effect: FaultEffect) -> Fault {
-        use IoKind::{Allocate, Create, Remove, Rename, Sync, SyncDirectory, Write};
-        let random = &mut self.random;
-        // A filter makes the operations that are rare as likely to be hit as the common ones.
-        let kind = random.random_bool(0.4).then(|| {
-            choose_one(random, &[Write, Sync, Sync, Allocate, Create, Remove, Rename, SyncDirectory])
-        });
-        let path_substring = choose_one(random, &["", "", "", "head", "sealed", "manifest", "index"]);
-        let max_skip_count =
-            if kind.is_some() || !path_substring.is_empty() { 12 } else { choose_one(random, &[12, 200]) };
-        Fault { effect, kind, path_substring, skip_count: random.random_range(0..max_skip_count) }
-    }
-
-    fn choose_plan(&mut self) -> Plan {
-        let effect = choose_one(
-            &mut self.random,
-            &[None, Some(FaultEffect::Error), Some(FaultEffect::Crash), Some(FaultEffect::Crash)],
-        );
-        let fault = effect.map(|effect| self.choose_fault(effect));
-        let random = &mut self.random;
-        Plan {
-            action_count: choose_one(random, &[0, 5, 20, 50, 50, 120]),
-            fault,
-            free_bytes: random
-                .random_bool(0.12)
-                .then(|| choose_one(random, &[0, 0, 1, 5, 20]) * BLOCK_SIZE as u64),
-            is_full_at_start: random.random(),
-            closes_engine: random.random_bool(0.08),
-        }
-    }
-
-    /// Returns whether the planned fault occurred.
-    fn run_plan(&mut self, plan: &Plan) -> Result<bool> {
-        self.print_trace(format_args!("{plan:?}"));
-        let disk = self.disk.clone();
-        let fill_disk =
-            || plan.free_bytes.inspect(|free_bytes| disk.set_capacity(disk.get_used_bytes() + free_bytes));
-        let tolerated_codes = &mut self.model.tolerated_codes;
-        tolerated_codes.clear();
-        if plan.free_bytes.is_some() {
-            tolerated_codes.extend([ErrorCode::StorageFull, ErrorCode::Overloaded]);
-            self.coverage.add_count("process", "with a full disk", 1);
-        }
-        if let Some(fault) = &plan.fault {
-            tolerated_codes.extend((fault.effect == FaultEffect::Error).then_some(ErrorCode::Unavailable));
-            disk.schedule_fault(fault.clone());
-        }
-        if plan.is_full_at_start {
-            fill_disk();
-        }
-        let (seed, reads_rows): (u64, bool) = (self.random.random(), self.random.random_bool(0.3));
-        let full_duration = Duration::from_millis(choose_one(&mut self.random, &[50, 500, 5_000]));
-        let mut has_started = false;
-        let result = self.try_run_process(async |process, workload| {
-            has_started = true;
-            if reads_rows {
-                process.check_rows(workload).await?;
-            }
-            let vary_capacity = async {
-                if plan.free_bytes.is_some() {
-                    tokio::time::sleep(Duration::from_millis(seed % 100)).await;
-                    fill_disk();
-                    tokio::time::sleep(full_duration).await;
-                    disk.set_capacity(UNLIMITED_CAPACITY);
-                }
-                std::future::pending().await
-            };
-            let work = async {
-                run_clients(process, workload, plan.action_count, seed).await?;
-                if plan.closes_engine {
-                    process.wait_for("closing", process.engine.close()).await?;
-                }
-                Ok(())
-            };
-            tokio::select! { biased; result = vary_capacity => result, result = work => result }
-        })?;
-        disk.set_capacity(UNLIMITED_CAPACITY);
-        self.model.tolerated_codes.clear();
-
-        let faults = disk.take_injected_faults();
-        self.print_trace(format_args!("injected faults: {faults:?}, stop: {:?}", result.as_ref().err()));
-        faults.iter().for_each(|fault| self.coverage.add_fault(fault));
-        self.coverage.add_count(
-            "process",
-            if has_started { "stopped while serving" } else { "stopped during recovery" },
-            1,
-        );
-        match result {
-            Err(Stop::OpenFailed(error)) if error.is_storage_full() && plan.free_bytes.is_some() => {
-                self.coverage.add_count("process", "cannot start on a full disk", 1);
-            }
-            Err(stop) if faults.is_empty() => bail!("the node stopped without a fault: {stop:?}"),
-            _ => {}
-        }
-        Ok(!faults.is_empty())
-    }
-
     /// The process is already dead. This decides whether the page cache is lost with it.
     fn choose_power_loss(&mut self) {
         let loses_power = self.random.random_bool(0.6);
@@ -188,7 +70,13 @@ impl World {
     }
 
     fn run_random_process(&mut self) -> Result<()> {
-        let plan = self.choose_plan();
+        if self.random.random_bool(0.1) {
+            self.change_options();
+        }
+        if self.options.outcome_retention.is_some() && self.random.random_bool(0.3) {
+            self.expire_outcomes()?;
+        }
+        let plan = Plan::choose_randomly(&mut self.random);
         self.run_plan(&plan)?;
         self.choose_power_loss();
         if self.random.random_bool(0.1) {

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, path::Path, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, timeout};
 use xalog_engine::{Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, RecoveryProgress, create_store};
@@ -21,10 +21,20 @@ use crate::{
 };
 
 pub const DATA_DIRECTORY: &str = "/data";
+/// Far longer than a run, so that outcomes expire only in [`World::expire_outcomes`].
+const OUTCOME_RETENTION: Duration = Duration::from_secs(24 * 3600);
+
+/// Whether the store has a file of that name with any contents.
+pub(crate) fn has_file(disk: &SimulatedDisk, name: &str) -> bool {
+    disk.list_files(DATA_DIRECTORY)
+        .iter()
+        .any(|path| path.ends_with(name) && !disk.read_file(path).is_empty())
+}
 
 /// Sizes so small that a few requests roll a segment, cut a checkpoint and compact the index.
-fn choose_options(random: &mut SmallRng) -> EngineOptions {
+fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) -> EngineOptions {
     EngineOptions {
+        outcome_retention,
         segment_size: choose_one(random, &[16 << 10, 16 << 10, 32 << 10, 64 << 10]),
         cache_size: choose_one(random, &[0, 16 << 10, 1 << 20]),
         checkpoint_log_bytes: choose_one(random, &[8 << 10, 32 << 10, 1 << 20]),
@@ -59,6 +69,8 @@ pub struct World {
     pub delays: Delays,
     pub random: SmallRng,
     pub coverage: Coverage,
+    /// Otherwise, a rebuild in spite of a checkpoint is a violation: it would hide a faulty checkpoint.
+    pub is_index_damaged: bool,
     /// Prints every request, reply and fault.
     pub is_traced: bool,
     unix_time_offset_ms: i64,
@@ -73,14 +85,16 @@ impl World {
         let workload = Workload::new(random.random());
         let disk = SimulatedDisk::new(random.random());
         disk.set_cache_miss_probability(choose_one(&mut random, &[0.0, 0.2, 1.0]));
+        let outcome_retention = random.random_bool(0.2).then_some(OUTCOME_RETENTION);
         Self {
             disk,
             model: Model::new(workload.list_xids()),
             workload,
-            options: choose_options(&mut random),
+            options: choose_options(&mut random, outcome_retention),
             delays: choose_delays(&mut random),
             random,
             coverage: Coverage::default(),
+            is_index_damaged: false,
             is_traced: false,
             unix_time_offset_ms: 0,
             log_contents: LogContents::default(),
@@ -113,6 +127,25 @@ impl World {
         let _context = runtime.enter();
         let environment = SimulatedScheduler::new(self.random.random()).create_environment(&self.disk);
         create_store(&environment, Path::new(DATA_DIRECTORY)).map(drop)
+    }
+
+    /// An operator restarts the node with other sizes.
+    pub(crate) fn change_options(&mut self) {
+        self.options = choose_options(&mut self.random, self.options.outcome_retention);
+        self.print_trace(format_args!("{:?}", self.options));
+    }
+
+    /// Leaves the node stopped for longer than its outcome retention, unless a heuristic decision is
+    /// pending. The XIDs of the expired outcomes can then start again.
+    pub(crate) fn expire_outcomes(&mut self) -> Result<()> {
+        self.run_process(async |_, _| Ok(()))?;
+        if self.model.list_branches(|phase| phase.is_listed() && !phase.holds_locks()).is_empty() {
+            self.print_trace(format_args!("outcomes expire"));
+            self.unix_time_offset_ms += 2 * OUTCOME_RETENTION.as_millis() as i64;
+            self.coverage.add_count("process", "starts with expired outcomes", 1);
+            self.model.expire_outcomes();
+        }
+        Ok(())
     }
 
     /// Deletes every file outside the log's directory, which forces a rebuild.
@@ -155,6 +188,7 @@ impl World {
         scheduler.adjust_unix_time(self.unix_time_offset_ms);
         let crash_count = self.disk.get_crash_count();
         let environment = scheduler.create_environment(&self.disk);
+        let may_rebuild = self.is_index_damaged || !has_file(&self.disk, "checkpoint");
         let progress = RecoveryProgress::default();
         let engine =
             match Engine::open(environment, Path::new(DATA_DIRECTORY), self.options.clone(), &progress) {
@@ -165,6 +199,7 @@ impl World {
                     return Ok(Err(Stop::OpenFailed(error)));
                 }
             };
+        ensure!(may_rebuild || !progress.is_rebuilding(), "the node rejected its own checkpoint");
         let process = Process {
             engine,
             scheduler,

@@ -45,6 +45,16 @@ impl Model {
         })
     }
 
+    /// Must directly follow [`Self::check_recovery`].
+    pub fn expire_outcomes(&mut self) {
+        for branch in
+            self.branches.iter_mut().filter(|branch| matches!(branch.get_phase(), Phase::Decided { .. }))
+        {
+            branch.history = vec![(0, Phase::Unknown)];
+            branch.decision = Default::default();
+        }
+    }
+
     /// Returns the index in the branch's history that a restart left in `recovered_phase`.
     fn find_surviving_phase(&self, branch_index: usize, recovered_phase: Phase) -> Result<usize> {
         let branch = &self.branches[branch_index];

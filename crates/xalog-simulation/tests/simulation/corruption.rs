@@ -12,7 +12,7 @@ use xalog_log::LogError;
 use xalog_proto::{Completion, ErrorCode, Response};
 use xalog_simulation::{DATA_DIRECTORY, Process, Stop, World, requests::*, workload::Workload};
 
-use crate::script::{Script, create_scripted_world, create_used_world};
+use crate::script::{Script, create_scripted_world, create_used_world, get_seed_count};
 
 /// Returns the keys whose reads fail with DATA_CORRUPTED, which must name a segment and an offset.
 async fn list_damaged_keys(process: &Process<'_>, workload: &Workload) -> Result<BTreeSet<Vec<u8>>> {
@@ -40,6 +40,7 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
     let is_in_log = path.starts_with(Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME));
     world.model.tolerated_codes =
         vec![if is_in_log { ErrorCode::DataCorrupted } else { ErrorCode::Unavailable }];
+    world.is_index_damaged = !is_in_log;
     for _ in 0..2 {
         let result = world.try_run_process(async |process, workload| {
             let damaged_keys = list_damaged_keys(process, workload).await?;
@@ -75,7 +76,7 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
 #[test]
 fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
     let mut effects = BTreeSet::new();
-    for seed in 0..24 {
+    for seed in 0..get_seed_count(24) {
         let (world, mut random) = (create_used_world(seed), SmallRng::seed_from_u64(seed));
         for path in world.disk.list_files(DATA_DIRECTORY) {
             let contents = world.disk.read_file(&path);

@@ -15,12 +15,7 @@ use xalog_log::{
 use xalog_proto::{Completion, Response};
 use xalog_simulation::{DATA_DIRECTORY, World, catch_task_panics, requests::*};
 
-use crate::script::create_used_world;
-
-/// `XALOG_FUZZ_FACTOR=100` makes a longer run.
-fn get_seed_count() -> u64 {
-    12 * std::env::var("XALOG_FUZZ_FACTOR").map_or(1, |factor| factor.parse().unwrap())
-}
+use crate::script::{create_used_world, get_seed_count};
 
 fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut SmallRng) {
     const MAX_U32_VARINT: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0x0f];
@@ -81,7 +76,7 @@ fn fuzz_metadata_file(file_name: &str) {
     /// The magic number and the format version.
     const HEADER_LENGTH: usize = 12;
     let (mut opened_count, mut total_count) = (0, 0);
-    for seed in 0..get_seed_count() {
+    for seed in 0..get_seed_count(12) {
         let (world, mut random) = (create_used_world(seed), SmallRng::seed_from_u64(seed));
         let path =
             world.disk.list_files(DATA_DIRECTORY).into_iter().find(|path| path.ends_with(file_name)).unwrap();
@@ -141,7 +136,7 @@ fn list_records(world: &World) -> Vec<(Vec<u8>, Vec<u8>)> {
 fn mutated_record_is_decoded_or_refused() {
     let (mut decoded_count, mut refused_count) = (0, 0);
     let (location, path) = (Location { segment: SegmentId(0), offset: 0 }, Path::new("segment"));
-    for seed in 0..get_seed_count() {
+    for seed in 0..get_seed_count(12) {
         let (records, mut random) = (list_records(&create_used_world(seed)), SmallRng::seed_from_u64(seed));
         for (metadata, payload) in records.iter().cycle().take(20_000) {
             let mut metadata = metadata.clone();
@@ -161,7 +156,7 @@ fn mutated_record_is_decoded_or_refused() {
 #[test]
 fn mutated_record_in_the_log_causes_no_panic_in_a_replay_or_a_rebuild() {
     let mut opened_count = 0;
-    for seed in 0..get_seed_count() {
+    for seed in 0..get_seed_count(12) {
         let (world, mut random) = (create_used_world(seed), SmallRng::seed_from_u64(seed));
         let records = list_records(&world);
         let summary = records

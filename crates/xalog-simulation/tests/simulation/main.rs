@@ -1,4 +1,5 @@
 mod corruption;
+mod full_disk;
 mod fuzzing;
 mod races;
 mod rebuild;

@@ -5,7 +5,7 @@ use xalog_log::simulated_disk::Fault;
 use xalog_proto::Completion;
 use xalog_simulation::{DATA_DIRECTORY, World, clients::run_clients, inspection::LogContents, requests::*};
 
-use crate::script::{Script, create_scripted_world, create_used_world};
+use crate::script::{Script, create_scripted_world, create_used_world, get_seed_count};
 
 /// Each round leaves one branch in doubt, commits a delete and rolls back a put in two phases,
 /// releases those outcomes, and cleans.
@@ -75,7 +75,7 @@ fn rebuild_survives_a_power_loss_at_each_of_its_operations() {
 #[test]
 fn index_restored_from_an_old_backup_gives_the_current_state() {
     let index_directory = format!("{DATA_DIRECTORY}/{INDEX_DIRECTORY_NAME}");
-    for seed in 0..40 {
+    for seed in 0..get_seed_count(40) {
         let mut world = create_used_world(seed);
         let backup = world.disk.fork(0);
         let action_count = [3, 10, 100][seed as usize % 3];
@@ -83,6 +83,7 @@ fn index_restored_from_an_old_backup_gives_the_current_state() {
             .run_process(async |process, workload| run_clients(process, workload, action_count, seed).await)
             .unwrap();
         world.delete_derived_state();
+        world.is_index_damaged = true;
         backup
             .list_files(&index_directory)
             .iter()

@@ -7,6 +7,11 @@ use xalog_log::{MIN_SEGMENT_SIZE, simulated_scheduler::Delays};
 use xalog_proto::{Completion, Operation, ReleaseOutcomesRequest, Request, Response};
 use xalog_simulation::{Process, World, clients::run_clients, requests::*};
 
+/// `XALOG_SEED_FACTOR=100` makes a longer run.
+pub fn get_seed_count(default_count: u64) -> u64 {
+    default_count * std::env::var("XALOG_SEED_FACTOR").map_or(1, |factor| factor.parse().unwrap())
+}
+
 /// A store in which only `clean_log` cleans, whose keys are the bytes of `keys`.
 pub fn create_scripted_world(seed: u64, keys: &[u8]) -> World {
     let mut world = World::new(seed);

@@ -1,0 +1,177 @@
+//! The life of one process in a schedule: its workload, its faults, and which stops they justify.
+
+use std::{future::pending, time::Duration};
+
+use anyhow::{Result, bail};
+use rand::{Rng, rngs::SmallRng};
+use tokio::time::sleep;
+use xalog_engine::{EngineOptions, Failure, Limits, StoreError};
+use xalog_log::{
+    LogError,
+    simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind, SimulatedDisk},
+};
+use xalog_proto::ErrorCode;
+
+use crate::{
+    clients::run_clients,
+    workload::choose_one,
+    world::{Stop, World, has_file},
+};
+
+const UNLIMITED_CAPACITY: u64 = 1 << 40;
+
+/// Another user of the volume takes all but `free_bytes`.
+#[derive(Clone, Copy, Debug)]
+pub struct FullDisk {
+    free_bytes: u64,
+    /// `None` fills the disk before the process starts.
+    start_delay: Option<Duration>,
+    duration: Duration,
+}
+
+impl FullDisk {
+    fn fill_disk(&self, disk: &SimulatedDisk) {
+        disk.set_capacity(disk.get_used_bytes() + self.free_bytes);
+    }
+
+    async fn vary_capacity(&self, disk: &SimulatedDisk) {
+        if let Some(delay) = self.start_delay {
+            sleep(delay).await;
+            self.fill_disk(disk);
+        }
+        sleep(self.duration).await;
+        disk.set_capacity(UNLIMITED_CAPACITY);
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    pub action_count: usize,
+    pub fault: Option<Fault>,
+    pub full_disk: Option<FullDisk>,
+    /// Limits on memory and on prepared branches that the workload reaches.
+    pub has_low_limits: bool,
+    /// Ends by deciding every branch, after which no lock or memory may be held.
+    pub drains_branches: bool,
+    pub closes_engine: bool,
+}
+
+fn choose_fault(random: &mut SmallRng, effect: FaultEffect) -> Fault {
+    use IoKind::{Allocate, Create, Read, Remove, Rename, Sync, SyncDirectory, Write};
+    // A filter makes the operations that are rare as likely to be hit as the common ones.
+    let kinds = [Read, Write, Sync, Sync, Allocate, Create, Remove, Rename, SyncDirectory];
+    let kind = random.random_bool(0.45).then(|| choose_one(random, &kinds));
+    let path_substring = choose_one(random, &["", "", "", "head", "sealed", "manifest", "index"]);
+    let is_rare = kind != Some(Read) && (kind.is_some() || !path_substring.is_empty());
+    let max_skip_count = if is_rare { 12 } else { choose_one(random, &[12, 200]) };
+    Fault { effect, kind, path_substring, skip_count: random.random_range(0..max_skip_count) }
+}
+
+impl Plan {
+    pub fn choose_randomly(random: &mut SmallRng) -> Self {
+        use FaultEffect::{Crash, Error};
+        Self {
+            action_count: choose_one(random, &[0, 5, 20, 50, 50, 120]),
+            fault: choose_one(random, &[None, Some(Error), Some(Crash), Some(Crash)])
+                .map(|effect| choose_fault(random, effect)),
+            full_disk: random.random_bool(0.12).then(|| FullDisk {
+                free_bytes: choose_one(random, &[0, 0, 1, 5, 20]) * BLOCK_SIZE as u64,
+                start_delay: random
+                    .random::<bool>()
+                    .then(|| Duration::from_millis(random.random_range(0..100))),
+                duration: Duration::from_millis(choose_one(random, &[50, 500, 5_000])),
+            }),
+            has_low_limits: random.random_bool(0.08),
+            drains_branches: random.random_bool(0.1),
+            closes_engine: random.random_bool(0.08),
+        }
+    }
+
+    fn has_read_error(&self) -> bool {
+        self.fault
+            .as_ref()
+            .is_some_and(|fault| fault.effect == FaultEffect::Error && fault.kind == Some(IoKind::Read))
+    }
+
+    fn list_tolerated_codes(&self) -> Vec<ErrorCode> {
+        let codes = [
+            (ErrorCode::StorageFull, self.full_disk.is_some()),
+            (ErrorCode::Overloaded, self.full_disk.is_some() || self.has_low_limits),
+            (
+                ErrorCode::Unavailable,
+                self.fault.as_ref().is_some_and(|fault| fault.effect == FaultEffect::Error),
+            ),
+            (ErrorCode::DataCorrupted, self.has_read_error()),
+        ];
+        codes.into_iter().filter_map(|(code, is_tolerated)| is_tolerated.then_some(code)).collect()
+    }
+}
+
+impl World {
+    /// Returns whether the planned fault occurred.
+    pub(crate) fn run_plan(&mut self, plan: &Plan) -> Result<bool> {
+        self.print_trace(format_args!("{plan:?}"));
+        let disk = self.disk.clone();
+        let can_start_when_full = has_file(&disk, "reserve") && has_file(&disk, "checkpoint");
+        self.model.tolerated_codes = plan.list_tolerated_codes();
+        self.is_index_damaged = plan.has_read_error();
+        if plan.has_low_limits {
+            self.options.limits =
+                Limits { max_prepared_count: 3, max_branch_memory_bytes: 40 << 10, ..Limits::default() };
+        }
+        plan.fault.iter().for_each(|fault| disk.schedule_fault(fault.clone()));
+        if let Some(full_disk) = plan.full_disk {
+            full_disk.start_delay.is_none().then(|| full_disk.fill_disk(&disk));
+            self.coverage.add_count("process", "with a full disk", 1);
+        }
+
+        let (seed, reads_rows): (u64, bool) = (self.random.random(), self.random.random_bool(0.3));
+        let mut has_started = false;
+        let result = self.try_run_process(async |process, workload| {
+            has_started = true;
+            let vary_capacity = async {
+                if let Some(full_disk) = plan.full_disk {
+                    full_disk.vary_capacity(&disk).await;
+                }
+                pending().await
+            };
+            let work = async {
+                if reads_rows {
+                    process.check_rows(workload).await?;
+                }
+                run_clients(process, workload, plan.action_count, seed).await?;
+                if plan.drains_branches {
+                    process.drain_branches(workload).await?;
+                }
+                if plan.closes_engine {
+                    process.wait_for("closing", process.engine.close()).await?;
+                }
+                Ok(())
+            };
+            tokio::select! { biased; result = vary_capacity => result, result = work => result }
+        })?;
+        disk.set_capacity(UNLIMITED_CAPACITY);
+        self.model.tolerated_codes.clear();
+        self.is_index_damaged = false;
+        self.options.limits = EngineOptions::default().limits;
+
+        let faults = disk.take_injected_faults();
+        self.print_trace(format_args!("injected faults: {faults:?}, stop: {:?}", result.as_ref().err()));
+        faults.iter().for_each(|fault| self.coverage.add_fault(fault));
+        let stage = if has_started { "stopped while serving" } else { "stopped during recovery" };
+        self.coverage.add_count("process", stage, 1);
+        match result {
+            Ok(()) | Err(Stop::Crashed) => {}
+            // A first start or a rebuild needs space, and a reserve that was used up cannot give it.
+            Err(Stop::OpenFailed(error))
+                if error.is_storage_full() && plan.full_disk.is_some() && !can_start_when_full => {}
+            Err(
+                Stop::OpenFailed(StoreError::Log(LogError::Io { .. }))
+                | Stop::Failed(Failure::Storage(LogError::Io { .. })),
+            ) if !faults.is_empty() => {}
+            Err(_) if plan.has_read_error() && !faults.is_empty() => {}
+            Err(stop) => bail!("the faults {faults:?} do not justify {stop:?}"),
+        }
+        Ok(!faults.is_empty())
+    }
+}

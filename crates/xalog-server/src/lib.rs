@@ -5,12 +5,14 @@
 mod admin;
 mod admission;
 mod budget;
+mod connection;
 mod fencing;
 mod health;
 mod metrics;
 mod multiplex;
 mod node;
 mod prometheus;
+mod replies;
 mod request_metrics;
 mod resource_manager;
 mod server;

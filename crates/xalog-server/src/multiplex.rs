@@ -20,23 +20,20 @@ use tokio::task::{JoinSet, coop};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::{Status, Streaming};
 use xalog_engine::Reply;
-use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, ReadRequest, Request, Response,
-};
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 
 use crate::{
     admission::PendingBudgets,
     budget::{Budget, Reservation},
     fencing::{Fence, FenceRegistry},
     node::{Node, OpenEngine},
+    replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
 
 /// Replies of one stream that may wait for the log's sync.
 const MAX_HELD_REPLY_COUNT: usize = 16_384;
-/// Smaller replies are bounded by their count alone, which keeps shared counters off the fast path.
-const MIN_RESERVED_REPLY_SIZE: usize = 256;
 
 /// What the stream shares with its tasks.
 struct Session {
@@ -73,36 +70,7 @@ impl Session {
     }
 
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
-        let size = reply.response.encoded_len();
-        let reservation = (size >= MIN_RESERVED_REPLY_SIZE).then(|| self.reply_budget.reserve_bytes(size));
-        HeldReply { header, reply, _reservation: reservation }
-    }
-
-    /// Accounts for the reply of a request that waited. Its size was unknown when the request was
-    /// admitted, so thousands of large ones can finish while the client reads none.
-    async fn reserve_late_reply(
-        &self,
-        header: RequestHeader,
-        reply: Reply,
-        read: Option<ReadRequest>,
-    ) -> HeldReply {
-        let size = reply.response.encoded_len();
-        if size < MIN_RESERVED_REPLY_SIZE || self.reply_budget.has_capacity() {
-            return self.reserve_reply(header, reply);
-        }
-        if let Some(read) = read {
-            // A read has no effect, so it can run again once the client has caught up.
-            drop(reply);
-            let _reservation = self.reply_budget.wait_to_reserve(size).await;
-            let reply = self.engine.handle(Request::Read(read), &self.client).await;
-            return self.reserve_reply(header, reply);
-        }
-        if !self.reply_budget.is_overdrawn() {
-            return self.reserve_reply(header, reply);
-        }
-        let message = format!("a response of {size} bytes was discarded: too many responses are unread");
-        let response = Response::Error(create_error(ErrorCode::Unavailable, message));
-        self.reserve_reply(header, Reply { response, durable_at: 0 })
+        HeldReply { header, _reservation: reserve_reply(&self.reply_budget, &reply), reply }
     }
 }
 
@@ -165,7 +133,7 @@ impl MultiplexStream {
         };
         let starts_branch = matches!(&request, Request::Execute(request) if request.branch_token.is_empty());
         let admission = self.pending_budgets.admit_request(&mut request);
-        let read = if let Request::Read(read) = &request { Some(read.clone()) } else { None };
+        let read = copy_read(&request);
         let session = self.session.clone();
         let mut reply = Box::pin(async move { session.handle_request(request).await });
         // A pending future is polled again by its task, so this poll needs no waker.
@@ -184,7 +152,11 @@ impl MultiplexStream {
                 let (session, reservation) = (self.session.clone(), admission.reserve_memory());
                 self.tasks.spawn(async move {
                     let _reservation = reservation;
-                    Some(session.reserve_late_reply(header, reply.await, read).await)
+                    let handle_request = |request| session.handle_request(request);
+                    let reply =
+                        wait_for_reply_capacity(&session.reply_budget, reply.await, read, handle_request)
+                            .await;
+                    Some(session.reserve_reply(header, reply))
                 });
             }
         }

@@ -2,13 +2,15 @@
 
 use std::{sync::Arc, time::Instant};
 
-use tonic::{Status, Streaming};
+use tonic::{Extensions, Status, Streaming};
 use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
     admission::PendingBudgets,
+    connection::ConnectionInfo,
     multiplex::MultiplexStream,
     node::Node,
+    replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
     status_code::{convert_to_status, create_stopping_error},
 };
@@ -19,36 +21,36 @@ pub(crate) struct ResourceManagerService {
     pending_budgets: PendingBudgets,
 }
 
-/// The name under which `xalog branches` shows the caller.
-fn format_client<T>(call: &tonic::Request<T>) -> Arc<str> {
-    call.remote_addr().map(|address| address.to_string()).unwrap_or_default().into()
-}
-
 impl ResourceManagerService {
     pub fn new(node: Arc<Node>) -> Self {
         Self { pending_budgets: PendingBudgets::new(&node.pools), node }
     }
 
-    async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<Response, Status> {
-        let (client, arrival_time) = (format_client(&call), Instant::now());
+    async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
+        let (ConnectionInfo { client, reply_budget }, arrival_time) =
+            (ConnectionInfo::from_call(&call), Instant::now());
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         let mut request = call.into_inner();
         let call = Call::from(&request);
         let reservation = self.pending_budgets.admit_request(&mut request).reserve_memory();
+        let run_request = async {
+            let (read, handle_request) = (copy_read(&request), |request| engine.handle(request, &client));
+            wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await
+        };
         let stopping = || convert_to_status(create_stopping_error());
-        let reply = engine
-            .stop_token
-            .run_until_cancelled(engine.handle(request, &client))
-            .await
-            .ok_or_else(stopping)?;
+        let reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
         drop(reservation);
+        let mut extensions = Extensions::new();
+        if let Some(reservation) = reserve_reply(&reply_budget, &reply) {
+            extensions.insert(Arc::new(reservation));
+        }
         engine.wait_until_durable(reply.durable_at).await.map_err(|_| stopping())?;
         self.node.request_metrics.create_recorder().record_response(
             Some(call),
             arrival_time,
             &reply.response,
         );
-        Ok(reply.response)
+        Ok((reply.response, extensions))
     }
 }
 
@@ -61,8 +63,10 @@ macro_rules! implement_service {
                 call: tonic::Request<$request>,
             ) -> Result<tonic::Response<$response>, Status> {
                 match self.run_unary_call(call.map(Request::$variant)).await? {
-                    Response::$variant(response) => Ok(response.into()),
-                    Response::Error(error) => Err(convert_to_status(error)),
+                    (Response::$variant(response), extensions) => {
+                        Ok(tonic::Response::from_parts(Default::default(), response, extensions))
+                    }
+                    (Response::Error(error), _) => Err(convert_to_status(error)),
                     _ => unreachable!("the engine answers a request with its own response type"),
                 }
             })*
@@ -73,7 +77,7 @@ macro_rules! implement_service {
                 &self,
                 call: tonic::Request<Streaming<MultiplexRequest>>,
             ) -> Result<tonic::Response<MultiplexStream>, Status> {
-                let client = format_client(&call);
+                let client = ConnectionInfo::from_call(&call).client;
                 let (metadata, _, requests) = call.into_parts();
                 let engine = self.node.wait_for_engine(&metadata).await?;
                 Ok(MultiplexStream::new(&self.node, engine, client, requests).into())

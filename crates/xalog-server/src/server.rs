@@ -11,7 +11,10 @@ use tokio::{
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use tonic::transport::{Certificate, Identity, ServerTlsConfig, server::Router};
+use tonic::{
+    service::Routes,
+    transport::{Certificate, Identity, ServerTlsConfig, server::Router},
+};
 use tonic_health::pb::health_server::HealthServer;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreError};
 use xalog_proto::{
@@ -23,6 +26,7 @@ use crate::{
     health::HealthService,
     node::{Node, OpenEngine, Phase},
     prometheus,
+    replies::attach_reservation,
     resource_manager::ResourceManagerService,
     transport::start_transport,
 };
@@ -94,8 +98,9 @@ fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Resul
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let resource_manager = ResourceManagerServer::new(ResourceManagerService::new(node.clone()));
+    let routes = Routes::new(resource_manager.max_decoding_message_size(MAX_REQUEST_SIZE)).into_axum_router();
     Ok(builder
-        .add_service(resource_manager.max_decoding_message_size(MAX_REQUEST_SIZE))
+        .add_routes(routes.layer(axum::middleware::map_response(attach_reservation)).into())
         .add_service(AdminServer::new(AdminService(node.clone())))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
@@ -150,7 +155,8 @@ pub async fn run_server(
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
     let drain_token = CancellationToken::new();
-    let transport = start_transport(&router, listener, options.thread_count, drain_token.clone());
+    let transport =
+        start_transport(&router, listener, options.thread_count, &node.pools.replies, drain_token.clone());
     let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
     let result = tokio::select! {

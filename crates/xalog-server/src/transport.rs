@@ -3,11 +3,11 @@
 //! A thread reads, runs and answers its connections' requests without waking another. With a
 //! work-stealing runtime, most messages wake a second thread; see `journal/threading.md`.
 
-use std::{io, net, num::NonZeroUsize, thread, time::Duration};
+use std::{io, net, num::NonZeroUsize, sync::Arc, thread, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     runtime::Builder,
     sync::{mpsc, oneshot},
     time::sleep,
@@ -15,15 +15,18 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::Router;
 
+use crate::{budget::Pool, connection::Connection};
+
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 async fn serve_connections(
     router: Router,
     mut connections: mpsc::UnboundedReceiver<net::TcpStream>,
+    reply_pool: Arc<Pool>,
     drain_token: CancellationToken,
 ) {
-    // Registering a socket here ties it to this thread's event loop.
-    let connections = stream::poll_fn(move |context| connections.poll_recv(context)).map(TcpStream::from_std);
+    let connections = stream::poll_fn(move |context| connections.poll_recv(context))
+        .map(|socket| Connection::new(socket, &reply_pool));
     if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
     {
         tracing::error!(%error, "a request thread stopped");
@@ -42,13 +45,14 @@ pub fn start_transport(
     router: &Router,
     listener: TcpListener,
     thread_count: NonZeroUsize,
+    reply_pool: &Arc<Pool>,
     drain_token: CancellationToken,
 ) -> io::Result<impl Future<Output = ()> + use<>> {
     let (mut senders, mut servers) = (Vec::new(), Vec::new());
     for index in 0..thread_count.get() {
         let (sender, receiver) = mpsc::unbounded_channel();
         senders.push(sender);
-        let server = serve_connections(router.clone(), receiver, drain_token.clone());
+        let server = serve_connections(router.clone(), receiver, reply_pool.clone(), drain_token.clone());
         if index == 0 {
             servers.push(server.boxed());
             continue;

@@ -5,8 +5,10 @@ mod support;
 use std::{fs, time::Duration};
 
 use futures::{
+    StreamExt,
     channel::mpsc::{self, UnboundedSender},
     future::join_all,
+    stream::{self, FuturesUnordered},
 };
 use support::*;
 use tonic::Streaming;
@@ -129,4 +131,62 @@ async fn closing_a_stream_drops_its_waiting_requests_and_keeps_its_other_branche
     assert_eq!(get_state("prepared").await, BranchState::Prepared);
     assert_eq!(get_state("active").await, BranchState::Active);
     try_put(&client, "b", "2").await.unwrap();
+}
+
+#[tokio::test]
+async fn unread_responses_to_unary_calls_do_not_accumulate_or_block_other_connections() {
+    const READ_COUNT: usize = 1000;
+    let node = TestNode::start_with(&["--threads", "2"]);
+    let value = vec![7; 1 << 20];
+    try_put(&node.create_client(), "large", value.clone()).await.unwrap();
+    let request = create_get("large", LONG_TIMEOUT);
+    let channel = node.connect_channel().await;
+    // Unlike the generated stub, this returns before it has read the response's message.
+    let start_read = async || {
+        let mut grpc = tonic::client::Grpc::new(channel.clone());
+        grpc.ready().await.unwrap();
+        let path = "/xalog.v1.ResourceManager/Read".parse().unwrap();
+        let codec = tonic_prost::ProstCodec::<ReadRequest, ReadResponse>::default();
+        grpc.server_streaming(tonic::Request::new(request.clone()), path, codec).await.unwrap().into_inner()
+    };
+    let mut calls: FuturesUnordered<_> = (0..READ_COUNT).map(|_| start_read()).collect();
+    let unread: Vec<_> =
+        calls.by_ref().take_until(tokio::time::sleep(Duration::from_secs(3))).collect().await;
+
+    let mut other_stub = ResourceManagerClient::new(node.connect_channel().await);
+    assert!(other_stub.read(request.clone()).await.unwrap().get_ref().results[0].value() == value);
+    let check_response = async |mut response: Streaming<ReadResponse>| {
+        assert!(response.message().await.unwrap().unwrap().results[0].value() == value);
+    };
+    stream::iter(unread).chain(calls).for_each_concurrent(None, check_response).await;
+    assert!(read_peak_memory_mib(&node) < 512, "{} MiB", read_peak_memory_mib(&node));
+}
+
+#[tokio::test]
+async fn unread_responses_that_cannot_be_recomputed_are_discarded_past_a_bound() {
+    const BRANCH_COUNT: usize = 1000;
+    let node = TestNode::start_with(&["--threads", "2"]);
+    let client = node.create_client();
+    let value = vec![7; 1 << 20];
+    prepare_branch(&client, "holder", vec![put("large", value.clone())]).await;
+    let create_request = |index: usize| {
+        let request = create_execute(&index.to_string(), vec![get("large")], Completion::Commit);
+        Request::Execute(ExecuteRequest { lock_timeout_ms: Some(u32::MAX), ..request })
+    };
+    let requests = (0..BRANCH_COUNT).map(create_request).chain([Request::GetStoreInfo(Default::default())]);
+    let (mut responses, _sender) = open_stream(&node, requests.collect()).await;
+    assert_eq!(responses.message().await.unwrap().unwrap().request_id, BRANCH_COUNT as u64);
+    client.commit(create_commit("holder")).await.unwrap();
+    let mut writer = create_branch(&client, "writer").with_lock_timeout(LONG_TIMEOUT);
+    writer.execute_and_commit(vec![put("large", "small")]).await.unwrap();
+    let mut discarded_count = 0;
+    for _ in 0..BRANCH_COUNT {
+        match responses.message().await.unwrap().unwrap().response.unwrap() {
+            Response::Execute(response) => assert!(response.results[0].value() == value),
+            Response::Error(error) if error.code() == ErrorCode::Unavailable => discarded_count += 1,
+            response => panic!("{response:?}"),
+        }
+    }
+    assert!((1..=BRANCH_COUNT - 200).contains(&discarded_count), "{discarded_count}");
+    assert!(read_peak_memory_mib(&node) < 768, "{} MiB", read_peak_memory_mib(&node));
 }

@@ -1,0 +1,94 @@
+//! A client's socket, with the state that the calls on it share.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+use tonic::transport::server::Connected;
+
+use crate::budget::{Budget, Pool};
+
+#[derive(Clone)]
+pub(crate) struct ConnectionInfo {
+    /// The name under which `xalog branches` shows the caller.
+    pub client: Arc<str>,
+    /// For the responses of unary calls. Each `Multiplex` stream has its own.
+    pub reply_budget: Arc<Budget>,
+}
+
+impl ConnectionInfo {
+    pub fn from_call<T>(call: &tonic::Request<T>) -> Self {
+        call.extensions().get::<Self>().expect("every call arrives on a Connection").clone()
+    }
+}
+
+pub(crate) struct Connection {
+    socket: TcpStream,
+    info: ConnectionInfo,
+}
+
+impl Connection {
+    /// Ties the socket to the calling thread's event loop.
+    pub fn new(socket: std::net::TcpStream, reply_pool: &Arc<Pool>) -> io::Result<Self> {
+        let info = ConnectionInfo {
+            client: socket.peer_addr()?.to_string().into(),
+            reply_budget: Budget::new(reply_pool),
+        };
+        Ok(Self { socket: TcpStream::from_std(socket)?, info })
+    }
+}
+
+impl Connected for Connection {
+    type ConnectInfo = ConnectionInfo;
+
+    fn connect_info(&self) -> ConnectionInfo {
+        self.info.clone()
+    }
+}
+
+impl AsyncRead for Connection {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Connection {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}

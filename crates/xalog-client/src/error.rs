@@ -47,7 +47,7 @@ impl ClientError {
 }
 
 /// The innermost cause, because the outer layers of a transport error say only "transport error".
-pub(crate) fn describe_status(status: &tonic::Status) -> String {
+pub fn describe_status(status: &tonic::Status) -> String {
     std::iter::successors(status.source(), |&error| error.source())
         .last()
         .map_or_else(|| format!("{:?}: {}", status.code(), status.message()), ToString::to_string)

@@ -24,6 +24,6 @@ mod request_table;
 pub use admin::AdminClient;
 pub use branch::Branch;
 pub use client::{Client, ResponseFuture};
-pub use error::ClientError;
+pub use error::{ClientError, describe_status};
 pub use options::{ClientOptions, HandshakeHook, TlsOptions};
 pub use xalog_proto as proto;

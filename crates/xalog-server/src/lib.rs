@@ -9,6 +9,7 @@ mod connection;
 mod fencing;
 mod health;
 mod metrics;
+mod mirror;
 mod multiplex;
 mod node;
 mod prometheus;
@@ -19,5 +20,6 @@ mod server;
 mod status_code;
 mod transport;
 
+pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{ServerError, ServerOptions, run_server};
 pub use tonic::transport::{Certificate, Identity};

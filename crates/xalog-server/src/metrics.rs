@@ -5,6 +5,7 @@ use xalog_proto::NodeState;
 
 use crate::node::{Node, Phase};
 
+#[derive(Debug)]
 pub(crate) struct Metric {
     /// Without the prefix `xalog_`. A name that ends in `_total` is a counter, any other a gauge.
     pub name: &'static str,
@@ -25,6 +26,8 @@ macro_rules! list_metrics {
     };
 }
 
+pub(crate) use list_metrics;
+
 impl Snapshot {
     /// Runs off the request threads, because the engine visits every prepared branch and segment.
     pub async fn collect(node: &Node) -> Self {
@@ -36,6 +39,7 @@ impl Snapshot {
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
             unsent_response_bytes = node.pools.replies.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
+        metrics.extend(crate::mirror::list_node_metrics(&node.mirroring));
         let mut engine_status = None;
         match phase {
             Phase::Recovering(progress) => metrics.extend(list_metrics! {

@@ -6,6 +6,7 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Engine, RecoveryProgress};
+use xalog_mirror::MirroredNode;
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 
 use crate::{
@@ -62,13 +63,15 @@ impl Phase {
 pub(crate) struct Node {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
+    pub mirroring: Arc<MirroredNode>,
     pub fences: Arc<FenceRegistry>,
     pub request_metrics: RequestMetrics,
 }
 
 impl Node {
-    pub fn new() -> Self {
+    pub fn new(mirroring: Arc<MirroredNode>) -> Self {
         Self {
+            mirroring,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
             fences: Arc::default(),

@@ -39,8 +39,12 @@ async fn get_health(State(node): State<Arc<Node>>) -> impl IntoResponse {
 }
 
 async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    encode_collector(Scrape { snapshot: Snapshot::collect(&node).await, node })
+}
+
+pub(crate) fn encode_collector(collector: impl Collector) -> impl IntoResponse {
     let mut registry = Registry::with_prefix("xalog");
-    registry.register_collector(Box::new(Scrape { snapshot: Snapshot::collect(&node).await, node }));
+    registry.register_collector(Box::new(collector));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("writing to a string cannot fail");
     ([(CONTENT_TYPE, OPEN_METRICS_TYPE)], body)
@@ -69,18 +73,30 @@ fn encode_latencies(
     encoder.encode_histogram::<NoLabelSet>(sum.as_secs_f64(), counts.iter().sum(), &buckets, None)
 }
 
+fn encode_metrics(metrics: &[Metric], encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+    for Metric { name, help, value } in metrics {
+        match name.strip_suffix("_total") {
+            Some(name) => encoder
+                .encode_descriptor(name, help, None, MetricType::Counter)?
+                .encode_counter::<NoLabelSet, _, u64>(value, None)?,
+            None => encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(value)?,
+        }
+    }
+    Ok(())
+}
+
+#[derive(Debug)]
+pub(crate) struct MetricList(pub Vec<Metric>);
+
+impl Collector for MetricList {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        encode_metrics(&self.0, &mut encoder)
+    }
+}
+
 impl Collector for Scrape {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        for Metric { name, help, value } in &self.snapshot.metrics {
-            match name.strip_suffix("_total") {
-                Some(name) => encoder
-                    .encode_descriptor(name, help, None, MetricType::Counter)?
-                    .encode_counter::<NoLabelSet, _, u64>(value, None)?,
-                None => {
-                    encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(value)?
-                }
-            }
-        }
+        encode_metrics(&self.snapshot.metrics, &mut encoder)?;
         if let Some(status) = &self.snapshot.engine_status {
             let help = "Time to write and sync one batch of the log";
             let histogram =

@@ -7,7 +7,7 @@ use std::{
 use futures::FutureExt;
 use tokio::{
     net::{TcpListener, TcpSocket},
-    task::{JoinHandle, spawn_blocking},
+    task::JoinHandle,
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
@@ -16,7 +16,11 @@ use tonic::{
     transport::{Certificate, Identity, ServerTlsConfig, server::Router},
 };
 use tonic_health::pb::health_server::HealthServer;
-use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreError};
+use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress};
+use xalog_mirror::{
+    MirrorError, MirroredNode,
+    grpc::{GrpcTransport, create_service},
+};
 use xalog_proto::{
     MAX_REQUEST_SIZE, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
@@ -56,6 +60,9 @@ pub struct ServerOptions {
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
     pub tls: Option<(Identity, Certificate)>,
+    /// In addition to the mirrors that the store remembers.
+    pub mirror_addresses: Vec<String>,
+    pub mirror_transport: GrpcTransport,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,12 +72,14 @@ pub enum ServerError {
     #[error("invalid TLS certificate, key or CA")]
     Tls(#[source] tonic::transport::Error),
     #[error("cannot open the store")]
-    Open(#[source] StoreError),
+    Open(#[source] MirrorError),
+    #[error("the mirror failed")]
+    MirrorFailed(#[source] MirrorError),
     #[error("the node failed")]
     Failed(#[source] Failure),
 }
 
-fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr), ServerError> {
+pub(crate) fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr), ServerError> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -81,7 +90,9 @@ fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketAddr), Serve
     bind().map_err(|error| ServerError::Listen(address, error))
 }
 
-fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Result<Router, ServerError> {
+pub(crate) fn configure_server(
+    tls: Option<(Identity, Certificate)>,
+) -> Result<tonic::transport::Server, ServerError> {
     let mut builder = tonic::transport::Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_SIZE)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
@@ -92,6 +103,11 @@ fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Resul
         let tls = ServerTlsConfig::new().identity(identity).client_ca_root(ca).timeout(TLS_HANDSHAKE_TIMEOUT);
         builder = builder.tls_config(tls).map_err(ServerError::Tls)?;
     }
+    Ok(builder)
+}
+
+fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Result<Router, ServerError> {
+    let mut builder = configure_server(tls)?;
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(xalog_proto::FILE_DESCRIPTOR_SET)
@@ -102,24 +118,24 @@ fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Resul
     Ok(builder
         .add_routes(routes.layer(axum::middleware::map_response(attach_reservation)).into())
         .add_service(AdminServer::new(AdminService(node.clone())))
+        .add_service(create_service(node.mirroring.create_peer()))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in")))
 }
 
-/// An engine that is being opened on a blocking thread.
+/// An engine that is being opened.
 struct Recovery {
     progress: Arc<RecoveryProgress>,
-    task: JoinHandle<Result<Engine, StoreError>>,
+    task: JoinHandle<Result<Engine, MirrorError>>,
 }
 
 impl Recovery {
     fn start(node: &Node, options: &ServerOptions) -> Self {
         let progress = Arc::<RecoveryProgress>::default();
         node.phase.send_replace(Phase::Recovering(progress.clone()));
-        let (directory, options, shared) =
-            (options.data_directory.clone(), options.engine.clone(), progress.clone());
-        let task = spawn_blocking(move || Engine::open(Environment::from_os(), &directory, options, &shared));
+        let (mirroring, options, shared) = (node.mirroring.clone(), options.engine.clone(), progress.clone());
+        let task = tokio::spawn(async move { mirroring.open_engine(options, shared).await });
         Self { progress, task }
     }
 
@@ -134,7 +150,7 @@ impl Recovery {
                 let percent = 100 * completed_bytes / total_bytes.max(1);
                 tracing::info!(percent, completed_bytes, total_bytes, "rebuilding the index from the log");
             } else {
-                tracing::info!("replaying the log");
+                tracing::info!("replaying the log, or waiting for a mirror");
             }
         }
     }
@@ -147,7 +163,10 @@ pub async fn run_server(
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
-    let node = Arc::new(Node::new());
+    let (transport, addresses) =
+        (Arc::new(options.mirror_transport.clone()), options.mirror_addresses.clone());
+    let mirroring = MirroredNode::new(Environment::from_os(), transport, &options.data_directory, addresses);
+    let node = Arc::new(Node::new(mirroring));
     let router = build_router(&node, options.tls.take())?;
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {

@@ -3,8 +3,9 @@
 use std::{fmt, io, process::ExitCode};
 
 use xalog_client::ClientError;
-use xalog_engine::StoreError;
+use xalog_engine::{Failure, StoreError};
 use xalog_log::LogError;
+use xalog_mirror::MirrorError;
 use xalog_proto::ErrorCode;
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +59,22 @@ impl From<&ClientError> for ExitStatus {
     }
 }
 
+impl From<&MirrorError> for ExitStatus {
+    fn from(error: &MirrorError) -> Self {
+        match error {
+            MirrorError::Unreachable(_) => Self::Unreachable,
+            MirrorError::Refused(_) => Self::Refused,
+            MirrorError::Fenced(_)
+            | MirrorError::Incomplete(_)
+            | MirrorError::DamagedFile(_)
+            | MirrorError::Store(StoreError::Log(LogError::Corrupted { .. } | LogError::Fenced(_))) => {
+                Self::DamagedStore
+            }
+            MirrorError::Store(_) => Self::Failure,
+        }
+    }
+}
+
 /// Prints `error` with its causes and returns the exit code for it.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     // The reader of standard output has what it needs, as in `xalog scan | head`.
@@ -71,11 +88,14 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
 pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
     let status = error.chain().find_map(|cause| {
         let status = cause.downcast_ref::<StatusError>().map(|error| error.status);
+        let status = status.or_else(|| cause.downcast_ref::<MirrorError>().map(ExitStatus::from));
         status.or_else(|| cause.downcast_ref::<ClientError>().map(ExitStatus::from))
     });
     let is_corrupted = || {
         error.chain().any(|cause| {
             matches!(cause.downcast_ref(), Some(LogError::Corrupted { .. }))
+                // A supervisor must not restart a replaced node, which would take the store back.
+                || matches!(cause.downcast_ref(), Some(Failure::Storage(LogError::Fenced(_))))
                 || matches!(cause.downcast_ref(), Some(StoreError::Log(LogError::Corrupted { .. })))
         })
     };

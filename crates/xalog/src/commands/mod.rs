@@ -1,16 +1,19 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
+mod backup;
 mod bench;
 mod bench_storage;
 mod branches;
 mod chaos;
 mod cluster;
 mod completions;
+mod daemon;
 mod decisions;
 mod demo;
 mod init;
 mod local_nodes;
 mod maintenance;
+mod mirror;
 mod recover;
 mod resolve;
 mod rows;
@@ -47,6 +50,14 @@ pub enum Command {
     /// Clean the log now, which frees the space of overwritten and deleted rows
     Clean(maintenance::Arguments),
     Resolve(resolve::Arguments),
+    Mirror(mirror::Arguments),
+    Mirrors(mirror::ListArguments),
+    AddMirror(mirror::AddArguments),
+    DropMirror(mirror::DropArguments),
+    Promote(mirror::PromoteArguments),
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
+    AcceptDataLoss(backup::AcceptArguments),
     Storm(storm::Arguments),
     Chaos(chaos::Arguments),
     ChaosCoordinator(chaos::CoordinatorArguments),
@@ -75,6 +86,14 @@ impl Command {
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),
             Self::Resolve(arguments) => resolve::run(arguments),
+            Self::Mirror(arguments) => mirror::run(arguments),
+            Self::Mirrors(arguments) => block_on(mirror::run_list(arguments)),
+            Self::AddMirror(arguments) => block_on(mirror::run_add(arguments)),
+            Self::DropMirror(arguments) => block_on(mirror::run_drop(arguments)),
+            Self::Promote(arguments) => block_on(mirror::run_promote(arguments)),
+            Self::Backup(arguments) => block_on(backup::run_backup(arguments)),
+            Self::Restore(arguments) => block_on(backup::run_restore(arguments)),
+            Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),
             Self::Storm(arguments) => storm::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),

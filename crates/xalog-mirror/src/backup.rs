@@ -1,0 +1,77 @@
+//! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
+
+use std::path::Path;
+
+use xalog_log::Environment;
+
+use crate::{
+    error::{Result, fail},
+    mirror::open_in_role,
+    protocol::{Link, Request, Transport},
+    replica::Replica,
+    snapshot::{Snapshot, SnapshotSummary},
+    state::{ReplicaState, Role},
+    transfer::{Pace, Transfer, TransferProgress},
+};
+
+/// An update discards what the destination has beyond the snapshot, so there must be nothing.
+fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
+    let is_same_store = replica.get_store_id() == Some(snapshot.identity.store_id);
+    if let Some(tip) = replica.get_tip().filter(|_| is_same_store)
+        && !snapshot.manifest.contains_point(tip.incarnation, tip.sequence, snapshot.tip.sequence)
+    {
+        fail!(
+            Refused,
+            "{:?} has record {} of incarnation {}, which the source lacks; use another directory",
+            replica.files.data_directory,
+            tip.sequence,
+            tip.incarnation
+        );
+    }
+    Ok(())
+}
+
+/// Creates or updates the backup in `backup_directory`. It then holds every commit that the node at
+/// `address` acknowledged before this call. Blocks while it opens the directory.
+pub async fn back_up_store(
+    environment: &Environment,
+    transport: &dyn Transport,
+    address: &str,
+    backup_directory: &Path,
+    progress: &TransferProgress,
+) -> Result<SnapshotSummary> {
+    let node = transport.connect(address)?;
+    let (replica, _) = open_in_role(environment, backup_directory, Role::Backup)?;
+    let (snapshot, lease) = Link::new(node.clone(), 0).open_snapshot().await?;
+    let summary = snapshot.summarize();
+    let result = async {
+        check_history(&replica, &snapshot)?;
+        let connect = || Ok((Link::new(transport.connect(address)?, lease), replica.connect()));
+        Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot, progress).await
+    }
+    .await;
+    // If this is lost, the lease expires.
+    let _ = Link::new(node, lease).call(Request::CloseSnapshot).await;
+    result.and_then(|()| replica.require_log()).map(|_| summary)
+}
+
+/// Copies a backup into a new data directory, or resumes doing so. The result does not serve by
+/// itself: see [`crate::accept_data_loss`]. Blocks while it opens the directories.
+pub async fn restore_store(
+    environment: &Environment,
+    backup_directory: &Path,
+    data_directory: &Path,
+    progress: &TransferProgress,
+) -> Result<SnapshotSummary> {
+    if ReplicaState::read(environment, backup_directory)?.is_none_or(|state| state.role != Role::Backup) {
+        fail!(Refused, "{backup_directory:?} holds no backup; `xalog backup` creates one");
+    }
+    let source = Replica::open(environment, backup_directory)?.connect();
+    let (snapshot, _) = source.open_snapshot().await?;
+    let (replica, _) = open_in_role(environment, data_directory, Role::Restored)?;
+    check_history(&replica, &snapshot)?;
+    let summary = snapshot.summarize();
+    let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;
+    transfer.copy_snapshot(snapshot, progress).await?;
+    replica.require_log().map(|_| summary)
+}

@@ -1,0 +1,52 @@
+use serde::{Deserialize, Serialize};
+use xalog_engine::StoreError;
+use xalog_log::LogError;
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum MirrorError {
+    /// The request may or may not have taken effect.
+    #[error("{0}")]
+    Unreachable(String),
+    /// A node with a later epoch has taken over.
+    #[error("{0}")]
+    Fenced(String),
+    /// The request is invalid, or the state of its receiver does not permit it.
+    #[error("{0}")]
+    Refused(String),
+    /// The directory may lack acknowledged records, and nothing can supply them.
+    #[error("{0}")]
+    Incomplete(String),
+    /// The source of a copy holds a damaged file of this name.
+    #[error("the source's {0} is damaged")]
+    DamagedFile(String),
+    /// An error of this process. It reaches another as `Refused`.
+    #[serde(skip)]
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl From<LogError> for MirrorError {
+    fn from(error: LogError) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl MirrorError {
+    pub fn into_remote(self) -> Self {
+        match self {
+            Self::Store(error) => Self::Refused(error.to_string()),
+            error => error,
+        }
+    }
+}
+
+pub type Result<T, E = MirrorError> = std::result::Result<T, E>;
+
+/// Returns early with a formatted [`MirrorError`] of the given variant.
+macro_rules! fail {
+    ($variant:ident, $($message:tt)*) => {
+        return Err($crate::error::MirrorError::$variant(format!($($message)*)))
+    };
+}
+
+pub(crate) use fail;

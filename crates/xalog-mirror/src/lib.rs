@@ -1,0 +1,28 @@
+//! Copies of a store: synchronous mirrors, catch-up, backup and restore.
+//!
+//! `docs/mirror.md` has the protocol and its safety argument, and `docs/backup.md` the rest.
+
+mod backup;
+mod error;
+pub mod grpc;
+mod mirror;
+mod mirror_set;
+mod node;
+mod operator;
+pub mod protocol;
+mod repair;
+mod replica;
+mod session;
+mod snapshot;
+mod staging;
+mod startup;
+mod state;
+mod transfer;
+
+pub use backup::{back_up_store, restore_store};
+pub use error::MirrorError;
+pub use mirror::Mirror;
+pub use node::MirroredNode;
+pub use operator::{accept_data_loss, create_mirror, drop_mirrors_offline, promote_mirror};
+pub use snapshot::SnapshotSummary;
+pub use transfer::TransferProgress;

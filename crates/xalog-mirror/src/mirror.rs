@@ -1,0 +1,185 @@
+//! The mirror's side of the protocol: a replica that obeys the latest epoch only.
+
+use std::{path::Path, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::sync::SetOnce;
+use xalog_engine::StoreError;
+use xalog_log::{Environment, LogError};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    protocol::{Call, LocalPeer, Peer, ReplicaStatus, Reply, Request, Response},
+    replica::Replica,
+    state::{ReplicaState, Role},
+};
+
+pub struct Mirror {
+    replica: Arc<Replica>,
+    /// Read-locked during every request, so none of an old epoch takes effect after a promise.
+    state: RwLock<ReplicaState>,
+    failure: SetOnce<MirrorError>,
+}
+
+impl Mirror {
+    /// A missing or empty directory becomes an empty mirror, which counts for nothing until a node
+    /// has filled it. Blocks.
+    pub fn open(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
+        let (replica, state) = open_in_role(environment, data_directory, Role::Mirror)?;
+        if let Some(error) = replica.get_damage() {
+            tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
+        }
+        Ok(Arc::new(Self { replica, state: RwLock::new(state), failure: SetOnce::new() }))
+    }
+
+    pub fn connect(self: &Arc<Self>) -> Arc<dyn Peer> {
+        let mirror = self.clone();
+        LocalPeer::create(&self.replica.files.environment, move |call| mirror.handle(call))
+    }
+
+    /// Returns after a failed write or sync, which is never retried. The process must exit.
+    pub async fn wait_for_failure(&self) -> MirrorError {
+        self.failure.wait().await.clone()
+    }
+
+    /// Blocks while an append or an installation runs.
+    pub fn get_status(&self) -> ReplicaStatus {
+        describe_replica(&self.replica, &self.state.read())
+    }
+
+    /// Blocks.
+    pub fn handle(&self, call: Call) -> Reply {
+        if let Some(failure) = self.failure.get() {
+            fail!(Unreachable, "the mirror has failed: {failure}");
+        }
+        self.dispatch(call).map_err(MirrorError::into_remote)
+    }
+
+    /// Must be called before the lock on the state is released, so that no request follows a failure.
+    fn record_failure(&self, error: &MirrorError) {
+        if let MirrorError::Store(StoreError::Log(cause @ LogError::Io { action, .. })) = error
+            && !cause.is_storage_full()
+            && !matches!(*action, "open" | "read")
+        {
+            let _ = self.failure.set(error.clone());
+        }
+    }
+
+    fn dispatch(&self, Call { epoch, request, data }: Call) -> Reply {
+        let status = match request {
+            Request::GetStatus => self.get_status(),
+            Request::Fence { store_id, base_version, membership, keeps_admission } => {
+                self.update_state(|state| {
+                    if let Some(own_id) = state.store_id.filter(|own_id| *own_id != store_id) {
+                        fail!(Refused, "the mirror belongs to store {own_id}, not to store {store_id}");
+                    }
+                    let is_new_epoch = epoch >> 32 > state.promised_epoch >> 32;
+                    if !is_new_epoch {
+                        check_epoch(state, epoch)?;
+                    }
+                    if state.membership.version > if is_new_epoch { base_version } else { membership.version }
+                    {
+                        fail!(Refused, "the mirror knows of a later change of the store's mirrors");
+                    }
+                    state.is_admitted &= keeps_admission && membership.contains_id(state.id);
+                    (state.store_id, state.promised_epoch, state.membership) =
+                        (Some(store_id), epoch, membership);
+                    Ok(())
+                })?
+            }
+            Request::Admit { tip } => self.update_state(|state| {
+                check_epoch(state, epoch)?;
+                if self.replica.get_tip() < Some(tip) || !state.membership.contains_id(state.id) {
+                    fail!(Refused, "the mirror is not a member that has caught up");
+                }
+                state.is_admitted = true;
+                Ok(())
+            })?,
+            Request::ListMirrors | Request::AddMirror { .. } | Request::DropMirror { .. } => {
+                fail!(Refused, "this is a mirror, but the request is for a node")
+            }
+            Request::OpenSnapshot if epoch == 0 => {
+                fail!(Refused, "this is a mirror; back up its node instead")
+            }
+            request => {
+                let state = self.state.read();
+                check_epoch(&state, epoch)?;
+                return self.replica.execute(request, data).inspect_err(|error| self.record_failure(error));
+            }
+        };
+        Ok((Response::Status(Box::new(status)), Bytes::new()))
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut ReplicaState) -> Result<()>) -> Result<ReplicaStatus> {
+        let mut state = self.state.write();
+        if let Some(failure) = self.failure.get() {
+            fail!(Unreachable, "the mirror has failed: {failure}");
+        }
+        let mut new_state = state.clone();
+        update(&mut new_state)?;
+        if new_state != *state {
+            let files = &self.replica.files;
+            let result = new_state.write(&files.environment, &files.data_directory);
+            result.map_err(MirrorError::from).inspect_err(|error| self.record_failure(error))?;
+            tracing::info!(
+                epoch = new_state.promised_epoch,
+                is_admitted = new_state.is_admitted,
+                member_count = new_state.membership.members.len(),
+                "following a node"
+            );
+            *state = new_state;
+        }
+        Ok(describe_replica(&self.replica, &state))
+    }
+}
+
+fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
+    let promised_epoch = state.promised_epoch;
+    if epoch == promised_epoch && epoch != 0 {
+        return Ok(());
+    }
+    if epoch >> 32 > promised_epoch >> 32 || epoch == 0 {
+        fail!(Refused, "the mirror has not promised epoch {epoch}");
+    }
+    fail!(Fenced, "the mirror follows a node of epoch {promised_epoch}, which replaces epoch {epoch}")
+}
+
+fn describe_replica(replica: &Replica, state: &ReplicaState) -> ReplicaStatus {
+    let (directory, tip) = replica.get_log().unzip();
+    ReplicaStatus {
+        id: state.id,
+        store_id: state.store_id,
+        promised_epoch: state.promised_epoch,
+        membership: state.membership.clone(),
+        is_admitted: state.is_admitted && tip.is_some(),
+        tip: tip.flatten(),
+        incarnations: directory.map_or(Vec::new(), |directory| directory.get_manifest().incarnations.clone()),
+    }
+}
+
+/// Opens a directory that has `role`, or gives that role to a missing or empty one.
+pub(crate) fn open_in_role(
+    environment: &Environment,
+    data_directory: &Path,
+    role: Role,
+) -> Result<(Arc<Replica>, ReplicaState)> {
+    let replica = Replica::create(environment, data_directory)?;
+    let state = match ReplicaState::read(environment, data_directory)? {
+        Some(state) if state.role == role => state,
+        None if replica.is_empty() => {
+            let state = ReplicaState::new(environment, role);
+            state.write(environment, data_directory)?;
+            state
+        }
+        state => {
+            let found = state.map_or(Role::Node, |state| state.role).describe();
+            fail!(
+                Refused,
+                "{data_directory:?} holds {found}; expected {} or an empty directory",
+                role.describe()
+            )
+        }
+    };
+    Ok((replica, state))
+}

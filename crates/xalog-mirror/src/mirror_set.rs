@@ -1,0 +1,324 @@
+//! The mirrors of a running node: which of them count, and the batches that they have not confirmed.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{sleep, timeout},
+};
+use xalog_engine::Engine;
+use xalog_log::{LogTip, Replicator, SegmentId};
+
+use crate::{
+    error::{Result, fail},
+    node::{MirroredNode, OpenStore},
+    protocol::{Link, MirrorPhase, MirrorSummary, Request},
+    startup::Statuses,
+    state::{Member, Membership, MembershipVersion, ReplicaState},
+};
+
+/// A mirror that lags further is sent batches from the disk.
+const MAX_QUEUE_BYTES: usize = 16 << 20;
+pub const RETRY_DELAY: Duration = Duration::from_millis(100);
+const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct MirrorState {
+    pub id: u64,
+    /// It has caught up once, so it belongs in the membership.
+    pub is_ready: bool,
+    /// The node's tip when the operator dropped it.
+    pub dropped_at: Option<LogTip>,
+    /// The first membership that lists it, if this incarnation added it while serving.
+    added_version: MembershipVersion,
+    /// The latest membership that it has stored. The default until this incarnation has fenced it.
+    pub stored_version: MembershipVersion,
+    pub is_admitted: bool,
+    /// The furthest that it has ever confirmed. A mirror that reports less has lost data.
+    pub highest_tip: Option<LogTip>,
+    /// What it has confirmed of this node's log in the latest session.
+    pub confirmed_tip: Option<LogTip>,
+    /// Why the latest session ended, until the next has begun.
+    pub session_error: Option<String>,
+    pub checkpoint_error: Option<String>,
+}
+
+pub struct SetState {
+    pub membership: Membership,
+    pub mirrors: BTreeMap<String, MirrorState>,
+    /// Consecutive batches, each with the tip after it. The last is the one being written.
+    pub queue: VecDeque<(LogTip, Bytes)>,
+    queue_bytes: usize,
+    pub sent_tip: LogTip,
+}
+
+impl SetState {
+    /// The members that the operator has not dropped.
+    pub fn list_members(&self) -> impl Iterator<Item = (&String, &MirrorState)> {
+        let is_member = |address: &str| self.membership.contains_address(address);
+        self.mirrors.iter().filter(move |(address, mirror)| mirror.dropped_at.is_none() && is_member(address))
+    }
+
+    /// A startup that hears from any member must learn of every mirror that has counted.
+    fn is_counting(&self, mirror: &MirrorState) -> bool {
+        mirror.is_admitted
+            && self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version)
+    }
+
+    fn is_confirmed(&self, tip: LogTip) -> bool {
+        self.list_members().any(|(_, mirror)| mirror.confirmed_tip >= Some(tip) && self.is_counting(mirror))
+    }
+
+    fn is_drop_complete(&self, mirror: &MirrorState) -> bool {
+        mirror.dropped_at.is_some_and(|tip| self.is_confirmed(tip) || self.list_members().next().is_none())
+    }
+
+    /// The members and dropped addresses that the node's state file should hold.
+    fn plan_membership(&self) -> (Vec<Member>, Vec<String>) {
+        let listed =
+            self.mirrors.iter().filter(|(_, mirror)| mirror.is_ready && !self.is_drop_complete(mirror));
+        let members =
+            listed.clone().map(|(address, mirror)| Member { address: address.clone(), id: mirror.id });
+        let dropped =
+            listed.filter(|(_, mirror)| mirror.dropped_at.is_some()).map(|(address, _)| address.clone());
+        (members.collect(), dropped.collect())
+    }
+
+    pub fn trim_queue(&mut self) {
+        while let Some((tip, bytes)) = self.queue.front() {
+            let is_needed = self
+                .mirrors
+                .values()
+                .any(|mirror| mirror.confirmed_tip.is_some_and(|confirmed| confirmed < *tip));
+            if self.queue.len() == 1 || (is_needed && self.queue_bytes <= MAX_QUEUE_BYTES) {
+                break;
+            }
+            self.queue_bytes -= bytes.len();
+            self.queue.pop_front();
+        }
+    }
+}
+
+pub type RepairRequest = (SegmentId, oneshot::Sender<bool>);
+
+/// The part that the log owns. It must not refer to the engine.
+struct Hook {
+    state: watch::Sender<SetState>,
+    repair_requests: mpsc::UnboundedSender<RepairRequest>,
+}
+
+impl Replicator for Hook {
+    fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.state.send_modify(|state| {
+            state.sent_tip = tip;
+            state.queue_bytes += bytes.len();
+            state.queue.push_back((tip, bytes));
+            state.trim_queue();
+        });
+    }
+
+    fn wait_for_copy(&self, tip: LogTip) -> BoxFuture<'_, ()> {
+        Box::pin(wait_until(&self.state, move |state| {
+            state.membership.members.is_empty() || state.is_confirmed(tip)
+        }))
+    }
+
+    fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
+        let (responder, result) = oneshot::channel();
+        let _ = self.repair_requests.send((segment, responder));
+        Box::pin(async { result.await.unwrap_or(false) })
+    }
+}
+
+pub async fn wait_until(state: &watch::Sender<SetState>, condition: impl FnMut(&SetState) -> bool) {
+    let _ = state.subscribe().wait_for(condition).await;
+}
+
+pub struct MirrorSet {
+    pub node: Arc<MirroredNode>,
+    pub store: Arc<OpenStore>,
+    pub engine: Engine,
+    pub state: watch::Sender<SetState>,
+}
+
+impl MirrorSet {
+    /// `statuses` are the replies to the startup's fences. From here on, no batch is durable without
+    /// a mirror unless the membership is empty.
+    pub fn start(
+        node: &Arc<MirroredNode>,
+        store: &Arc<OpenStore>,
+        stored: ReplicaState,
+        statuses: &Statuses,
+    ) -> Arc<Self> {
+        let (engine, membership) = (store.engine.clone(), stored.membership.clone());
+        let tip = engine.get_log().get_tip();
+        let describe_member = |Member { address, id }: &Member| {
+            let status = statuses.get(address);
+            let mirror = MirrorState {
+                id: *id,
+                is_ready: true,
+                dropped_at: status.is_none().then_some(tip),
+                stored_version: membership.version,
+                is_admitted: status.is_some_and(|status| status.is_admitted),
+                highest_tip: status.and_then(|status| status.tip),
+                ..MirrorState::default()
+            };
+            (address.clone(), mirror)
+        };
+        let mirrors = membership.members.iter().map(describe_member).collect();
+        let state = watch::Sender::new(SetState {
+            membership,
+            mirrors,
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            sent_tip: tip,
+        });
+        let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
+        engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));
+        let set = Arc::new(Self { node: node.clone(), store: store.clone(), engine, state });
+        set.spawn_task(set.clone().maintain_membership(stored));
+        set.spawn_task(set.clone().serve_repairs(repair_receiver));
+        statuses.keys().for_each(|address| set.spawn_task(set.clone().run_sessions(address.clone())));
+        set
+    }
+
+    /// The task ends with the engine.
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let engine = self.engine.clone();
+        self.node.transport.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                _ = engine.wait_for_failure() => {}
+                () = task => {}
+            }
+        }));
+    }
+
+    pub fn connect(&self, address: &str) -> Result<Link> {
+        self.node.connect(address, self.engine.get_log().get_incarnation())
+    }
+
+    /// The last batch that is synced here or being written.
+    pub fn get_tip(&self) -> LogTip {
+        let synced_tip = self.engine.get_log().get_tip();
+        synced_tip.max(self.state.borrow().sent_tip)
+    }
+
+    pub fn create_fence(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
+        let membership = self.state.borrow().membership.clone();
+        let (store_id, version) = (self.engine.get_store_id(), membership.version);
+        (Request::Fence { store_id, base_version: version, membership, keeps_admission }, version)
+    }
+
+    pub fn add_mirror(self: &Arc<Self>, address: &str, id: u64) -> Result<()> {
+        let mut result = Ok(false);
+        self.state.send_modify(|state| {
+            result = match state.mirrors.iter().find(|(other, mirror)| *other == address || mirror.id == id) {
+                Some((other, mirror)) if other == address && mirror.dropped_at.is_none() => Ok(false),
+                Some((other, _)) => Err(other.clone()),
+                None => Ok(state
+                    .mirrors
+                    .insert(address.into(), MirrorState { id, ..MirrorState::default() })
+                    .is_none()),
+            };
+        });
+        match result {
+            Ok(true) => self.spawn_task(self.clone().run_sessions(address.into())),
+            Ok(false) => {}
+            Err(other) => {
+                fail!(Refused, "mirror {address} is already listed as {other}, or is being dropped")
+            }
+        }
+        Ok(())
+    }
+
+    pub fn drop_mirror(&self, address: &str) -> Result<()> {
+        let tip = self.get_tip();
+        let is_known = self.state.send_if_modified(|state| {
+            // Every batch that the mirror may have confirmed alone is before this tip.
+            let tip = tip.max(state.sent_tip);
+            state.mirrors.get_mut(address).map(|mirror| mirror.dropped_at.get_or_insert(tip)).is_some()
+        });
+        if !is_known {
+            let addresses: Vec<String> = self.state.borrow().mirrors.keys().cloned().collect();
+            fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {addresses:?}");
+        }
+        Ok(())
+    }
+
+    pub fn list_mirrors(&self) -> Vec<MirrorSummary> {
+        let state = self.state.borrow();
+        let describe = |(address, mirror): (&String, &MirrorState)| MirrorSummary {
+            address: address.clone(),
+            phase: match mirror {
+                MirrorState { dropped_at: Some(_), .. } => MirrorPhase::Dropping,
+                MirrorState { session_error: Some(_), .. } => MirrorPhase::Unreachable,
+                _ if mirror.confirmed_tip.is_some() && state.is_counting(mirror) => MirrorPhase::Counting,
+                _ => MirrorPhase::CatchingUp,
+            },
+            lag_record_count: state
+                .sent_tip
+                .sequence
+                .saturating_sub(mirror.highest_tip.map_or(0, |tip| tip.sequence)),
+            last_error: mirror.session_error.clone().or_else(|| mirror.checkpoint_error.clone()),
+        };
+        state.mirrors.iter().map(describe).collect()
+    }
+
+    /// Makes each change of the membership durable here, and only then effective.
+    async fn maintain_membership(self: Arc<Self>, mut stored: ReplicaState) {
+        stored.membership.members.sort_by(|left, right| left.address.cmp(&right.address));
+        stored.dropped_addresses.sort();
+        loop {
+            let is_outdated = |state: &SetState| {
+                let (members, dropped_addresses) = state.plan_membership();
+                members != stored.membership.members
+                    || dropped_addresses != stored.dropped_addresses
+                    || state.mirrors.values().any(|mirror| mirror.dropped_at.is_some() && !mirror.is_ready)
+            };
+            wait_until(&self.state, is_outdated).await;
+            let mut planned = stored.clone();
+            (planned.membership.members, planned.dropped_addresses) = self.state.borrow().plan_membership();
+            let epoch = self.engine.get_log().get_incarnation();
+            planned.membership.version = (epoch, stored.membership.version.1 + 1);
+            match self.node.write_state(planned.clone()).await {
+                Ok(()) => stored = planned,
+                Err(error) => {
+                    tracing::error!(%error, "cannot record a change of mirrors");
+                    sleep(RETRY_DELAY * 10).await;
+                    continue;
+                }
+            }
+            let membership = &stored.membership;
+            let addresses: Vec<&str> = membership.members.iter().map(|member| &*member.address).collect();
+            tracing::info!(?addresses, "the store's mirrors have changed");
+            let mut removed = Vec::new();
+            self.state.send_modify(|state| {
+                let is_removed = |address: &String, mirror: &mut MirrorState| {
+                    mirror.dropped_at.is_some() && !membership.contains_address(address)
+                };
+                removed.extend(state.mirrors.extract_if(.., is_removed).map(|(address, _)| address));
+                for (_, mirror) in state
+                    .mirrors
+                    .iter_mut()
+                    .filter(|(address, _)| !state.membership.contains_address(address))
+                {
+                    mirror.added_version = membership.version;
+                }
+                state.membership = membership.clone();
+            });
+            // A mirror that hears of its removal can no longer be promoted by mistake.
+            for link in removed.iter().filter_map(|address| self.connect(address).ok()) {
+                let notification = link.send(self.create_fence(false).0, Bytes::new());
+                self.spawn_task(async { drop(timeout(NOTIFICATION_TIMEOUT, notification).await) });
+            }
+        }
+    }
+}

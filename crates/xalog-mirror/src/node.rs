@@ -1,0 +1,369 @@
+//! What a node's process uses: opening its store, with or without mirrors, and serving backups and
+//! the operator's changes of mirrors.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, StoreError, mirroring::StorePin};
+use xalog_log::{Environment, LogError};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    mirror_set::MirrorSet,
+    protocol::{
+        Call, Link, LocalPeer, MirrorPhase, MirrorSummary, Peer, Reply, Request, Response, Transport,
+        run_blocking,
+    },
+    replica::Replica,
+    snapshot::{Snapshot, StoreFiles},
+    startup::{Agreement, Startup, Statuses},
+    state::{ReplicaState, Role},
+    transfer::TransferProgress,
+};
+
+/// A backup that reads nothing for this long loses its snapshot.
+const LEASE_DURATION: Duration = Duration::from_secs(60);
+const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+/// One incarnation of the store.
+pub struct OpenStore {
+    pub engine: Engine,
+    files: Arc<StoreFiles>,
+    state: ReplicaState,
+    /// Unset while this incarnation has had no mirror, and so pays nothing for one.
+    set: OnceLock<Weak<MirrorSet>>,
+    /// The pins of running backups, with the times at which they expire.
+    leases: Mutex<BTreeMap<u64, (StorePin, Instant)>>,
+}
+
+impl OpenStore {
+    /// Reads the store's files. The caller pins them.
+    pub fn connect(&self) -> Link {
+        let files = self.files.clone();
+        let handler = move |call: Call| match call.request {
+            Request::ReadFile { name, offset, length } => {
+                Ok((Response::Done, files.read_chunk(&name, offset, length)?))
+            }
+            _ => fail!(Refused, "this is a node, but the request is for a mirror"),
+        };
+        Link::new(LocalPeer::create(&self.files.environment, handler), 0)
+    }
+
+    pub async fn pin_snapshot(&self) -> Result<(StorePin, Snapshot)> {
+        loop {
+            let (engine, files) = (self.engine.clone(), self.files.clone());
+            let job = move || {
+                let Some(mut pin) = engine.pin_store()? else { return Ok(None) };
+                let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
+                let snapshot = files.describe_store(
+                    log.get_identity(),
+                    manifest,
+                    log.get_tip(),
+                    pin.checkpoint.take(),
+                )?;
+                Ok(Some((pin, snapshot)))
+            };
+            match run_blocking(&self.files.environment, job).await? {
+                Some(pinned) => return Ok(pinned),
+                None => sleep(PIN_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn open_lease(self: &Arc<Self>) -> Result<Response> {
+        let (pin, snapshot) = self.pin_snapshot().await?;
+        // A failover must not take back a record of the backup, and a replaced node must make none.
+        let sequence =
+            if self.set.get().is_some() { self.engine.request_batch() } else { snapshot.tip.sequence };
+        self.engine.get_log().wait_until_durable(sequence).await?;
+        let lease = self.files.environment.scheduler.generate_random();
+        self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
+        let store = Arc::downgrade(self);
+        tokio::spawn(async move {
+            let get_expiry = || {
+                let store = store.upgrade()?;
+                let mut leases = store.leases.lock();
+                leases.retain(|_, (_, expiry)| *expiry > Instant::now());
+                leases.get(&lease).map(|(_, expiry)| *expiry)
+            };
+            while let Some(expiry) = get_expiry() {
+                sleep_until(expiry).await;
+            }
+        });
+        Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
+    }
+
+    fn renew_lease(&self, lease: u64) -> Result<()> {
+        match self.leases.lock().get_mut(&lease) {
+            Some((_, expiry)) => *expiry = Instant::now() + LEASE_DURATION,
+            None => fail!(
+                Unreachable,
+                "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}"
+            ),
+        }
+        Ok(())
+    }
+
+    fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
+        self.set.get()?.upgrade()
+    }
+}
+
+#[derive(Default)]
+struct StartupState {
+    dropped_addresses: Vec<String>,
+    /// The mirrors that the startup waits for, with the reasons.
+    awaited_mirrors: Vec<(String, String)>,
+}
+
+pub struct MirroredNode {
+    pub(crate) environment: Environment,
+    pub(crate) transport: Arc<dyn Transport>,
+    pub(crate) configured_addresses: Vec<String>,
+    /// Of this node's catch-up, or of a mirror's.
+    pub progress: TransferProgress,
+    data_directory: PathBuf,
+    startup: Mutex<StartupState>,
+    store: Mutex<Option<Arc<OpenStore>>>,
+}
+
+impl MirroredNode {
+    /// The store uses the mirrors at `addresses`, in addition to those that it remembers.
+    pub fn new(
+        environment: Environment,
+        transport: Arc<dyn Transport>,
+        data_directory: &Path,
+        addresses: Vec<String>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            environment,
+            transport,
+            configured_addresses: addresses,
+            progress: TransferProgress::default(),
+            data_directory: data_directory.into(),
+            startup: Mutex::default(),
+            store: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn connect(&self, address: &str, epoch: u64) -> Result<Link> {
+        Ok(Link::new(self.transport.connect(address)?, epoch))
+    }
+
+    pub(crate) fn get_dropped_addresses(&self) -> Vec<String> {
+        self.startup.lock().dropped_addresses.clone()
+    }
+
+    pub(crate) fn set_awaited_mirrors(&self, reasons: Vec<(String, String)>) {
+        self.startup.lock().awaited_mirrors = reasons;
+    }
+
+    pub(crate) async fn write_state(&self, state: ReplicaState) -> Result<()> {
+        let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
+        run_blocking(&self.environment, move || Ok(state.write(&environment, &directory)?)).await
+    }
+
+    /// Returns once the store has every acknowledged record and, if it has mirrors, one of them has
+    /// confirmed the new incarnation. May be called again after the engine is closed.
+    pub async fn open_engine(
+        self: &Arc<Self>,
+        options: EngineOptions,
+        progress: Arc<RecoveryProgress>,
+    ) -> Result<Engine> {
+        self.store.lock().take();
+        let mut damage: Option<LogError> = None;
+        let (engine, agreement) = loop {
+            let agreement = self.prepare_directory(&progress, damage.clone()).await?;
+            let options = EngineOptions {
+                incarnation: agreement.as_ref().map(|agreement| agreement.epoch),
+                ..options.clone()
+            };
+            let (environment, directory, progress) =
+                (self.environment.clone(), self.data_directory.clone(), progress.clone());
+            let job = move || Ok(Engine::open(environment, &directory, options, &progress)?);
+            match run_blocking(&self.environment, job).await {
+                // The same damage twice is in the mirror's copy as well.
+                Err(MirrorError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
+                    if agreement.is_some()
+                        && damage.as_ref().is_none_or(|last| last.to_string() != error.to_string()) =>
+                {
+                    damage = Some(error);
+                }
+                result => break (result?, agreement),
+            }
+        };
+        let (state, statuses) = agreement.map_or_else(
+            || (ReplicaState::new(&self.environment, Role::Node), Statuses::new()),
+            |agreement| (agreement.state, agreement.statuses),
+        );
+        let files = Arc::new(StoreFiles::new(&self.environment, &self.data_directory));
+        let store = Arc::new(OpenStore {
+            engine: engine.clone(),
+            files,
+            state,
+            set: OnceLock::new(),
+            leases: Mutex::default(),
+        });
+        if !statuses.is_empty() {
+            self.start_mirror_set(&store, &statuses);
+        }
+        *self.store.lock() = Some(store);
+        let log = engine.get_log();
+        if let Some(replicator) = log.get_replicator() {
+            tokio::select! {
+                biased;
+                error = log.wait_for_failure() => return Err(error.into()),
+                () = replicator.wait_for_copy(log.get_tip()) => {}
+            }
+        }
+        Ok(engine)
+    }
+
+    /// Returns `None` for a store that has never had a mirror.
+    async fn prepare_directory(
+        &self,
+        progress: &RecoveryProgress,
+        damage: Option<LogError>,
+    ) -> Result<Option<Agreement>> {
+        let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
+        let has_addresses = !self.configured_addresses.is_empty();
+        let job = move || {
+            let state = match ReplicaState::read(&environment, &directory) {
+                Ok(None) if !has_addresses => return Ok(None),
+                // The mirrors know the membership too, so the store is fetched like a damaged one.
+                Err(error @ LogError::Corrupted { .. }) if has_addresses => Err(error),
+                result => Ok(result?),
+            };
+            match state.as_ref().ok().and_then(|state| Some(state.as_ref()?.role)) {
+                Some(Role::Mirror) => {
+                    fail!(Refused, "{directory:?} holds a mirror; `xalog promote` makes it the node")
+                }
+                Some(Role::Backup) => {
+                    fail!(Refused, "{directory:?} holds a backup; `xalog restore` makes a store of it")
+                }
+                _ => {}
+            }
+            let replica = Replica::create(&environment, &directory)?;
+            if let Some(error) = damage.or(state.clone().err()) {
+                replica.report_damage(error);
+            }
+            Ok(Some((
+                replica,
+                state.ok().flatten().unwrap_or_else(|| ReplicaState::new(&environment, Role::Node)),
+            )))
+        };
+        let Some((replica, state)) = run_blocking(&self.environment, job).await? else { return Ok(None) };
+        if let Some(error) = replica.get_damage() {
+            tracing::error!(%error, "the store is damaged; trying to repair it from a mirror");
+        }
+        {
+            let dropped =
+                state.dropped_addresses.iter().filter(|address| !self.configured_addresses.contains(address));
+            self.startup.lock().dropped_addresses.extend(dropped.cloned());
+        }
+        let agreement =
+            Startup { node: self, replica: replica.clone(), state, progress }.reach_agreement().await?;
+        self.environment.run_blocking(move || replica.close()).await;
+        Ok(Some(agreement))
+    }
+
+    fn start_mirror_set(self: &Arc<Self>, store: &Arc<OpenStore>, statuses: &Statuses) {
+        store
+            .set
+            .get_or_init(|| Arc::downgrade(&MirrorSet::start(self, store, store.state.clone(), statuses)));
+    }
+
+    pub fn list_mirrors(&self) -> Vec<MirrorSummary> {
+        if let Some(store) = self.store.lock().clone() {
+            return store.get_mirror_set().map_or(Vec::new(), |set| set.list_mirrors());
+        }
+        let describe = |(address, reason): &(String, String)| MirrorSummary {
+            address: address.clone(),
+            phase: MirrorPhase::Awaited,
+            lag_record_count: 0,
+            last_error: Some(reason.clone()),
+        };
+        self.startup.lock().awaited_mirrors.iter().map(describe).collect()
+    }
+
+    async fn add_mirror(self: &Arc<Self>, store: &Arc<OpenStore>, address: &str) -> Result<()> {
+        let status = self.connect(address, 0)?.call_for_status(Request::GetStatus).await;
+        let status = status.map_err(|error| MirrorError::Refused(format!("mirror {address}: {error}")))?;
+        let (store_id, log) = (store.engine.get_store_id(), store.engine.get_log());
+        if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
+            fail!(Refused, "mirror {address} belongs to store {other_id}, not to store {store_id}");
+        }
+        let is_foreign = status.tip.is_some_and(|tip| {
+            !log.get_manifest().contains_point(tip.incarnation, tip.sequence, log.get_end_position().sequence)
+        });
+        if status.promised_epoch > log.get_incarnation() || is_foreign {
+            fail!(Refused, "mirror {address} has a history that this store lacks; empty its directory first");
+        }
+        if store.set.get().is_none() {
+            self.start_mirror_set(store, &Statuses::new());
+        }
+        // After this batch, none is in flight that the replicator has not seen.
+        let sequence = store.engine.request_batch();
+        if store.get_mirror_set().is_some_and(|set| set.list_mirrors().is_empty()) {
+            log.wait_until_durable(sequence).await?;
+        }
+        store.get_mirror_set().ok_or(LogError::Closed)?.add_mirror(address, status.id)?;
+        self.startup.lock().dropped_addresses.retain(|dropped| dropped != address);
+        Ok(())
+    }
+
+    fn drop_mirror(&self, store: Option<&OpenStore>, address: String) -> Result<()> {
+        match store.map(OpenStore::get_mirror_set) {
+            Some(Some(set)) => set.drop_mirror(&address)?,
+            Some(None) => fail!(Refused, "the store has no mirrors"),
+            None if self.list_mirrors().iter().any(|mirror| mirror.address == address) => {}
+            None => fail!(Unreachable, "the node is starting, and does not wait for a mirror at {address:?}"),
+        }
+        tracing::warn!(address, "the operator drops a mirror");
+        self.startup.lock().dropped_addresses.push(address);
+        Ok(())
+    }
+
+    async fn handle(self: Arc<Self>, call: Call) -> Reply {
+        let store = self.store.lock().clone();
+        let require_store =
+            || store.as_ref().ok_or_else(|| MirrorError::Unreachable("the node is starting".into()));
+        match call.request {
+            Request::ListMirrors => {}
+            Request::AddMirror { address } => self.add_mirror(require_store()?, &address).await?,
+            Request::DropMirror { address } => self.drop_mirror(store.as_deref(), address)?,
+            Request::OpenSnapshot => return Ok((require_store()?.open_lease().await?, Bytes::new())),
+            Request::CloseSnapshot => drop(require_store()?.leases.lock().remove(&call.epoch)),
+            request @ Request::ReadFile { .. } => {
+                let store = require_store()?;
+                store.renew_lease(call.epoch)?;
+                let data = store.connect().call(request).await?;
+                // Only an unexpired lease proves that the file was not recycled during the read.
+                return store.renew_lease(call.epoch).map(|()| (Response::Done, data));
+            }
+            _ => fail!(Refused, "this is a node, but the request is for a mirror"),
+        }
+        Ok((Response::Mirrors(self.list_mirrors()), Bytes::new()))
+    }
+
+    pub fn create_peer(self: &Arc<Self>) -> Arc<dyn Peer> {
+        Arc::new(NodePeer(self.clone()))
+    }
+}
+
+struct NodePeer(Arc<MirroredNode>);
+
+impl Peer for NodePeer {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let node = self.0.clone();
+        Box::pin(async move { node.handle(call).await.map_err(MirrorError::into_remote) })
+    }
+}

@@ -1,0 +1,113 @@
+//! An operator's decisions about a directory that no process has open. Each function blocks.
+
+use std::path::Path;
+
+use xalog_engine::mirroring::STALE_PROPERTY;
+use xalog_log::{ACCEPTED_LOSS_PROPERTY, Environment, LogError, LogTip, StoreId};
+
+use crate::{
+    error::{Result, fail},
+    mirror::open_in_role,
+    replica::Replica,
+    state::{ReplicaState, Role},
+};
+
+/// 2026-01-01. Counting from here keeps incarnations below 2^63 until 2094.
+const COUNTER_ORIGIN_UNIX_S: i64 = 1_767_225_600;
+
+pub fn create_mirror(environment: &Environment, data_directory: &Path) -> Result<()> {
+    if ReplicaState::read(environment, data_directory)?.is_some() {
+        return Err(LogError::NotEmpty(data_directory.into()).into());
+    }
+    open_in_role(environment, data_directory, Role::Mirror).map(drop)
+}
+
+/// Returns the addresses of the mirrors that remain.
+fn drop_members(state: &mut ReplicaState, addresses: &[String]) -> Result<Vec<String>> {
+    let members = state.membership.members.iter().map(|member| member.address.clone());
+    let members: Vec<String> = members.collect();
+    // An empty directory learns the members only from a mirror.
+    let is_known = state.membership.version != Default::default();
+    if let Some(address) = addresses.iter().find(|address| is_known && !members.contains(address)) {
+        fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {members:?}");
+    }
+    state.dropped_addresses.extend_from_slice(addresses);
+    Ok(members.into_iter().filter(|address| !state.dropped_addresses.contains(address)).collect())
+}
+
+/// A mirror that becomes the node is no longer one of the mirrors.
+fn leave_membership(state: &mut ReplicaState) {
+    let own_entry = state.membership.members.iter().find(|member| member.id == state.id);
+    state.dropped_addresses.extend(own_entry.map(|member| member.address.clone()));
+}
+
+/// Makes a stopped mirror the node's data directory. Returns its store, its tip, and the mirrors
+/// that the node must hear from when it starts.
+pub fn promote_mirror(
+    environment: &Environment,
+    data_directory: &Path,
+    dropped_addresses: &[String],
+) -> Result<(StoreId, LogTip, Vec<String>)> {
+    let replica = Replica::open(environment, data_directory)?;
+    let state = ReplicaState::read(environment, data_directory)?;
+    let Some(mut state) = state.filter(|state| matches!(state.role, Role::Mirror | Role::Promoted)) else {
+        fail!(Refused, "{data_directory:?} holds no mirror")
+    };
+    let (directory, tip) = replica.require_log()?;
+    if !state.is_admitted {
+        fail!(
+            Incomplete,
+            "{data_directory:?} was dropped or had not caught up, so it may lack acknowledged records; promote \
+             another mirror, or run `xalog accept-data-loss`"
+        );
+    }
+    leave_membership(&mut state);
+    let remaining_addresses = drop_members(&mut state, dropped_addresses)?;
+    state.role = Role::Promoted;
+    state.write(environment, data_directory)?;
+    Ok((directory.get_identity().store_id, tip, remaining_addresses))
+}
+
+/// Lets a stopped node start without these mirrors. Returns the mirrors that remain, if it knows them.
+pub fn drop_mirrors_offline(
+    environment: &Environment,
+    data_directory: &Path,
+    addresses: &[String],
+) -> Result<Option<Vec<String>>> {
+    let replica = Replica::open(environment, data_directory)?;
+    let mut state = match ReplicaState::read(environment, data_directory)? {
+        Some(state) if !matches!(state.role, Role::Mirror | Role::Backup) => state,
+        Some(state) => {
+            fail!(Refused, "{data_directory:?} holds {}; expected a node's store", state.role.describe())
+        }
+        None if replica.is_empty() => ReplicaState::new(environment, Role::Node),
+        None => fail!(Refused, "the store in {data_directory:?} has no mirrors"),
+    };
+    let remaining_addresses = drop_members(&mut state, addresses)?;
+    state.write(environment, data_directory)?;
+    Ok((state.membership.version != Default::default()).then_some(remaining_addresses))
+}
+
+/// Lets a restored, stale or incomplete copy serve as it is. Returns its store and its last record.
+///
+/// Its incarnations continue from the clock, above those of the lost history. A client that
+/// remembers a lost point is refused by itself, and no longer marks the store stale.
+pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Result<(StoreId, u64)> {
+    let replica = Replica::open(environment, data_directory)?;
+    let state = ReplicaState::read(environment, data_directory)?;
+    if state.as_ref().is_some_and(|state| state.role == Role::Backup) {
+        fail!(Refused, "{data_directory:?} holds a backup; `xalog restore` makes a data directory from it");
+    }
+    let (directory, tip) = replica.require_log()?;
+    let clock_counter =
+        (environment.scheduler.get_unix_time_ms() / 1000 - COUNTER_ORIGIN_UNIX_S).max(0) as u64;
+    let counter = clock_counter.max((directory.get_manifest().get_incarnation_floor() >> 32) + 1);
+    directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
+    directory.set_property(STALE_PROPERTY, None)?;
+    if let Some(mut state) = state {
+        leave_membership(&mut state);
+        state.role = Role::Node;
+        state.write(environment, data_directory)?;
+    }
+    Ok((directory.get_identity().store_id, tip.sequence))
+}

@@ -1,0 +1,218 @@
+//! The messages, and the transport that carries them. A transport may lose, delay, duplicate and
+//! reorder calls.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use xalog_log::{Environment, Identity, Incarnation, Location, LogError, LogTip, StoreId};
+
+use crate::error::{MirrorError, Result};
+pub use crate::{
+    snapshot::{FileEntry, Snapshot},
+    state::{Member, Membership, MembershipVersion},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    GetStatus,
+    /// Makes a mirror promise to refuse earlier epochs, and store the membership.
+    Fence {
+        store_id: StoreId,
+        /// A new epoch is refused if the mirror has stored a later membership than this one.
+        base_version: MembershipVersion,
+        membership: Membership,
+        keeps_admission: bool,
+    },
+    /// Tells a mirror that, once it has reached `tip`, it lacks nothing that depends on it.
+    Admit {
+        tip: LogTip,
+    },
+    /// The data is batches of one segment.
+    Append {
+        previous: LogTip,
+        segment_size: u64,
+    },
+    /// Returns batches that follow `tip`, or none if the log cannot extend it.
+    ReadAfter {
+        tip: LogTip,
+    },
+    ReadBatch {
+        location: Location,
+    },
+    /// A node keeps the snapshot's files for calls whose epoch is the returned lease.
+    OpenSnapshot,
+    CloseSnapshot,
+    ReadFile {
+        name: String,
+        offset: u64,
+        length: u32,
+    },
+    ListMissingFiles {
+        identity: Identity,
+        tip: LogTip,
+        files: Vec<FileEntry>,
+    },
+    /// Chunks come in order. The last one stages the file.
+    WriteFile {
+        salt: u64,
+        file: FileEntry,
+        offset: u64,
+    },
+    Install(Box<Snapshot>),
+    ListMirrors,
+    AddMirror {
+        address: String,
+    },
+    DropMirror {
+        address: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// With or without data.
+    Done,
+    Status(Box<ReplicaStatus>),
+    Tip(LogTip),
+    Snapshot {
+        snapshot: Box<Snapshot>,
+        lease: u64,
+    },
+    MissingFiles(Vec<FileEntry>),
+    Mirrors(Vec<MirrorSummary>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub id: u64,
+    pub store_id: Option<StoreId>,
+    pub promised_epoch: u64,
+    pub membership: Membership,
+    pub is_admitted: bool,
+    /// `None` if the copy is empty or damaged.
+    pub tip: Option<LogTip>,
+    pub incarnations: Vec<Incarnation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MirrorPhase {
+    /// The node cannot start without hearing from it.
+    Awaited,
+    Unreachable,
+    CatchingUp,
+    /// Its confirmation makes a record durable.
+    Counting,
+    /// It stays listed until another mirror has all that it had.
+    Dropping,
+}
+
+/// What a node knows of one mirror.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MirrorSummary {
+    pub address: String,
+    pub phase: MirrorPhase,
+    pub lag_record_count: u64,
+    pub last_error: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The sender's incarnation.
+    pub epoch: u64,
+    pub request: Request,
+    pub data: Bytes,
+}
+
+pub type Reply = Result<(Response, Bytes)>;
+
+pub trait Peer: Send + Sync {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply>;
+}
+
+pub trait Transport: Send + Sync {
+    /// Each peer has a connection of its own, made on demand. Fails only for a malformed address.
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>>;
+    /// Runs a task that makes calls and never blocks.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+}
+
+/// A peer in this process, whose handler blocks.
+pub struct LocalPeer<F>(Environment, Arc<F>);
+
+impl<F: Fn(Call) -> Reply + Send + Sync + 'static> LocalPeer<F> {
+    pub fn create(environment: &Environment, handler: F) -> Arc<dyn Peer> {
+        Arc::new(Self(environment.clone(), Arc::new(handler)))
+    }
+}
+
+impl<F: Fn(Call) -> Reply + Send + Sync + 'static> Peer for LocalPeer<F> {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let (environment, handler) = (self.0.clone(), self.1.clone());
+        Box::pin(async move { run_blocking(&environment, move || handler(call)).await })
+    }
+}
+
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    environment: &Environment,
+    job: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    environment.run_blocking(job).await.ok_or(LogError::Closed)?
+}
+
+/// A peer, with the epoch of every call to it.
+#[derive(Clone)]
+pub struct Link {
+    pub peer: Arc<dyn Peer>,
+    pub epoch: u64,
+}
+
+macro_rules! expect_response {
+    ($reply:expr, $pattern:pat => $value:expr) => {
+        match $reply.await?.0 {
+            $pattern => Ok($value),
+            _ => Err(MirrorError::Refused("the response does not match the request".into())),
+        }
+    };
+}
+
+impl Link {
+    pub fn new(peer: Arc<dyn Peer>, epoch: u64) -> Self {
+        Self { peer, epoch }
+    }
+
+    pub fn send(&self, request: Request, data: Bytes) -> BoxFuture<'static, Reply> {
+        self.peer.call(Call { epoch: self.epoch, request, data })
+    }
+
+    /// Returns the response's data.
+    pub async fn call(&self, request: Request) -> Result<Bytes> {
+        Ok(self.send(request, Bytes::new()).await?.1)
+    }
+
+    /// For `GetStatus` and `Fence`.
+    pub async fn call_for_status(&self, request: Request) -> Result<ReplicaStatus> {
+        expect_response!(self.send(request, Bytes::new()), Response::Status(status) => *status)
+    }
+
+    /// For `ListMirrors`, `AddMirror` and `DropMirror`.
+    pub async fn call_for_mirrors(&self, request: Request) -> Result<Vec<MirrorSummary>> {
+        expect_response!(self.send(request, Bytes::new()), Response::Mirrors(mirrors) => mirrors)
+    }
+
+    pub async fn append_batches(&self, previous: LogTip, segment_size: u64, data: Bytes) -> Result<LogTip> {
+        expect_response!(self.send(Request::Append { previous, segment_size }, data), Response::Tip(tip) => tip)
+    }
+
+    pub async fn open_snapshot(&self) -> Result<(Snapshot, u64)> {
+        let reply = self.send(Request::OpenSnapshot, Bytes::new());
+        expect_response!(reply, Response::Snapshot { snapshot, lease } => (*snapshot, lease))
+    }
+
+    pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {
+        let Snapshot { identity, tip, .. } = *snapshot;
+        let request = Request::ListMissingFiles { identity, tip, files: snapshot.files.clone() };
+        expect_response!(self.send(request, Bytes::new()), Response::MissingFiles(files) => files)
+    }
+}

@@ -1,0 +1,102 @@
+//! Replaces the damaged batches of a running node's segment with a mirror's.
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc::UnboundedReceiver;
+use xalog_log::{
+    Batch, IoContext, Location, LogDirectory, LogError, SegmentId, SegmentPin, batch::SegmentTag,
+};
+
+use crate::{
+    error::{Result, fail},
+    mirror_set::{MirrorSet, RepairRequest},
+    protocol::{Request, run_blocking},
+};
+
+/// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
+fn overwrite_batch(
+    set: &MirrorSet,
+    directory: &LogDirectory,
+    location: Location,
+    bytes: &[u8],
+) -> Result<bool, LogError> {
+    let tag = SegmentTag::new(directory.get_identity().salt, location.segment);
+    let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
+    // A mirror may still have a sealed segment of the same number from an earlier node.
+    if !location.segment.is_head() {
+        let own_header = directory.open_reader(location.segment)?.scan_headers().next();
+        if own_header.is_some_and(|header| header.incarnation != batch.header.incarnation) {
+            return Ok(false);
+        }
+    }
+    let path = directory.get_segment_path(location.segment);
+    let file = set.node.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+    file.write_at(batch.bytes, location.offset.into()).with_path("write", &path)?;
+    file.sync().and_then(|()| file.drop_cache()).with_path("sync", &path)?;
+    Ok(true)
+}
+
+impl MirrorSet {
+    pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
+        let mut last_repaired_segment = None;
+        while let Some((segment, responder)) = requests.recv().await {
+            let result = self.repair_segment(segment).await;
+            if let Err(error) = &result {
+                tracing::error!(%segment, %error, "cannot repair a segment from a mirror");
+            }
+            // The requests that queued during a repair report the same damage.
+            let is_repaired =
+                result.is_ok_and(|batch_count| batch_count > 0 || last_repaired_segment == Some(segment));
+            last_repaired_segment = (is_repaired && !requests.is_empty()).then_some(segment);
+            let _ = responder.send(is_repaired);
+        }
+    }
+
+    /// Returns the number of batches that it replaced.
+    async fn repair_segment(self: &Arc<Self>, segment: SegmentId) -> Result<usize> {
+        let log = self.engine.get_log();
+        // Keeps the file from being recycled, which would turn a repair into damage.
+        let pin = SegmentPin::new(log.get_directory());
+        let end = log.get_tip().next_batch;
+        if !pin.get_manifest().segments.contains_key(&segment) || (segment.is_head() && segment > end.segment)
+        {
+            return Ok(0);
+        }
+        let end_offset = if segment == end.segment { end.offset } else { u32::MAX };
+        let (mut offset, mut batch_count) = (0, 0);
+        loop {
+            let directory = log.get_directory().clone();
+            let job = move || Ok(directory.open_reader(segment)?.find_damage(offset, end_offset));
+            match run_blocking(&self.node.environment, job).await? {
+                None => return Ok(batch_count),
+                Some(same) if same == offset && batch_count > 0 => {
+                    fail!(Refused, "offset {offset} stays damaged")
+                }
+                Some(damaged_offset) => offset = damaged_offset,
+            }
+            self.repair_batch(Location { segment, offset }).await?;
+            batch_count += 1;
+        }
+    }
+
+    async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
+        // Only a mirror that this node has matched has the same head segments.
+        let addresses: Vec<String> = {
+            let state = self.state.borrow();
+            let matched = state.mirrors.iter().filter(|(_, mirror)| mirror.confirmed_tip.is_some());
+            matched.map(|(address, _)| address.clone()).collect()
+        };
+        for address in addresses {
+            let Ok(bytes) = self.connect(&address)?.call(Request::ReadBatch { location }).await else {
+                continue;
+            };
+            let set = self.clone();
+            let job = move || Ok(overwrite_batch(&set, set.engine.get_log(), location, &bytes)?);
+            if run_blocking(&self.node.environment, job).await? {
+                tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
+                return Ok(());
+            }
+        }
+        fail!(Unreachable, "no mirror has supplied the batch at offset {}", location.offset)
+    }
+}

@@ -1,0 +1,332 @@
+//! A data directory that no engine has open: a mirror, a backup, or a node that is catching up.
+
+use std::{
+    any::Any,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use xalog_log::{
+    Environment, FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError,
+    LogTip, MANIFEST_FILE_NAME, Manifest, SegmentId, StoreId, batch::BatchHeader, metadata_file,
+};
+
+use crate::{
+    error::{Result, fail},
+    protocol::{Link, LocalPeer, Reply, Request, Response},
+    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles},
+    staging::{Installation, Staging},
+};
+
+enum Content {
+    Empty,
+    Damaged(LogError),
+    Intact(FollowerLog),
+}
+
+/// Lock order: `lock`, `removed_segments`, then `content`.
+pub struct Replica {
+    pub files: Arc<StoreFiles>,
+    staging: Staging,
+    content: Mutex<Content>,
+    /// Serializes installations. The open log may still recycle the files of these segments.
+    removed_segments: Mutex<BTreeSet<SegmentId>>,
+    /// `None` after [`Self::close`]. Read-locked during every request.
+    lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
+}
+
+fn open_log(files: &StoreFiles) -> Result<Content, LogError> {
+    let checkpoint = files.read_checkpoint().map(|(_, header)| header.position);
+    match FollowerLog::open(&files.environment, &files.log_directory, checkpoint) {
+        Ok(log) => Ok(Content::Intact(log)),
+        Err(LogError::NoStore(_)) => Ok(Content::Empty),
+        Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: "read", .. })) => {
+            Ok(Content::Damaged(error))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+impl Replica {
+    /// Locks the directory, which must exist, and completes an interrupted installation.
+    pub fn open(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
+        let file_system = &*environment.file_system;
+        let lock = match file_system.lock_directory(data_directory) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                Err(LogError::InUse(data_directory.into()))
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(LogError::NoStore(data_directory.into()))
+            }
+            result => result.with_path("lock", data_directory),
+        }?;
+        let files = Arc::new(StoreFiles::new(environment, data_directory));
+        // After a process crash, a promise or an installation may be named only in the page cache.
+        match file_system.sync_directory(&files.log_directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result.with_path("sync", &files.log_directory)?,
+        }
+        let replica = Self {
+            staging: Staging::new(files.clone()),
+            files,
+            content: Mutex::new(Content::Empty),
+            removed_segments: Mutex::default(),
+            lock: RwLock::new(Some(lock)),
+        };
+        if let Some(installation) = replica.staging.read_installation()? {
+            replica.apply_to_closed_log(&installation)?;
+        }
+        *replica.content.lock() = open_log(&replica.files)?;
+        Ok(Arc::new(replica))
+    }
+
+    /// [`Self::open`] for a directory that may be missing.
+    pub fn create(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
+        environment.file_system.create_directory(data_directory).with_path("create", data_directory)?;
+        Self::open(environment, data_directory)
+    }
+
+    /// Unlocks the directory, even if a job of an abandoned transfer still refers to this replica.
+    pub fn close(&self) {
+        let mut lock = self.lock.write();
+        *self.content.lock() = Content::Empty;
+        *lock = None;
+    }
+
+    pub fn connect(self: &Arc<Self>) -> Link {
+        let replica = self.clone();
+        Link::new(
+            LocalPeer::create(&self.files.environment, move |call| replica.execute(call.request, call.data)),
+            0,
+        )
+    }
+
+    /// The log and its tip, if the copy is intact.
+    pub fn get_log(&self) -> Option<(Arc<LogDirectory>, Option<LogTip>)> {
+        match &*self.content.lock() {
+            Content::Intact(log) => Some((log.get_directory().clone(), log.get_tip())),
+            _ => None,
+        }
+    }
+
+    pub fn get_tip(&self) -> Option<LogTip> {
+        self.get_log()?.1
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(*self.content.lock(), Content::Empty)
+    }
+
+    pub fn get_damage(&self) -> Option<LogError> {
+        match &*self.content.lock() {
+            Content::Damaged(error) => Some(error.clone()),
+            _ => None,
+        }
+    }
+
+    /// For damage that opening the log does not find.
+    pub fn report_damage(&self, error: LogError) {
+        *self.content.lock() = Content::Damaged(error);
+    }
+
+    /// Fails unless the copy is intact and a node has started on it.
+    pub fn require_log(&self) -> Result<(Arc<LogDirectory>, LogTip)> {
+        match (self.get_log(), self.get_damage()) {
+            (Some((directory, Some(tip))), _) => Ok((directory, tip)),
+            (_, Some(error)) => Err(error.into()),
+            _ => fail!(Incomplete, "{:?} holds no complete copy of a store", self.files.data_directory),
+        }
+    }
+
+    fn read_metadata<T: serde::de::DeserializeOwned>(&self, name: &str) -> Option<T> {
+        metadata_file::read(&*self.files.environment.file_system, &self.files.log_directory.join(name))
+            .ok()?
+    }
+
+    /// Also of a damaged copy, if that much is readable.
+    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
+        let open_manifest = self.get_log().map(|(directory, _)| directory.get_manifest());
+        open_manifest.or_else(|| self.read_metadata(MANIFEST_FILE_NAME).map(Arc::new))
+    }
+
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        let read_identity = || self.read_metadata::<Identity>(IDENTITY_FILE_NAME);
+        self.get_manifest().map(|manifest| manifest.store_id).or_else(|| Some(read_identity()?.store_id))
+    }
+
+    /// Finds the last batch with records that a damaged copy still shows.
+    pub fn find_last_header(&self) -> Option<BatchHeader> {
+        let Identity { salt, .. } = self.read_metadata(IDENTITY_FILE_NAME)?;
+        let directory = &self.files.log_directory;
+        let names = self.files.environment.file_system.list_directory(directory).ok()?;
+        let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+        segments.into_iter().rev().filter(|segment| segment.is_head()).find_map(|segment| {
+            let mut reader =
+                self.files.open_segment(directory.join(segment.to_string()), segment, salt).ok()?;
+            reader.scan_headers().rfind(|header| header.body_length > 0)
+        })
+    }
+
+    /// Runs the requests that read or change the copy. The caller has checked their epoch.
+    pub fn execute(&self, request: Request, data: Bytes) -> Reply {
+        let lock = self.lock.read();
+        lock.as_ref().ok_or(LogError::Closed)?;
+        let data = match request {
+            Request::Append { previous, segment_size } => {
+                let tip = match &mut *self.content.lock() {
+                    Content::Intact(log) if log.get_tip() == Some(previous) => {
+                        log.append_batches(&data, segment_size)?
+                    }
+                    _ => None,
+                };
+                let Some(tip) = tip else {
+                    fail!(Refused, "the batches do not continue this copy of the log")
+                };
+                return Ok((Response::Tip(tip), Bytes::new()));
+            }
+            Request::ReadAfter { tip } => match self.require_log()? {
+                (directory, own_tip) if directory.can_extend(tip, own_tip) && tip < own_tip => directory
+                    .read_batches(tip.next_batch, own_tip.next_batch, MAX_CHUNK_SIZE as usize)?
+                    .into(),
+                _ => Bytes::new(),
+            },
+            Request::ReadBatch { location } => {
+                let end = Location { offset: u32::MAX, ..location };
+                self.require_log()?.0.read_batches(location, end, 1)?.into()
+            }
+            Request::OpenSnapshot => {
+                let snapshot = Box::new(self.describe_store()?);
+                return Ok((Response::Snapshot { snapshot, lease: 0 }, Bytes::new()));
+            }
+            Request::ReadFile { name, offset, length } => self.files.read_chunk(&name, offset, length)?,
+            Request::ListMissingFiles { identity, tip, files } => {
+                let _guard = self.removed_segments.lock();
+                let mut missing_files = self.list_absent_files(identity, tip, &files)?;
+                self.staging.create_directories()?;
+                self.staging.delete_staged_except(&missing_files)?;
+                missing_files.retain(|file| !self.staging.is_staged(file));
+                return Ok((Response::MissingFiles(missing_files), Bytes::new()));
+            }
+            Request::WriteFile { salt, file, offset } => {
+                self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
+            }
+            Request::Install(snapshot) => self.install_snapshot(*snapshot).map(|()| Bytes::new())?,
+            _ => fail!(Refused, "this is a mirror, but the request is for a node"),
+        };
+        Ok((Response::Done, data))
+    }
+
+    fn describe_store(&self) -> Result<Snapshot> {
+        let _guard = self.removed_segments.lock();
+        let (directory, tip) = self.require_log()?;
+        let checkpoint = self.files.read_checkpoint().map(|(bytes, _)| bytes);
+        self.files.describe_store(
+            directory.get_identity(),
+            Manifest::clone(&directory.get_manifest()),
+            tip,
+            checkpoint,
+        )
+    }
+
+    /// Returns the log if it contains the one that ends at `tip`, within the same incarnation.
+    fn get_covering_log(&self, tip: LogTip) -> Option<Arc<LogDirectory>> {
+        let (directory, own_tip) = self.get_log()?;
+        own_tip.filter(|own_tip| own_tip.incarnation == tip.incarnation && *own_tip >= tip).map(|_| directory)
+    }
+
+    /// Returns those of a snapshot's `files` that are not part of this copy.
+    fn list_absent_files(
+        &self,
+        identity: Identity,
+        tip: LogTip,
+        files: &[FileEntry],
+    ) -> Result<Vec<FileEntry>> {
+        if let Some(own_id) = self.get_store_id().filter(|own_id| *own_id != identity.store_id) {
+            let directory = &self.files.data_directory;
+            fail!(Refused, "{directory:?} holds store {own_id}, not store {}", identity.store_id);
+        }
+        let (own_tip, is_covered) = (self.get_tip(), self.get_covering_log(tip).is_some());
+        let mut own_files =
+            self.files.read_checkpoint().map_or(Vec::new(), |(_, header)| self.files.list_tables(&header).0);
+        if let Some(manifest) = self.get_manifest() {
+            own_files.extend(self.files.list_segments(&manifest, identity.salt, own_tip));
+        }
+        let mut own_files: BTreeMap<String, FileEntry> =
+            own_files.into_iter().map(|file| (file.name.clone(), file)).collect();
+        if let Some(LogError::Corrupted { path, .. } | LogError::Io { path, .. }) = self.get_damage() {
+            own_files.retain(|name, _| !path.ends_with(name));
+        }
+        let is_present = |file: &FileEntry| {
+            let is_common_head = is_covered && file.get_segment().is_some_and(SegmentId::is_head);
+            own_files.get(&file.name).is_some_and(|own| is_common_head || file.is_satisfied_by(own))
+        };
+        Ok(files.iter().filter(|file| !is_present(file)).cloned().collect())
+    }
+
+    fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+        let mut removed_segments = self.removed_segments.lock();
+        let covering_log = self.get_covering_log(snapshot.tip);
+        let staged_files = self.list_absent_files(snapshot.identity, snapshot.tip, &snapshot.files)?;
+        if let Some(file) = staged_files.iter().find(|file| !self.staging.is_staged(file)) {
+            fail!(Refused, "the snapshot's {} has not arrived", file.name);
+        }
+        let mut installation = Installation { snapshot, staged_files, keeps_tail: covering_log.is_some() };
+        let reuses_name = |directory: &LogDirectory| {
+            let manifest = directory.get_manifest();
+            let mut segments = installation.staged_files.iter().filter_map(FileEntry::get_segment);
+            segments.any(|segment| {
+                removed_segments.contains(&segment) || manifest.segments.contains_key(&segment)
+            })
+        };
+        // The usual case, in which appends continue meanwhile.
+        if let Some(directory) = covering_log.filter(|directory| !reuses_name(directory)) {
+            if let Content::Intact(log) = &mut *self.content.lock() {
+                log.clean_up()?;
+            }
+            let old_manifest = directory.get_manifest();
+            self.staging.commit_installation(&mut installation)?;
+            let result = self.staging.rename_files(&installation).and_then(|()| {
+                self.staging.merge_manifest(&installation, &directory)?;
+                self.staging.finish_installation(&installation)
+            });
+            let manifest = directory.get_manifest();
+            removed_segments
+                .extend(old_manifest.segments.keys().filter(|old| !manifest.segments.contains_key(old)));
+            return result.map_err(convert_to_final_error);
+        }
+        let mut content = self.content.lock();
+        let tip = installation.snapshot.tip;
+        if matches!(&*content, Content::Intact(log) if !installation.keeps_tail && log.get_tip() >= Some(tip))
+        {
+            fail!(Refused, "this copy of the log is ahead of the snapshot");
+        }
+        self.staging.commit_installation(&mut installation)?;
+        *content = Content::Empty;
+        removed_segments.clear();
+        self.apply_to_closed_log(&installation).map_err(convert_to_final_error)?;
+        *content = open_log(&self.files)?;
+        Ok(())
+    }
+
+    fn apply_to_closed_log(&self, installation: &Installation) -> Result<()> {
+        self.files.forget_headers();
+        self.staging.rename_files(installation)?;
+        if !installation.keeps_tail {
+            self.staging.replace_manifest(installation)?;
+        } else if let Content::Intact(log) = open_log(&self.files)? {
+            self.staging.merge_manifest(installation, log.get_directory())?;
+        }
+        self.staging.finish_installation(installation)
+    }
+}
+
+/// After its commit, only opening the directory again completes an installation. So even a full
+/// volume must not read as an error without effect.
+fn convert_to_final_error(error: crate::MirrorError) -> crate::MirrorError {
+    let cause = Arc::new(io::Error::other(error));
+    LogError::Io { action: "install", path: "a snapshot".into(), cause }.into()
+}

@@ -1,0 +1,285 @@
+//! The node's side of the protocol with one mirror. A session lasts until a call fails.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use xalog_engine::StoreError;
+use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, wait_until},
+    protocol::{Link, ReplicaStatus, Request, run_blocking},
+    snapshot::MAX_CHUNK_SIZE,
+    transfer::{Pace, Transfer, TransferProgress},
+};
+
+/// The least time between two checkpoints that a mirror gets. Its promotion replays about this much.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// Further behind than this, parallel copies of whole files are faster than the stream of batches.
+const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
+
+impl MirrorSet {
+    /// Returns when the mirror is dropped or this node is fenced.
+    pub async fn run_sessions(self: Arc<Self>, address: String) {
+        let session = Session { set: &self, address: &address };
+        let is_dropped = |state: &crate::mirror_set::SetState| {
+            state.mirrors.get(&address).is_none_or(|mirror| mirror.dropped_at.is_some())
+        };
+        tokio::select! {
+            biased;
+            () = wait_until(&self.state, is_dropped) => session.update(|mirror| mirror.confirmed_tip = None),
+            reason = session.repeat_until_fenced() => {
+                let message = format!("another node has replaced this one: mirror {address}: {reason}");
+                self.engine.get_log().fail_with(LogError::Fenced(message));
+            }
+        }
+    }
+}
+
+struct Session<'a> {
+    set: &'a MirrorSet,
+    address: &'a str,
+}
+
+impl Session<'_> {
+    fn update(&self, change: impl FnOnce(&mut MirrorState)) {
+        self.set.state.send_modify(|state| {
+            state.mirrors.get_mut(self.address).map(change);
+            state.trim_queue();
+        });
+    }
+
+    fn inspect<T: Default>(&self, read: impl FnOnce(&MirrorState) -> T) -> T {
+        self.set.state.borrow().mirrors.get(self.address).map(read).unwrap_or_default()
+    }
+
+    async fn wait_for_confirmation(&self, tip: LogTip) {
+        wait_until(&self.set.state, |state| {
+            state.mirrors.get(self.address).is_some_and(|mirror| mirror.confirmed_tip >= Some(tip))
+        })
+        .await;
+    }
+
+    async fn repeat_until_fenced(&self) -> String {
+        loop {
+            let Err(error) = self.run().await;
+            if matches!(error, MirrorError::Fenced(_)) && self.inspect(|mirror| mirror.is_ready) {
+                return error.to_string();
+            }
+            let message = Some(error.to_string());
+            if self.inspect(|mirror| mirror.session_error != message) {
+                tracing::warn!(address = self.address, %error, "cannot use a mirror");
+            }
+            self.update(|mirror| (mirror.session_error, mirror.confirmed_tip) = (message, None));
+            self.recover_from(&error).await;
+        }
+    }
+
+    /// Repairs the damage that `error` reports, if it does, and waits before the next attempt.
+    async fn recover_from(&self, error: &MirrorError) {
+        let name = match error {
+            MirrorError::DamagedFile(name) => Some(name.as_str()),
+            MirrorError::Store(StoreError::Log(LogError::Corrupted { path, .. })) => {
+                path.file_name().and_then(|name| name.to_str())
+            }
+            _ => None,
+        };
+        match name.and_then(SegmentId::from_file_name).zip(self.set.engine.get_log().get_replicator()) {
+            Some((segment, replicator)) if !replicator.repair_segment(segment).await => {
+                sleep(CHECKPOINT_INTERVAL).await
+            }
+            _ => sleep(RETRY_DELAY).await,
+        }
+    }
+
+    async fn run(&self) -> Result<Infallible> {
+        let (set, link) = (self.set, self.set.connect(self.address)?);
+        let status = self.fence_mirror(&link).await?;
+        // Taken first, so that every batch after the mirror's tip stays until it is sent.
+        let pin = SegmentPin::new(set.engine.get_log().get_directory());
+        let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
+        let is_extensible = move |tip: &LogTip| {
+            tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
+                >= own_tip.next_batch.segment.get_number()
+                && directory.can_extend(*tip, own_tip)
+        };
+        let tip =
+            match run_blocking(&set.node.environment, move || Ok(status.tip.filter(is_extensible))).await? {
+                Some(tip) => tip,
+                None => {
+                    tracing::info!(address = self.address, "sending a snapshot to a mirror");
+                    let transfer = self.connect_transfer(Pace::CATCH_UP)?;
+                    let (_pin, snapshot) = set.store.pin_snapshot().await?;
+                    let tip = snapshot.tip;
+                    transfer.copy_snapshot(snapshot, &set.node.progress).await.map(|()| tip)?
+                }
+            };
+        tokio::select! {
+            biased;
+            result = self.stream_batches(&link, tip, pin) => result,
+            result = self.publish_membership(&link) => result,
+            result = self.send_checkpoints() => result,
+        }
+    }
+
+    fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
+        Transfer::new(pace, || Ok((self.set.store.connect(), self.set.connect(self.address)?)))
+    }
+
+    fn check_status(&self, status: &ReplicaStatus, epoch: u64) -> Result<()> {
+        let store_id = self.set.engine.get_store_id();
+        if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
+            fail!(Refused, "it belongs to store {other_id}, not to store {store_id}");
+        }
+        if status.promised_epoch >> 32 > epoch >> 32 {
+            fail!(
+                Fenced,
+                "it follows a node of epoch {}, which replaces epoch {epoch}",
+                status.promised_epoch
+            );
+        }
+        Ok(())
+    }
+
+    async fn fence_mirror(&self, link: &Link) -> Result<ReplicaStatus> {
+        let status = link.call_for_status(Request::GetStatus).await?;
+        self.check_status(&status, link.epoch)?;
+        let has_lost_data = self.inspect(|mirror| {
+            mirror.is_ready && (status.promised_epoch != link.epoch || status.tip < mirror.highest_tip)
+        });
+        if has_lost_data {
+            self.update(|mirror| mirror.is_admitted = false);
+            // It may also have forgotten a promise to a successor, which fenced every member.
+            let others: Vec<String> =
+                self.set.state.borrow().list_members().map(|(address, _)| address.clone()).collect();
+            for address in others.iter().filter(|address| *address != self.address) {
+                match self.set.connect(address)?.call_for_status(Request::GetStatus).await {
+                    Ok(status) => self.check_status(&status, link.epoch)?,
+                    Err(error) => fail!(
+                        Unreachable,
+                        "it has lost data, and counts again only after {address} answers: {error}"
+                    ),
+                }
+            }
+        }
+        let (request, version) = self.set.create_fence(self.inspect(|mirror| mirror.is_admitted));
+        let fenced = link.call_for_status(request).await?;
+        if fenced.id != status.id || fenced.tip < status.tip {
+            fail!(Unreachable, "it was replaced during the handshake");
+        }
+        self.update(|mirror| {
+            (mirror.id, mirror.stored_version, mirror.is_admitted) = (fenced.id, version, fenced.is_admitted);
+            (mirror.highest_tip, mirror.session_error) = (fenced.tip, None);
+        });
+        Ok(fenced)
+    }
+
+    /// Sends all that the mirror lacks in one call, so a slower mirror syncs less often than the node.
+    async fn stream_batches(&self, link: &Link, mut tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
+        let (set, log) = (self.set, self.set.engine.get_log());
+        let mut pin = Some(pin);
+        loop {
+            let mut is_near = false;
+            set.state.send_modify(|state| {
+                is_near = tip >= state.sent_tip
+                    || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
+                if let Some(mirror) = state.mirrors.get_mut(self.address) {
+                    (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
+                    mirror.is_ready |= is_near;
+                }
+                state.trim_queue();
+            });
+            pin.take_if(|_| is_near);
+            wait_until(&set.state, |state| state.sent_tip > tip).await;
+            let batches = match self.take_queued_batches(tip) {
+                Some(batches) => batches,
+                None => {
+                    pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
+                    let (directory, end) = (log.get_directory().clone(), log.get_tip().next_batch);
+                    let job =
+                        move || Ok(directory.read_batches(tip.next_batch, end, MAX_CHUNK_SIZE as usize)?);
+                    run_blocking(&set.node.environment, job).await?.into()
+                }
+            };
+            tip = link.append_batches(tip, log.get_target_segment_size(), batches).await?;
+        }
+    }
+
+    /// Returns `None` if the batch after `tip` has left the queue. It is then synced on the disk.
+    fn take_queued_batches(&self, tip: LogTip) -> Option<Bytes> {
+        let state = self.set.state.borrow();
+        let index =
+            state.queue.binary_search_by_key(&tip.next_batch, |(queued, _)| queued.last_batch).ok()?;
+        let same_segment = state
+            .queue
+            .range(index..)
+            .take_while(|(queued, _)| queued.last_batch.segment == tip.next_batch.segment);
+        let mut batches: Vec<Bytes> = same_segment.map(|(_, bytes)| bytes.clone()).collect();
+        drop(state);
+        if batches.len() == 1 { batches.pop() } else { Some(batches.concat().into()) }
+    }
+
+    /// Sends each new membership, and admits the mirror once it is a member that has caught up.
+    async fn publish_membership(&self, link: &Link) -> Result<Infallible> {
+        loop {
+            let mut is_outdated = false;
+            wait_until(&self.set.state, |state| {
+                state.mirrors.get(self.address).is_some_and(|mirror| {
+                    is_outdated = mirror.stored_version < state.membership.version;
+                    is_outdated || (!mirror.is_admitted && state.membership.contains_id(mirror.id))
+                })
+            })
+            .await;
+            if is_outdated {
+                let (request, version) = self.set.create_fence(true);
+                let status = link.call_for_status(request).await?;
+                if self.inspect(|mirror| mirror.id != status.id) {
+                    fail!(Unreachable, "it was replaced");
+                }
+                self.update(|mirror| {
+                    (mirror.stored_version, mirror.is_admitted) = (version, status.is_admitted)
+                });
+            } else {
+                let tip = self.set.get_tip();
+                self.wait_for_confirmation(tip).await;
+                link.call(Request::Admit { tip }).await?;
+                self.update(|mirror| mirror.is_admitted = true);
+                tracing::info!(address = self.address, "a mirror has caught up");
+            }
+        }
+    }
+
+    /// Sends the cleaner's output and the index, which lets the mirror remove what the node has
+    /// removed. A failure here does not interrupt the log.
+    async fn send_checkpoints(&self) -> Result<Infallible> {
+        let (engine, transfer) = (&self.set.engine, self.connect_transfer(Pace::BACKGROUND)?);
+        let mut sent_state = None;
+        loop {
+            let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
+            if state != sent_state {
+                let result = async {
+                    let (_pin, snapshot) = self.set.store.pin_snapshot().await?;
+                    self.wait_for_confirmation(snapshot.tip).await;
+                    transfer.copy_snapshot(snapshot, &TransferProgress::default()).await
+                }
+                .await;
+                let message = result.as_ref().err().map(ToString::to_string);
+                if message.is_some() && self.inspect(|mirror| mirror.checkpoint_error != message) {
+                    tracing::warn!(
+                        address = self.address,
+                        error = message,
+                        "cannot send a checkpoint to a mirror"
+                    );
+                }
+                self.update(|mirror| mirror.checkpoint_error = message);
+                match result {
+                    Ok(()) => sent_state = state,
+                    Err(error) => self.recover_from(&error).await,
+                }
+            }
+            sleep(CHECKPOINT_INTERVAL).await;
+        }
+    }
+}

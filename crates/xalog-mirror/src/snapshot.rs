@@ -1,0 +1,244 @@
+//! A snapshot describes a store at one log tip, as files whose versions identify their content.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xalog_engine::{
+    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
+    mirroring::{CHECKPOINT_FILE_NAME, CheckpointHeader},
+};
+use xalog_log::{
+    Environment, Identity, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
+    file_system::ReadMode, metadata_file,
+};
+
+use crate::error::{MirrorError, Result, fail};
+
+pub const MAX_CHUNK_SIZE: u32 = 4 << 20;
+/// Of a sealed segment whose first header is unreadable. Any copy of that name is better.
+const UNKNOWN_VERSION: (u64, u64) = (0, 0);
+
+/// Names are reused after a crash, a rebuild or a failover, so the version decides whether two
+/// files are equal:
+///
+/// - Table: its root checksum and length.
+/// - Sealed segment: the incarnation that wrote it, and its length.
+/// - Full head segment: an incarnation that wrote a later batch, and 0. See [`LogTip`].
+/// - Last head segment: the incarnation of the tip, and its offset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileEntry {
+    pub name: String,
+    pub length: u64,
+    pub version: (u64, u64),
+}
+
+impl FileEntry {
+    pub fn get_segment(&self) -> Option<SegmentId> {
+        SegmentId::from_file_name(&self.name)
+    }
+
+    pub fn is_satisfied_by(&self, own: &Self) -> bool {
+        own.version != UNKNOWN_VERSION && (self.version == own.version || self.version == UNKNOWN_VERSION)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub identity: Identity,
+    pub tip: LogTip,
+    /// Lists no head segment after the tip's.
+    pub manifest: Manifest,
+    #[serde(with = "serde_bytes")]
+    pub checkpoint: Option<Vec<u8>>,
+    pub files: Vec<FileEntry>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotSummary {
+    pub store_id: StoreId,
+    pub incarnation: u64,
+    pub last_sequence: u64,
+    pub total_bytes: u64,
+}
+
+impl Snapshot {
+    pub fn summarize(&self) -> SnapshotSummary {
+        SnapshotSummary {
+            store_id: self.identity.store_id,
+            incarnation: self.tip.incarnation,
+            last_sequence: self.tip.sequence,
+            total_bytes: self.files.iter().map(|file| file.length).sum(),
+        }
+    }
+}
+
+/// The files of one data directory.
+pub struct StoreFiles {
+    pub environment: Environment,
+    pub data_directory: PathBuf,
+    pub log_directory: PathBuf,
+    pub index_directory: PathBuf,
+    /// For each segment that no longer grows: the incarnation of its first batch, and its length.
+    headers: Mutex<BTreeMap<SegmentId, (u64, u64)>>,
+}
+
+impl StoreFiles {
+    pub fn new(environment: &Environment, data_directory: &Path) -> Self {
+        Self {
+            environment: environment.clone(),
+            data_directory: data_directory.into(),
+            log_directory: data_directory.join(LOG_DIRECTORY_NAME),
+            index_directory: data_directory.join(INDEX_DIRECTORY_NAME),
+            headers: Mutex::default(),
+        }
+    }
+
+    /// Accepts only the names of segments and tables, since `name` comes from another process.
+    pub fn get_path(&self, name: &str) -> Result<PathBuf> {
+        if SegmentId::from_file_name(name).is_some() {
+            Ok(self.log_directory.join(name))
+        } else if name.strip_suffix(".table").is_some_and(|number| number.parse::<u64>().is_ok()) {
+            Ok(self.index_directory.join(name))
+        } else {
+            fail!(Refused, "{name:?} is not the name of a segment or a table")
+        }
+    }
+
+    pub fn get_checkpoint_path(&self) -> PathBuf {
+        self.index_directory.join(CHECKPOINT_FILE_NAME)
+    }
+
+    pub fn get_length(&self, path: &Path) -> Result<u64, LogError> {
+        let file = self.environment.file_system.open_for_reading(path);
+        file.and_then(|file| file.get_length()).with_path("open", path)
+    }
+
+    pub fn open_segment(
+        &self,
+        path: PathBuf,
+        segment: SegmentId,
+        salt: u64,
+    ) -> Result<SegmentReader, LogError> {
+        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        SegmentReader::new(file, path, segment, salt)
+    }
+
+    pub fn read_chunk(&self, name: &str, offset: u64, length: u32) -> Result<Bytes> {
+        let path = self.get_path(name)?;
+        if length > MAX_CHUNK_SIZE {
+            fail!(Refused, "length is {length}, which exceeds the limit of {MAX_CHUNK_SIZE}");
+        }
+        let mut bytes = vec![0; length as usize];
+        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        file.read_at(&mut bytes, offset, ReadMode::Blocking)
+            .map_err(|_| MirrorError::DamagedFile(name.into()))?;
+        Ok(bytes.into())
+    }
+
+    /// Returns `None` if the checkpoint is missing or damaged.
+    pub fn read_checkpoint(&self) -> Option<(Vec<u8>, CheckpointHeader)> {
+        let path = self.get_checkpoint_path();
+        let bytes = metadata_file::read_bytes(&*self.environment.file_system, &path).ok()??;
+        let header = metadata_file::decode(&bytes, &path).ok()?;
+        Some((bytes, header))
+    }
+
+    /// Must be called when a listed segment is replaced.
+    pub fn forget_headers(&self) {
+        self.headers.lock().clear();
+    }
+
+    /// Lists the checkpoint's tables that exist with the right length, and whether those are all.
+    pub fn list_tables(&self, checkpoint: &CheckpointHeader) -> (Vec<FileEntry>, bool) {
+        let identities = checkpoint.index.list_file_identities();
+        let expected_count = identities.len();
+        let tables: Vec<FileEntry> = identities
+            .into_iter()
+            .filter(|(name, length, _)| {
+                self.get_length(&self.index_directory.join(name)).ok() == Some(*length)
+            })
+            .map(|(name, length, checksum)| FileEntry { name, length, version: (checksum.into(), length) })
+            .collect();
+        let is_complete = tables.len() == expected_count;
+        (tables, is_complete)
+    }
+
+    /// Lists the segments of `manifest` that exist, up to `tip`. Without a tip, it leaves out the
+    /// last head segment in use.
+    pub fn list_segments(&self, manifest: &Manifest, salt: u64, tip: Option<LogTip>) -> Vec<FileEntry> {
+        let mut headers = self.headers.lock();
+        headers.retain(|segment, _| manifest.segments.contains_key(segment));
+        let mut later_incarnation = tip.map(|tip| tip.incarnation);
+        let mut entries = Vec::new();
+        for (&segment, &listed_length) in manifest.segments.iter().rev() {
+            let last_head = tip.filter(|tip| segment.is_head() && segment >= tip.last_batch.segment);
+            if last_head.is_some_and(|tip| segment > tip.last_batch.segment) {
+                continue;
+            }
+            let (incarnation, mut length) = match headers.get(&segment) {
+                Some(&(incarnation, length)) => (Some(incarnation), length),
+                None => {
+                    match self.open_segment(self.log_directory.join(segment.to_string()), segment, salt) {
+                        Ok(mut reader) if reader.get_file_length() >= listed_length as usize => {
+                            let header = reader.read_header(0).ok().flatten();
+                            (header.map(|header| header.incarnation), reader.get_file_length() as u64)
+                        }
+                        _ => continue,
+                    }
+                }
+            };
+            if let (Some(incarnation), Some(_), None) = (incarnation, tip, last_head) {
+                headers.insert(segment, (incarnation, length));
+            }
+            let version = match last_head {
+                Some(tip) if tip.next_batch.segment == segment => {
+                    length = tip.next_batch.offset.into();
+                    Some((tip.incarnation, length))
+                }
+                _ if segment.is_head() => later_incarnation.map(|incarnation| (incarnation, 0)),
+                _ => Some(incarnation.map_or(UNKNOWN_VERSION, |incarnation| (incarnation, length))),
+            };
+            if segment.is_head() {
+                later_incarnation = incarnation.or(later_incarnation);
+            }
+            entries.extend(version.map(|version| FileEntry { name: segment.to_string(), length, version }));
+        }
+        entries.reverse();
+        entries
+    }
+
+    /// `manifest` may be older than `tip`. The caller keeps all files from changing.
+    pub fn describe_store(
+        &self,
+        identity: Identity,
+        mut manifest: Manifest,
+        tip: LogTip,
+        checkpoint: Option<Vec<u8>>,
+    ) -> Result<Snapshot> {
+        let last_head = tip.last_batch.segment;
+        let new_heads = (manifest.next_head_number..=last_head.get_number()).map(SegmentId::from_head_number);
+        manifest.segments.extend(new_heads.map(|segment| (segment, 0)));
+        manifest.segments.retain(|segment, _| !segment.is_head() || *segment <= last_head);
+        manifest.next_head_number = last_head.get_number() + 1;
+        manifest.synced_sequence = tip.sequence;
+        let mut files = self.list_segments(&manifest, identity.salt, Some(tip));
+        let mut listed = files.iter().map(FileEntry::get_segment);
+        if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(Some(**segment)))
+        {
+            return Err(MirrorError::DamagedFile(segment.to_string()));
+        }
+        // An incomplete index is left out. Whoever serves the copy rebuilds it.
+        let checkpoint = checkpoint.filter(|bytes| {
+            let header = metadata_file::decode(bytes, &self.get_checkpoint_path());
+            let (tables, is_complete) = header.map(|header| self.list_tables(&header)).unwrap_or_default();
+            files.extend(tables.into_iter().filter(|_| is_complete));
+            is_complete
+        });
+        Ok(Snapshot { identity, tip, manifest, checkpoint, files })
+    }
+}

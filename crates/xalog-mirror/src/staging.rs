@@ -1,0 +1,225 @@
+//! Receiving a snapshot without endangering the copy that a directory already has.
+//!
+//! Files arrive under staged names. Writing `log/install` commits the snapshot, and the steps after
+//! it can be repeated, so a crash at any point leaves the old copy or the new one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xalog_log::{
+    GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME, SegmentId,
+    file_system::FileSystem, metadata_file,
+};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    snapshot::{FileEntry, Snapshot, StoreFiles},
+};
+
+const INSTALL_FILE_NAME: &str = "install";
+
+#[derive(Serialize, Deserialize)]
+pub struct Installation {
+    /// Its checkpoint, if any, is empty here and staged.
+    pub snapshot: Snapshot,
+    pub staged_files: Vec<FileEntry>,
+    /// The directory's log contains the snapshot's, and keeps its later batches.
+    pub keeps_tail: bool,
+}
+
+pub struct Staging {
+    pub files: Arc<StoreFiles>,
+    /// The bytes that this process has written to each unfinished file.
+    partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,
+}
+
+fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+impl Staging {
+    pub fn new(files: Arc<StoreFiles>) -> Self {
+        Self { files, partial_lengths: Mutex::default() }
+    }
+
+    fn get_file_system(&self) -> &dyn FileSystem {
+        &*self.files.environment.file_system
+    }
+
+    fn get_staged_path(&self, file: &FileEntry) -> Result<PathBuf> {
+        let extension = format!("{:x}-{:x}.staged", file.version.0, file.version.1);
+        Ok(self.files.get_path(&file.name)?.with_added_extension(extension))
+    }
+
+    fn list_directories(&self) -> [&Path; 2] {
+        [&self.files.log_directory, &self.files.index_directory]
+    }
+
+    fn sync_directories(&self) -> Result<(), LogError> {
+        let sync = |path| self.get_file_system().sync_directory(path).with_path("sync", path);
+        self.list_directories().into_iter().try_for_each(sync)
+    }
+
+    pub fn create_directories(&self) -> Result<(), LogError> {
+        let create = |path| self.get_file_system().create_directory(path).with_path("create", path);
+        self.list_directories().into_iter().try_for_each(create)
+    }
+
+    pub fn is_staged(&self, file: &FileEntry) -> bool {
+        self.get_staged_path(file).is_ok_and(|path| self.files.get_length(&path).is_ok())
+    }
+
+    /// Each chunk is synced, so that a sync of the log never queues behind a whole file.
+    pub fn write_chunk(&self, salt: u64, entry: &FileEntry, offset: u64, bytes: &[u8]) -> Result<()> {
+        let (file_system, staged_path) = (self.get_file_system(), self.get_staged_path(entry)?);
+        let path = staged_path.with_extension("partial");
+        let expected_offset = self.partial_lengths.lock().get(&path).copied();
+        let file = match expected_offset {
+            None if offset == 0 => file_system.create_file(&path),
+            Some(length) if offset <= length => file_system.open_for_writing(&path),
+            _ => fail!(Refused, "{} lacks the bytes before offset {offset}", entry.name),
+        };
+        let file = file.with_path("open", &path)?;
+        let end_offset = offset + bytes.len() as u64;
+        let result = file.write_at(bytes, offset).and_then(|()| file.sync()).with_path("write", &path);
+        if result.is_ok() && end_offset < entry.length {
+            self.partial_lengths.lock().insert(path, end_offset);
+            return Ok(());
+        }
+        self.partial_lengths.lock().remove(&path);
+        result?;
+        if let Some(segment) = entry.get_segment() {
+            // A full segment must end with the batch that says so.
+            let end_offset =
+                if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };
+            if self.files.open_segment(path.clone(), segment, salt)?.find_damage(0, end_offset).is_some() {
+                return Err(MirrorError::DamagedFile(entry.name.clone()));
+            }
+        }
+        Ok(file_system.rename_file(&path, &staged_path).with_path("rename", &path)?)
+    }
+
+    /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.
+    pub fn delete_staged_except(&self, files: &[FileEntry]) -> Result<()> {
+        let kept_paths =
+            files.iter().map(|file| self.get_staged_path(file)).collect::<Result<BTreeSet<_>>>()?;
+        self.partial_lengths.lock().clear();
+        self.delete_files(|path, name| {
+            (name.ends_with(".staged") || name.ends_with(".partial")) && !kept_paths.contains(path)
+        })
+    }
+
+    fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
+        for directory in self.list_directories() {
+            let mut names = self.get_file_system().list_directory(directory).with_path("list", directory)?;
+            names.sort_unstable();
+            for name in names {
+                let path = directory.join(&name);
+                if is_unused(&path, &name) {
+                    ignore_not_found(self.get_file_system().remove_file(&path)).with_path("delete", &path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn get_install_path(&self) -> PathBuf {
+        self.files.log_directory.join(INSTALL_FILE_NAME)
+    }
+
+    pub fn read_installation(&self) -> Result<Option<Installation>, LogError> {
+        metadata_file::read(self.get_file_system(), &self.get_install_path())
+    }
+
+    /// The point after which the snapshot replaces the directory's copy, whatever happens.
+    pub fn commit_installation(&self, installation: &mut Installation) -> Result<(), LogError> {
+        if let Some(bytes) = &mut installation.snapshot.checkpoint {
+            let path = self.files.get_checkpoint_path().with_extension("staged");
+            metadata_file::replace(self.get_file_system(), &path, &std::mem::take(bytes))?;
+        }
+        self.sync_directories()?;
+        metadata_file::replace(
+            self.get_file_system(),
+            &self.get_install_path(),
+            &metadata_file::encode(installation),
+        )
+    }
+
+    /// Gives the staged files their names.
+    pub fn rename_files(&self, installation: &Installation) -> Result<()> {
+        let rename = |source: &Path, destination: &Path| {
+            ignore_not_found(self.get_file_system().rename_file(source, destination))
+                .with_path("rename", source)
+        };
+        for file in &installation.staged_files {
+            rename(&self.get_staged_path(file)?, &self.files.get_path(&file.name)?)?;
+        }
+        let path = self.files.get_checkpoint_path();
+        if installation.snapshot.checkpoint.is_some() {
+            rename(&path.with_extension("staged"), &path)?;
+        } else {
+            ignore_not_found(self.get_file_system().remove_file(&path)).with_path("delete", &path)?;
+        }
+        Ok(self.sync_directories()?)
+    }
+
+    /// Head segments differ in length between copies. `known_lengths` saves opening most of them.
+    fn measure_segments(
+        &self,
+        installation: &Installation,
+        known_lengths: &BTreeMap<SegmentId, u32>,
+    ) -> Result<BTreeMap<SegmentId, u32>, LogError> {
+        let staged: BTreeSet<_> =
+            installation.staged_files.iter().filter_map(FileEntry::get_segment).collect();
+        let measure = |(segment, source_length): (&SegmentId, &u32)| match known_lengths.get(segment) {
+            Some(length) if length >= source_length && !staged.contains(segment) => Ok((*segment, *length)),
+            _ => Ok((
+                *segment,
+                self.files.get_length(&self.files.log_directory.join(segment.to_string()))? as u32,
+            )),
+        };
+        installation.snapshot.manifest.segments.iter().map(measure).collect()
+    }
+
+    /// For an installation that keeps the tail.
+    pub fn merge_manifest(
+        &self,
+        installation: &Installation,
+        directory: &LogDirectory,
+    ) -> Result<(), LogError> {
+        let lengths = self.measure_segments(installation, &directory.get_manifest().segments)?;
+        directory.adopt_manifest(&installation.snapshot.manifest, &lengths)
+    }
+
+    /// For an installation that replaces the log, which must be closed.
+    pub fn replace_manifest(&self, installation: &Installation) -> Result<()> {
+        let mut manifest = installation.snapshot.manifest.clone();
+        manifest.segments = self.measure_segments(installation, &BTreeMap::new())?;
+        let replace = |name, bytes: Vec<u8>| {
+            metadata_file::replace(self.get_file_system(), &self.files.log_directory.join(name), &bytes)
+        };
+        replace(MANIFEST_FILE_NAME, metadata_file::encode(&manifest))?;
+        replace(IDENTITY_FILE_NAME, metadata_file::encode(&installation.snapshot.identity))?;
+        // Batches of a discarded history must not survive in a file that is recycled.
+        self.delete_files(|_, name| {
+            name == GROUP_FILE_NAME
+                || SegmentId::from_file_name(name)
+                    .is_some_and(|segment| !manifest.segments.contains_key(&segment))
+        })
+    }
+
+    pub fn finish_installation(&self, installation: &Installation) -> Result<()> {
+        let names: BTreeSet<&str> = installation.snapshot.files.iter().map(|file| &*file.name).collect();
+        self.delete_files(|_, name| name.ends_with(".table") && !names.contains(name))?;
+        self.sync_directories()?;
+        let (path, directory) = (self.get_install_path(), &self.files.log_directory);
+        self.get_file_system().remove_file(&path).with_path("delete", &path)?;
+        Ok(self.get_file_system().sync_directory(directory).with_path("sync", directory)?)
+    }
+}

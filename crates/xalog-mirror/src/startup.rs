@@ -1,0 +1,346 @@
+//! Before a mirrored node opens its engine: it hears from every mirror, fences them all, and adopts
+//! the most recent copy of the log.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use xalog_engine::{RecoveryProgress, mirroring::STALE_PROPERTY};
+use xalog_log::{Incarnation, LogError, LogTip, MIN_SEGMENT_SIZE, StoreId};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    node::MirroredNode,
+    protocol::{Link, ReplicaStatus, Request},
+    replica::Replica,
+    state::{Member, Membership, ReplicaState, Role},
+    transfer::{Pace, Transfer},
+};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The mirrors' statuses by address.
+pub type Statuses = BTreeMap<String, ReplicaStatus>;
+
+/// The result of a startup. The node's directory has every acknowledged record.
+pub struct Agreement {
+    pub epoch: u64,
+    pub state: ReplicaState,
+    pub statuses: Statuses,
+}
+
+fn contains_tip(incarnations: &[Incarnation], own_tip: LogTip, tip: LogTip) -> bool {
+    incarnations.iter().position(|incarnation| incarnation.id == tip.incarnation).is_some_and(|index| {
+        tip.sequence < incarnations.get(index + 1).map_or(own_tip.sequence + 1, |next| next.first_sequence)
+    })
+}
+
+pub struct Startup<'a> {
+    pub node: &'a MirroredNode,
+    pub replica: Arc<Replica>,
+    pub state: ReplicaState,
+    pub progress: &'a RecoveryProgress,
+}
+
+impl Startup<'_> {
+    /// Retries while a mirror is unreachable or incomplete. The operator may drop it meanwhile.
+    pub async fn reach_agreement(mut self) -> Result<Agreement> {
+        let mut next_warning_time = Instant::now() + RETRY_DELAY * 5;
+        loop {
+            self.state.dropped_addresses = self.node.get_dropped_addresses();
+            match self.attempt_startup().await {
+                Err(MirrorError::Unreachable(reason) | MirrorError::Fenced(reason)) => {
+                    // The operator needs the node's address to drop a mirror that it waits for.
+                    self.progress.report_locked();
+                    if Instant::now() >= next_warning_time {
+                        tracing::warn!(reason, "waiting for a mirror; `xalog drop-mirror` gives up on one");
+                        next_warning_time = Instant::now() + WARNING_INTERVAL;
+                    }
+                    sleep(RETRY_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn is_dropped(&self, address: &String) -> bool {
+        self.state.dropped_addresses.contains(address)
+    }
+
+    /// Asks the configured mirrors, and the members of the latest membership that anyone has.
+    async fn collect_statuses(&self) -> Result<(Membership, Statuses)> {
+        let mut replies: BTreeMap<String, Result<ReplicaStatus>> = BTreeMap::new();
+        let mut base = self.state.membership.clone();
+        loop {
+            let answers: Vec<_> =
+                replies.iter().filter_map(|(address, reply)| Some((address, reply.as_ref().ok()?))).collect();
+            self.find_store_id(answers.iter().copied())?;
+            for (_, status) in &answers {
+                if status.membership.version > base.version {
+                    base = status.membership.clone();
+                }
+            }
+            // A member that has answered at a configured address has moved there.
+            let configured = &self.node.configured_addresses;
+            let has_moved = |member: &&Member| {
+                answers.iter().any(|(address, status)| status.id == member.id && configured.contains(address))
+            };
+            let members =
+                base.members.iter().filter(|member| !has_moved(member)).map(|member| &member.address);
+            let mut required: Vec<&String> =
+                configured.iter().chain(members).filter(|address| !self.is_dropped(address)).collect();
+            required.sort_unstable();
+            required.dedup();
+            let unasked: Vec<&String> =
+                required.iter().copied().filter(|address| !replies.contains_key(*address)).collect();
+            if unasked.is_empty() {
+                let failures = required.iter().filter_map(|address| {
+                    Some(((*address).clone(), replies[*address].clone().err()?.to_string()))
+                });
+                self.await_mirrors(failures.collect())?;
+                let mut statuses = Statuses::new();
+                for (address, status) in answers.into_iter().filter(|(address, _)| required.contains(address))
+                {
+                    if let Some((other, _)) = statuses.iter().find(|(_, other)| other.id == status.id) {
+                        fail!(
+                            Refused,
+                            "{other} and {address} are the same mirror, or copies of one directory"
+                        );
+                    }
+                    statuses.insert(address.clone(), status.clone());
+                }
+                return Ok((base, statuses));
+            }
+            let links =
+                unasked.iter().map(|address| self.node.connect(address, 0)).collect::<Result<Vec<_>>>()?;
+            let results = join_all(links.iter().map(|link| link.call_for_status(Request::GetStatus))).await;
+            let new_replies: Vec<_> = unasked.into_iter().cloned().zip(results).collect();
+            replies.extend(new_replies);
+        }
+    }
+
+    /// Fails with the first of `reasons`, which are by address, and shows them all to the operator.
+    fn await_mirrors(&self, reasons: Vec<(String, String)>) -> Result<()> {
+        let first = reasons.first().cloned();
+        self.node.set_awaited_mirrors(reasons);
+        first.map_or(Ok(()), |(address, reason)| {
+            Err(MirrorError::Unreachable(format!("mirror {address}: {reason}")))
+        })
+    }
+
+    fn find_store_id<'a>(
+        &self,
+        statuses: impl Iterator<Item = (&'a String, &'a ReplicaStatus)>,
+    ) -> Result<Option<StoreId>> {
+        let mut store_id = self.replica.get_store_id();
+        for (address, status) in statuses {
+            match (store_id, status.store_id) {
+                (Some(expected), Some(found)) if expected != found => fail!(
+                    Refused,
+                    "mirror {address} belongs to store {found}, not to store {expected}; to recover that store, \
+                     start from an empty directory, without `xalog init`"
+                ),
+                (_, found) => store_id = store_id.or(found),
+            }
+        }
+        Ok(store_id)
+    }
+
+    /// Checks that the copies at hand include one that has every acknowledged record.
+    fn check_completeness(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
+        let directory = &self.replica.files.data_directory;
+        let has_own_copy = self.replica.get_log().is_some() && self.state.role != Role::Restored;
+        if base.members.is_empty()
+            && base.version > self.state.membership.version
+            && self.state.role != Role::Restored
+        {
+            fail!(
+                Incomplete,
+                "the store went on without mirrors, so neither they nor {directory:?} have its latest records"
+            );
+        }
+        let is_member = |address: &str, status: &ReplicaStatus| {
+            base.contains_id(status.id) || base.contains_address(address)
+        };
+        if !has_own_copy
+            && !statuses.iter().any(|(address, status)| is_member(address, status) && status.is_admitted)
+        {
+            match self.replica.get_damage() {
+                Some(error) => return Err(error.into()),
+                None if self.replica.is_empty() && statuses.is_empty() => {
+                    return Err(LogError::NoStore(directory.clone()).into());
+                }
+                None if self.replica.is_empty() => {
+                    fail!(
+                        Incomplete,
+                        "{directory:?} holds no store, and no mirror has a complete copy of one"
+                    )
+                }
+                None => fail!(
+                    Incomplete,
+                    "{directory:?} is a restored backup, which lacks later commits; pass --mirror to catch up \
+                     from a complete mirror, or run `xalog accept-data-loss`"
+                ),
+            }
+        }
+        if !has_own_copy || self.state.role == Role::Promoted {
+            let was_this_copy = |address: &str| {
+                base.members.iter().any(|member| member.address == address && member.id == self.state.id)
+            };
+            let incomplete = statuses.iter().filter(|(address, status)| {
+                is_member(address, status) && !status.is_admitted && !was_this_copy(address)
+            });
+            let reason =
+                "its copy is incomplete, and records that only it and the lost node had would be missing";
+            self.await_mirrors(incomplete.map(|(address, _)| (address.clone(), reason.into())).collect())?;
+        }
+        self.check_histories(statuses)
+    }
+
+    /// Refuses to overwrite records that may have been acknowledged.
+    fn check_histories(&self, statuses: &Statuses) -> Result<()> {
+        let directory = &self.replica.files.data_directory;
+        if let Some(damage) = self.replica.get_damage()
+            && let Some(header) = self.replica.find_last_header()
+            && let Some(best) = statuses.values().filter_map(|status| status.tip).max()
+            && best.incarnation <= header.incarnation
+            && best.sequence + 1 < header.first_sequence
+        {
+            fail!(
+                Incomplete,
+                "{damage}; the mirrors end at record {}, but {directory:?} had record {}",
+                best.sequence,
+                header.first_sequence - 1
+            );
+        }
+        // A store that knows of no mirror has acknowledged records alone.
+        let Some((log, Some(own_tip))) = self.replica.get_log() else { return Ok(()) };
+        for (address, status) in
+            statuses.iter().filter(|_| self.state.membership.version == Default::default())
+        {
+            if let Some(tip) = status.tip
+                && !contains_tip(&status.incarnations, tip, own_tip)
+                && !contains_tip(&log.get_manifest().incarnations, own_tip, tip)
+            {
+                fail!(
+                    Incomplete,
+                    "{directory:?} and mirror {address} each have a history that the other lacks; empty the \
+                     directory whose history is to be discarded"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn attempt_startup(&mut self) -> Result<Agreement> {
+        let (base, mut statuses) = self.collect_statuses().await?;
+        self.check_completeness(&base, &statuses)?;
+        let store_id = self.find_store_id(statuses.iter())?.expect("a complete copy names its store");
+        let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
+        let promises = statuses.values().map(|status| status.promised_epoch);
+        let floor = promises.chain([own_floor, base.version.0, self.state.promised_epoch]).max().unwrap_or(0);
+        let environment = &self.replica.files.environment;
+        let epoch = Incarnation::generate_id(floor, environment.scheduler.generate_random());
+
+        let mut members: Vec<Member> = statuses
+            .iter()
+            .map(|(address, status)| Member { address: address.clone(), id: status.id })
+            .collect();
+        // A dropped member stays listed until another has all of its records.
+        let is_leaving = |member: &&Member| {
+            self.is_dropped(&member.address) && statuses.values().all(|status| status.id != member.id)
+        };
+        members.extend(base.members.iter().filter(is_leaving).filter(|_| !statuses.is_empty()).cloned());
+        let membership = Membership { version: (epoch, 0), members };
+        // Former members lose their admission before any other mirror lists them again.
+        let mut addresses: Vec<String> = statuses.keys().cloned().collect();
+        addresses.sort_by_key(|address| base.contains_id(statuses[address].id));
+        for address in addresses {
+            let id = statuses[&address].id;
+            let (base_version, keeps_admission) = (base.version, base.contains_id(id));
+            let request =
+                Request::Fence { store_id, base_version, membership: membership.clone(), keeps_admission };
+            let status = self.node.connect(&address, epoch)?.call_for_status(request).await;
+            match status.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
+                status if status.id == id => statuses.insert(address, status),
+                _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
+            };
+        }
+        self.check_completeness(&base, &statuses)?;
+
+        self.progress.report_locked();
+        let mut state = self.state.clone();
+        state.dropped_addresses.retain(|address| membership.contains_address(address));
+        state.membership = membership;
+        if self.replica.is_empty() {
+            // Without this file, the fetched store would open as one that has no mirrors.
+            self.write_state(&state).await?;
+        }
+        self.adopt_best_copy(&statuses, epoch).await?;
+        state.role = Role::Node;
+        self.write_state(&state).await?;
+        Ok(Agreement { epoch, state, statuses })
+    }
+
+    async fn write_state(&self, state: &ReplicaState) -> Result<()> {
+        let is_unchanged =
+            state.role == self.state.role && state.membership.members == self.state.membership.members;
+        match self.node.write_state(state.clone()).await {
+            // The mirrors have the new version, so a full volume need not stop the start.
+            Err(MirrorError::Store(error)) if error.is_storage_full() && is_unchanged => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Copies from the mirror with the most recent log, or from an equal one if that fails.
+    async fn adopt_best_copy(&self, statuses: &Statuses, epoch: u64) -> Result<()> {
+        let best_tip = statuses.values().filter_map(|status| status.tip).max();
+        let mut result = Ok(());
+        for (address, _) in statuses.iter().filter(|(_, status)| status.tip == best_tip) {
+            let Some(tip) = best_tip.filter(|tip| Some(*tip) > self.replica.get_tip()) else { break };
+            let start_time = Instant::now();
+            tracing::info!(address, last_record = tip.sequence, "catching up from a mirror");
+            result = self.copy_from_mirror(address, epoch, tip).await.map_err(|error| match error {
+                MirrorError::DamagedFile(name) => {
+                    MirrorError::Incomplete(format!("{name} of mirror {address} is damaged"))
+                }
+                MirrorError::Refused(reason) => {
+                    MirrorError::Unreachable(format!("mirror {address}: {reason}"))
+                }
+                error => error,
+            });
+            if result.is_ok() {
+                tracing::info!(address, elapsed_ms = start_time.elapsed().as_millis() as u64, "caught up");
+            }
+        }
+        result
+    }
+
+    async fn copy_from_mirror(&self, address: &str, epoch: u64, best_tip: LogTip) -> Result<()> {
+        let (source, destination) = (self.node.connect(address, epoch)?, self.replica.connect());
+        // A snapshot also replaces the mark of a stale store.
+        let is_stale = self
+            .replica
+            .get_manifest()
+            .is_some_and(|manifest| manifest.properties.contains_key(STALE_PROPERTY));
+        let is_near =
+            |tip: &LogTip| !is_stale && tip.next_batch.segment.get_successor() >= best_tip.last_batch.segment;
+        while let Some(tip) = self.replica.get_tip().filter(is_near).filter(|tip| *tip < best_tip) {
+            let batches = source.call(Request::ReadAfter { tip }).await?;
+            if batches.is_empty() {
+                break;
+            }
+            destination.append_batches(tip, MIN_SEGMENT_SIZE, batches).await?;
+        }
+        if self.replica.get_tip() < Some(best_tip) {
+            let (snapshot, _) = source.open_snapshot().await?;
+            let connect = || Ok::<(Link, Link), _>((self.node.connect(address, epoch)?, destination.clone()));
+            Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot, &self.node.progress).await?;
+        }
+        if self.replica.get_tip() < Some(best_tip) {
+            fail!(Unreachable, "the copy from mirror {address} is not complete yet");
+        }
+        Ok(())
+    }
+}

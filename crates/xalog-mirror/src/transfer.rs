@@ -1,0 +1,99 @@
+//! Copies a snapshot from one peer to another: only the files that the destination lacks.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use crate::{
+    error::Result,
+    protocol::{Link, Request},
+    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
+};
+
+/// Bytes of the latest transfer.
+#[derive(Debug, Default)]
+pub struct TransferProgress {
+    completed_bytes: AtomicU64,
+    total_bytes: AtomicU64,
+}
+
+impl TransferProgress {
+    pub fn get_completed_bytes(&self) -> u64 {
+        self.completed_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// Files that are copied at the same time, each over its own connection.
+    connection_count: usize,
+    chunk_size: u32,
+}
+
+impl Pace {
+    pub const CATCH_UP: Self = Self { connection_count: 6, chunk_size: MAX_CHUNK_SIZE };
+    /// For a destination whose log syncs share the disk and the network with the transfer.
+    pub const BACKGROUND: Self = Self { connection_count: 2, chunk_size: 1 << 20 };
+}
+
+/// Pairs of a source and a destination.
+pub struct Transfer {
+    links: Vec<(Link, Link)>,
+    chunk_size: u32,
+}
+
+impl Transfer {
+    pub fn new(pace: Pace, connect: impl Fn() -> Result<(Link, Link)>) -> Result<Self> {
+        let links = (0..pace.connection_count).map(|_| connect()).collect::<Result<_>>()?;
+        Ok(Self { links, chunk_size: pace.chunk_size })
+    }
+
+    pub async fn copy_snapshot(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
+        let destination = &self.links[0].1;
+        let files = destination.list_missing_files(&snapshot).await?;
+        progress.completed_bytes.store(0, Ordering::Relaxed);
+        progress.total_bytes.store(files.iter().map(|file| file.length).sum(), Ordering::Relaxed);
+        let files = Mutex::new(files.into_iter());
+        let take_file = || files.lock().next();
+        let salt = snapshot.identity.salt;
+        try_join_all(self.links.iter().map(|links| async move {
+            while let Some(file) = take_file() {
+                self.copy_file(links, salt, &file, progress).await?;
+            }
+            Ok::<(), crate::MirrorError>(())
+        }))
+        .await?;
+        destination.call(Request::Install(Box::new(snapshot))).await.map(drop)
+    }
+
+    /// Reads each chunk while the one before it is written.
+    async fn copy_file(
+        &self,
+        (source, destination): &(Link, Link),
+        salt: u64,
+        file: &FileEntry,
+        progress: &TransferProgress,
+    ) -> Result<()> {
+        let read_chunk = |offset: u64| async move {
+            let length = file.length.saturating_sub(offset).min(self.chunk_size.into()) as u32;
+            if length == 0 {
+                return Ok(bytes::Bytes::new());
+            }
+            source.call(Request::ReadFile { name: file.name.clone(), offset, length }).await
+        };
+        let (mut offset, mut chunk) = (0, read_chunk(0).await?);
+        while !chunk.is_empty() {
+            let length = chunk.len() as u64;
+            let write = destination.send(Request::WriteFile { salt, file: file.clone(), offset }, chunk);
+            offset += length;
+            chunk = futures::try_join!(write, read_chunk(offset))?.1;
+            progress.completed_bytes.fetch_add(length, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}

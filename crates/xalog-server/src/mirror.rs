@@ -1,0 +1,84 @@
+//! A mirror's process, and the figures of a node's mirrors.
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use tonic::transport::{Certificate, Identity, server::TcpIncoming};
+use xalog_engine::Environment;
+use xalog_mirror::{Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
+
+use crate::{
+    metrics::{Metric, list_metrics},
+    prometheus::{MetricList, encode_collector},
+    server::{ServerError, bind_listener, configure_server},
+};
+
+/// Each holds a whole chunk of a file, or the largest usual batch.
+const WINDOW_SIZE: u32 = 16 << 20;
+
+pub struct MirrorOptions {
+    pub data_directory: PathBuf,
+    pub listen_address: SocketAddr,
+    pub metrics_address: Option<SocketAddr>,
+    pub tls: Option<(Identity, Certificate)>,
+}
+
+/// Serves until `shutdown` completes or a write fails. Calls `on_listening` with the gRPC address
+/// once the directory is open.
+pub async fn run_mirror(
+    options: MirrorOptions,
+    on_listening: impl FnOnce(SocketAddr),
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), ServerError> {
+    let server = configure_server(options.tls)?;
+    let mirror = Mirror::open(&Environment::from_os(), &options.data_directory).map_err(ServerError::Open)?;
+    let (listener, address) = bind_listener(options.listen_address)?;
+    if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
+        tracing::info!(%address, "serving /metrics and /health");
+        let router =
+            Router::new().route("/metrics", get(get_metrics)).route("/health", get(async || "mirror\n"));
+        tokio::spawn(axum::serve(listener, router.with_state(mirror.clone())).into_future());
+    }
+    let router = server
+        .initial_stream_window_size(WINDOW_SIZE)
+        .initial_connection_window_size(WINDOW_SIZE)
+        .add_service(create_service(mirror.connect()));
+    tokio::spawn(router.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))));
+    on_listening(address);
+    tokio::select! {
+        () = shutdown => Ok(()),
+        error = mirror.wait_for_failure() => Err(ServerError::MirrorFailed(error)),
+    }
+}
+
+async fn get_metrics(State(mirror): State<Arc<Mirror>>) -> impl IntoResponse {
+    let status =
+        tokio::task::spawn_blocking(move || mirror.get_status()).await.expect("the job does not panic");
+    encode_collector(MetricList(list_metrics! {
+        mirror_admitted = u8::from(status.is_admitted), "1 if this mirror is a member that has caught up";
+        mirror_last_record = status.tip.map_or(0, |tip| tip.sequence), "Sequence number of the last synced record";
+        mirror_epoch = status.promised_epoch >> 32, "Counter of the incarnation that this mirror follows";
+    }))
+}
+
+/// Empty for a store without mirrors.
+pub(crate) fn list_node_metrics(node: &MirroredNode) -> Vec<Metric> {
+    let mirrors = node.list_mirrors();
+    let counting_count = mirrors.iter().filter(|mirror| mirror.phase == MirrorPhase::Counting).count();
+    let progress = &node.progress;
+    let Some(max_lag) = mirrors
+        .iter()
+        .map(|mirror| mirror.lag_record_count)
+        .max()
+        .or((progress.get_total_bytes() > 0).then_some(0))
+    else {
+        return Vec::new();
+    };
+    list_metrics! {
+        mirrors = mirrors.len(), "Mirrors that the store has, or waits for at startup";
+        counting_mirrors = counting_count, "Mirrors that are connected and can confirm records";
+        failing_mirrors = mirrors.iter().filter(|mirror| mirror.last_error.is_some()).count(), "Mirrors that are unreachable or refuse checkpoints";
+        mirror_lag_records = max_lag, "Records that the slowest mirror has not confirmed";
+        catch_up_remaining_bytes = progress.get_total_bytes().saturating_sub(progress.get_completed_bytes()), "Bytes left of a snapshot that goes to or comes from a mirror";
+    }
+}

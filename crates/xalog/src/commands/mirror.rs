@@ -1,0 +1,251 @@
+//! Running a mirror, and changing a store's mirrors.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+use xalog_client::ClientOptions;
+use xalog_engine::Environment;
+use xalog_mirror::{
+    drop_mirrors_offline,
+    grpc::GrpcTransport,
+    promote_mirror,
+    protocol::{Link, MirrorPhase, MirrorSummary, Request, Transport},
+};
+use xalog_server::{MirrorOptions, run_mirror};
+
+use super::daemon::{DaemonArguments, parse_address};
+use crate::{
+    arguments::ConnectionArguments,
+    exit_status::ExitStatus,
+    output::{print_line, print_table},
+};
+
+/// For the network. Each write has a thread of its own.
+const THREAD_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Keeps the host's name, which the store records and a TLS certificate must match.
+pub fn parse_mirror_address(text: &str) -> Result<String, String> {
+    let address = text.trim();
+    ClientOptions::default()
+        .build_transport(address)
+        .map(|_| address.into())
+        .map_err(|_| "expected HOST:PORT".into())
+}
+
+/// Keep a synchronous copy of one node's log, until SIGTERM or SIGINT
+#[derive(Args)]
+pub struct Arguments {
+    /// A mirror's directory; a missing or empty one becomes a new mirror
+    #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// Address for gRPC; port 0 takes a free one
+    #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7430")]
+    #[arg(value_parser = parse_address)]
+    listen: SocketAddr,
+    #[command(flatten)]
+    daemon: DaemonArguments,
+}
+
+pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(THREAD_COUNT);
+    daemon.run(runtime, async |announce, shutdown| {
+        let (metrics_address, tls) = (daemon.metrics_listen, daemon.read_server_tls(listen)?);
+        let options = MirrorOptions { data_directory, listen_address: listen, metrics_address, tls };
+        Ok(run_mirror(options, announce, shutdown).await?)
+    })
+}
+
+fn describe_remaining(addresses: &[String]) -> String {
+    match addresses {
+        [] => "the store has no mirror now; `xalog serve --mirror` or `xalog add-mirror` adds one".into(),
+        _ => format!("`xalog serve` starts once it has heard from {}", addresses.join(" and ")),
+    }
+}
+
+/// Make a stopped mirror's directory the node's data directory, for `xalog serve`
+///
+/// The node that it replaces can acknowledge nothing more, unless a mirror that is dropped here
+/// comes back, or a new mirror starts at this one's address. Shut that node down first if you can.
+#[derive(Args)]
+pub struct PromoteArguments {
+    #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
+    data_directory: PathBuf,
+    /// Go on without this other mirror; records that only it confirmed are lost
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_mirror_address)]
+    drop_mirror: Vec<String>,
+}
+
+pub async fn run_promote(PromoteArguments { data_directory, drop_mirror }: PromoteArguments) -> Result<()> {
+    let (store_id, tip, remaining) = promote_mirror(&Environment::from_os(), &data_directory, &drop_mirror)?;
+    let (sequence, remaining) = (tip.sequence, describe_remaining(&remaining));
+    Ok(print_line(format_args!("promoted the mirror of store {store_id} at record {sequence}; {remaining}"))?)
+}
+
+struct NodeLink<'a>(Link, &'a ConnectionArguments);
+
+impl<'a> NodeLink<'a> {
+    fn connect(connection: &'a ConnectionArguments) -> Result<Self> {
+        let peer = GrpcTransport(connection.build_client_options()?).connect(&connection.endpoint)?;
+        Ok(Self(Link::new(peer, 0), connection))
+    }
+
+    async fn call(&self, request: Request) -> Result<Vec<MirrorSummary>> {
+        let ConnectionArguments { endpoint, timeout: limit, .. } = self.1;
+        let result = timeout(*limit, self.0.call_for_mirrors(request)).await;
+        let result = result.map_err(|_| {
+            ExitStatus::OutcomeUnknown.with_message(format!("{endpoint} did not answer within {limit:?}"))
+        })?;
+        result.with_context(|| format!("node {endpoint}"))
+    }
+
+    async fn find_mirror(&self, address: &str) -> Result<Option<MirrorSummary>> {
+        Ok(self.call(Request::ListMirrors).await?.into_iter().find(|mirror| mirror.address == address))
+    }
+}
+
+/// The replication service has no store ID of its own, so `--store-id` is checked beforehand.
+pub async fn check_store_id(connection: &ConnectionArguments) -> Result<()> {
+    if connection.store_id.is_some() {
+        connection.create_admin_client()?.get_status().await?;
+    }
+    Ok(())
+}
+
+fn format_phase(phase: MirrorPhase) -> &'static str {
+    match phase {
+        MirrorPhase::Awaited => "awaited",
+        MirrorPhase::Unreachable => "unreachable",
+        MirrorPhase::CatchingUp => "catching_up",
+        MirrorPhase::Counting => "counting",
+        MirrorPhase::Dropping => "dropping",
+    }
+}
+
+/// List a node's mirrors
+#[derive(Args)]
+pub struct ListArguments {
+    /// Print one JSON object for each mirror
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
+    check_store_id(&connection).await?;
+    let mut rows = Vec::new();
+    for mirror in NodeLink::connect(&connection)?.call(Request::ListMirrors).await? {
+        let MirrorSummary { address, phase, lag_record_count, last_error } = mirror;
+        let state = format_phase(phase);
+        if json {
+            print_line(
+                json!({ "address": address, "state": state, "lag_records": lag_record_count, "error": last_error }),
+            )?;
+        }
+        let error = last_error.unwrap_or_default().escape_debug().to_string();
+        rows.push([address, state.into(), lag_record_count.to_string(), error]);
+    }
+    match (json, rows.is_empty()) {
+        (true, _) => Ok(()),
+        (false, true) => Ok(print_line("no mirrors")?),
+        (false, false) => Ok(print_table(["MIRROR", "STATE", "LAG", "ERROR"], &rows)?),
+    }
+}
+
+/// Add a mirror to a running node, and wait until it counts
+///
+/// The node keeps serving while the mirror catches up, and remembers it from then on.
+#[derive(Args)]
+pub struct AddArguments {
+    /// Where `xalog mirror` listens, as the node reaches it
+    #[arg(value_name = "HOST:PORT", value_parser = parse_mirror_address)]
+    address: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_add(AddArguments { address, connection }: AddArguments) -> Result<()> {
+    check_store_id(&connection).await?;
+    let node = NodeLink::connect(&connection)?;
+    node.call(Request::AddMirror { address: address.clone() }).await?;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let mut last_success_time = Instant::now();
+    loop {
+        let mirrors = node.call(Request::ListMirrors).await?;
+        let mirror = mirrors.iter().find(|mirror| mirror.address == address);
+        let mirror = mirror
+            .with_context(|| format!("the node restarted or dropped {address} before it had caught up"))?;
+        if mirror.phase == MirrorPhase::Counting {
+            spinner.finish_and_clear();
+            return Ok(print_line(format_args!("mirror {address} has caught up and counts"))?);
+        }
+        // Every other mirror must record the new one first.
+        match mirrors.iter().find(|mirror| mirror.phase == MirrorPhase::Unreachable) {
+            Some(MirrorSummary { address: other, last_error, .. })
+                if last_success_time.elapsed() > connection.timeout =>
+            {
+                let reason = last_error.as_deref().unwrap_or_default();
+                let message = format!(
+                    "{address} cannot count yet, but the node keeps trying; mirror {other}: {reason}"
+                );
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+            Some(_) => {}
+            None => last_success_time = Instant::now(),
+        }
+        spinner.set_message(format!("catching up; {} records behind", mirror.lag_record_count));
+        spinner.tick();
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Go on without a mirror
+///
+/// Works on a running node, on one that waits for the mirror at startup, and with --data-directory
+/// on a stopped one. If the node's own disk was lost too, records that only this mirror confirmed
+/// are lost. Remove the mirror from `xalog serve --mirror` as well, and empty its directory.
+#[derive(Args)]
+pub struct DropArguments {
+    /// As `xalog mirrors` prints them
+    #[arg(value_name = "HOST:PORT", required = true, value_parser = parse_mirror_address)]
+    addresses: Vec<String>,
+    /// The directory of a stopped node, in place of --endpoint
+    #[arg(long, value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_drop(DropArguments { addresses, data_directory, connection }: DropArguments) -> Result<()> {
+    let dropped = addresses.join(" and ");
+    if let Some(directory) = data_directory {
+        let remaining = drop_mirrors_offline(&Environment::from_os(), &directory, &addresses)?;
+        let remaining =
+            remaining.map_or(String::new(), |remaining| format!("; {}", describe_remaining(&remaining)));
+        return Ok(print_line(format_args!("dropped {dropped}{remaining}"))?);
+    }
+    check_store_id(&connection).await?;
+    let node = NodeLink::connect(&connection)?;
+    for address in &addresses {
+        node.call(Request::DropMirror { address: address.clone() }).await?;
+    }
+    let deadline = Instant::now() + connection.timeout;
+    for address in &addresses {
+        while node.find_mirror(address).await?.is_some() {
+            if Instant::now() > deadline {
+                let message = format!(
+                    "{address} no longer counts, but stays listed until another mirror has caught up"
+                );
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(print_line(format_args!("dropped {dropped}"))?)
+}

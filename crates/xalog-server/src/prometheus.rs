@@ -68,7 +68,7 @@ fn encode_latencies(
     counts: &[u64],
     sum: Duration,
 ) -> fmt::Result {
-    let bounds = bounds_us.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+    let bounds = bounds_us.iter().map(|&bound| bound as f64 / 1e6).chain([f64::INFINITY]);
     let buckets: Vec<(f64, u64)> = bounds.zip(counts.iter().copied()).collect();
     encoder.encode_histogram::<NoLabelSet>(sum.as_secs_f64(), counts.iter().sum(), &buckets, None)
 }

@@ -121,6 +121,7 @@ async fn metrics_count_what_happened_and_match_the_documents() {
         ("xalog_lock_conflicts_total", 1.0),
         (r#"xalog_request_errors_total{code="LOCK_CONFLICT"}"#, 1.0),
         (r#"xalog_request_duration_seconds_count{call="Execute"}"#, 2.0),
+        (r#"xalog_request_duration_seconds_bucket{le="+Inf",call="Execute"}"#, 2.0),
     ] {
         assert_eq!(find_sample(&metrics, series), expected, "{series}");
     }

@@ -15,7 +15,7 @@ use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tonic::{Status, Streaming, transport::Endpoint};
+use tonic::{Code, Status, Streaming, transport::Endpoint};
 use xalog_proto::{
     ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexRequest, MultiplexResponse,
     Request, Response, resource_manager_client::ResourceManagerClient,
@@ -181,7 +181,13 @@ impl Connection {
             .max_decoding_message_size(usize::MAX)
             .multiplex(stream::once(future::ready(handshake)).chain(requests))
             .await
-            .map_err(convert_status)?
+            .map_err(|status| match status.code() {
+                // A TLS server closes a plaintext connection without a reason that HTTP/2 could carry.
+                Code::Unknown | Code::Internal | Code::Cancelled if self.options.tls.is_none() => {
+                    self.create_not_sent_error(&format!("{}; does it require TLS?", describe_status(&status)))
+                }
+                _ => convert_status(status),
+            })?
             .into_inner();
         match responses.message().await.map_err(convert_status)?.and_then(|message| message.response) {
             Some(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) })) => {

@@ -80,7 +80,7 @@ async fn only_clients_with_a_certificate_from_the_authority_are_served() {
         |arguments: &[&str]| node.run_command(&[arguments, &flags.each_ref().map(String::as_str)].concat());
     assert_eq!(run_command(&["get", "key"]).assert_success(), "value\n");
     run_command(&["status"]).assert_success();
-    node.run_command(&["get", "key"]).assert_failure(6, "unreachable");
+    node.run_command(&["get", "key"]).assert_failure(6, "does it require TLS?");
 }
 
 #[tokio::test]

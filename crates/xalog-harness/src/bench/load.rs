@@ -37,6 +37,7 @@ pub struct LoadOptions {
     pub coordinator_count: Option<usize>,
     /// Of each coordinator. A node serves one stream on one core.
     pub streams_per_node: usize,
+    pub tls: Option<xalog_client::TlsOptions>,
     /// Open loop: further bookings queue, and their latency keeps running. The default is the rate.
     pub max_in_flight: Option<usize>,
     /// Each coordinator keeps one transaction of its own prepared on the first node for the whole run.
@@ -53,6 +54,7 @@ impl LoadOptions {
             interval: Duration::from_secs(1),
             coordinator_count: None,
             streams_per_node: 1,
+            tls: None,
             max_in_flight: None,
             has_stalled_transaction: false,
         }

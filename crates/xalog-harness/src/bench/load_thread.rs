@@ -61,6 +61,7 @@ impl LoadThread {
             // A directory always has the same stores, but their ports may change between runs.
             let options = CoordinatorOptions {
                 repin_endpoints: true,
+                tls: self.options.tls.clone(),
                 streams_per_node: self.options.streams_per_node,
                 key_queues: Some(self.key_queues.clone()),
                 delivery_timeout: DELIVERY_TIMEOUT,

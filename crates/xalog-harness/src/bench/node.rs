@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use xalog_client::{Branch, Client, ClientError, ClientOptions, operation};
+use xalog_client::{Branch, Client, ClientError, ClientOptions, TlsOptions, operation};
 use xalog_proto::{
     ErrorCode, KeyValue, Operation, OperationResult, ReadRequest, ReleaseOutcomesRequest, Xid,
 };
@@ -92,7 +92,15 @@ pub struct NodeSession {
 
 impl NodeSession {
     pub async fn connect(endpoint: &str, timeout: Duration) -> Result<Self> {
-        let client = Client::new(endpoint, ClientOptions::default())?;
+        Self::connect_with_tls(endpoint, timeout, None).await
+    }
+
+    pub async fn connect_with_tls(
+        endpoint: &str,
+        timeout: Duration,
+        tls: Option<TlsOptions>,
+    ) -> Result<Self> {
+        let client = Client::new(endpoint, ClientOptions { tls, ..Default::default() })?;
         client.wait_until_ready(timeout).await?;
         Ok(Self { client, xids: XidSequence::default() })
     }

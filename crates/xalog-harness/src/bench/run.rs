@@ -73,8 +73,9 @@ impl Bench {
             node_count == endpoint_count,
             "node_count is {node_count}, but there are {endpoint_count} endpoints"
         );
-        let connections =
-            endpoints.iter().map(|endpoint| NodeSession::connect(endpoint, options.connect_timeout));
+        let connections = endpoints.iter().map(|endpoint| {
+            NodeSession::connect_with_tls(endpoint, options.connect_timeout, options.load.tls.clone())
+        });
         let sessions = try_join_all(connections).await?;
         let get_store_id =
             |session: &NodeSession| session.client.get_history_point().unwrap_or_default().store_id;

@@ -21,7 +21,10 @@ use xalog_harness::{
 };
 
 use super::local_nodes::{NodeArguments, create_temporary_directory, run_until_signal};
-use crate::{arguments::parse_duration, exit_status::ExitStatus};
+use crate::{
+    arguments::{TlsArguments, parse_duration},
+    exit_status::ExitStatus,
+};
 
 const REMOTE_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A local node's exit is noticed at once, so this only has to cover its recovery.
@@ -76,6 +79,8 @@ pub struct Arguments {
     group_size: Option<usize>,
     #[command(flatten)]
     node_arguments: NodeArguments,
+    #[command(flatten)]
+    tls: TlsArguments,
 }
 
 pub fn create_count_parser(max_count: u64) -> RangedU64ValueParser<usize> {
@@ -113,7 +118,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if let Some(cpu_list) = arguments.generator_cpus {
         cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")?;
     }
-    let options = arguments.build_bench_options(workload, directory, cluster.as_ref());
+    let mut options = arguments.build_bench_options(workload, directory, cluster.as_ref());
+    options.load.tls = arguments.tls.read_files()?;
     let report = run_bench(options, cluster)?;
     if arguments.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;

@@ -1,0 +1,36 @@
+# Flow control in the server
+
+## Problem
+
+A client may pipeline without limit, stop reading, or have thousands of requests waiting for one lock. The node's memory must stay bounded, other clients must not notice, and the decision that frees the lock must get through. On the fast path none of this may cost a thread hand-off: the transport spike measured 38 µs of server CPU for a streamed request at depth 1, against 0.5 µs at depth 256.
+
+## The stream drives itself
+
+The response stream of `Multiplex` reads requests and polls the engine inline. Finished replies wait in one queue, ordered by the log position that they need, with one waiter for its head. When the client stops reading, the transport stops polling the stream, so nothing more is read. In one profile at saturation, symbols of the server, tonic, hyper, h2, prost, bytes and Tokio had about 10% of the request threads' samples, and the kernel 28%.
+
+## Options rejected by counterexample, not built
+
+| Option | Counterexample |
+|---|---|
+| Keep waiting requests inside the stream too | A stalled stream is not polled. Its waiter is granted a lock and keeps it from everyone. So waiters are tasks. |
+| Stop reading when too many requests wait | The commit that frees them is the next request. So lock waiters have their own budget, beyond which a request runs with a lock timeout of 0. |
+| A small window of requests that may return values | The server cannot tell a lock wait from a cold read, so waiters for one key would delay reads of others. |
+| One pool for all streams | Stalled clients exhaust it. So a stream that holds nothing may always take one more reservation. |
+| Stop reading as soon as the engine throttles | Decisions queue behind one new branch. Throttled branches instead count towards a 4 MiB budget that pauses the stream. |
+
+## Responses whose size is unknown at admission
+
+2,000 reads of a 1 MiB value can all wait for one lock and all finish at once. A `Read` that finishes without room is discarded and run again when its client has caught up, which does the work twice but refuses nothing. An `Execute` cannot run again, so past twice the node's budget its response becomes `UNAVAILABLE`, whose meaning, "may have taken effect", every client already handles.
+
+The first version did this for `Multiplex` only. That missed unary calls, whose whole response HTTP/2 buffers as soon as the handler returns. Their reservation now travels inside the response's bytes, and is released when the transport frees them.
+
+Peak resident memory of the node in `crates/xalog/tests/flow_control.rs`:
+
+| Load, with a client that reads nothing | Without the bound | With it |
+|---|---|---|
+| 2,000 streamed reads of 1 MiB behind one lock | 2,331 MiB | Under the test's limit of 512 MiB |
+| 1,000 unary reads of 1 MiB | 1,181 MiB | Under the test's limit of 512 MiB |
+
+## Still open
+
+Unary requests that are being received are not bounded. Pausing some of a connection's request bodies can deadlock it, because their unread bytes fill the connection's window that the others need.

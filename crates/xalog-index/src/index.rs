@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
+    hint,
     path::Path,
     sync::{
         Arc,
@@ -12,7 +12,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use xalog_log::file_system::{FileSystem, ReadMode};
 
 use crate::{
@@ -25,6 +25,9 @@ use crate::{
     table::{Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
 };
+
+/// Some tens of microseconds.
+const MAX_SPIN_COUNT: usize = 1500;
 
 /// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,10 +140,24 @@ impl Index {
         })
     }
 
+    /// Spins for longer than `Mutex::lock`. A hold of a few microseconds, such as a page fault, would
+    /// otherwise park every thread that reaches the shard, and each wake-up costs far more.
+    #[inline]
+    fn lock_shard(&self, hash: u64) -> MutexGuard<'_, ActiveShard> {
+        let shard = &self.shards[get_shard_index(hash)];
+        for _ in 0..MAX_SPIN_COUNT {
+            if let Some(guard) = shard.try_lock() {
+                return guard;
+            }
+            hint::spin_loop();
+        }
+        shard.lock()
+    }
+
     /// The latest insert of a key wins, whatever its version. Performs no I/O.
     pub fn insert(&self, key: Key, entry: Entry) {
         let hash = hash_key(&key);
-        self.insert_into_shard(&mut self.shards[get_shard_index(hash)].lock(), &key, hash, entry);
+        self.insert_into_shard(&mut self.lock_shard(hash), &key, hash, entry);
     }
 
     fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
@@ -184,7 +201,7 @@ impl Index {
     ) -> Result<Option<Entry>, IndexError> {
         let hash = hash_key(key);
         // The shard comes first: an entry that has left it is in every later snapshot.
-        let mut shard = self.shards[get_shard_index(hash)].lock();
+        let mut shard = self.lock_shard(hash);
         if let Some(entry) = shard.row_cache.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
             return Ok(Some(entry));
         }
@@ -199,7 +216,7 @@ impl Index {
 
     /// Caches `entry`, which was current during `generation`, unless an insert may have replaced it.
     fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, generation: Generation) {
-        let mut shard = self.shards[get_shard_index(hash)].lock();
+        let mut shard = self.lock_shard(hash);
         if self.get_generation() != generation || shard.memtable.get(key, hash).is_some() {
             return;
         }
@@ -260,7 +277,7 @@ impl Index {
                 .search_snapshot(&snapshot, key, hash, since, ReadMode::Blocking)?
                 .or(is_complete.then_some(expected));
 
-            let mut shard = self.shards[get_shard_index(hash)].lock();
+            let mut shard = self.lock_shard(hash);
             if self.get_generation() == generation {
                 let is_equal = shard.memtable.get(key, hash).or(older_entry) == Some(expected);
                 if is_equal {
@@ -285,7 +302,7 @@ impl Index {
         let generation = self.get_generation().0;
         let memtable = FrozenMemtable {
             generation,
-            shards: shards.iter_mut().map(|shard| mem::take(&mut shard.memtable)).collect(),
+            shards: shards.iter_mut().map(|shard| shard.memtable.take_contents()).collect(),
         };
         self.update_snapshot(&mut catalog, |_, snapshot| {
             snapshot.frozen_memtables.insert(0, Arc::new(memtable))

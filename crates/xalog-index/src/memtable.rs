@@ -13,6 +13,7 @@ const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 /// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
 const CHUNK_BITS: u32 = 15;
 const MIN_CHUNK_SIZE: usize = 128;
+const MAX_EXPECTED_KEY_COUNT: usize = 14_000;
 /// A scan adds at most this many keys to a shard's sorted order and filters the other new ones, so
 /// that an occasional scan does not sort a whole shard while it holds the lock.
 const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
@@ -48,9 +49,17 @@ pub(crate) struct Shard {
     chunks: Vec<Vec<u8>>,
     chunk_bytes: usize,
     order: Mutex<SortedOrder>,
+    /// The capacity that the first insert allocates.
+    expected_key_count: usize,
 }
 
 impl Shard {
+    /// Returns the contents, and leaves an empty shard that can take as many keys without a resize.
+    pub fn take_contents(&mut self) -> Self {
+        let expected_key_count = self.buckets.len().min(MAX_EXPECTED_KEY_COUNT);
+        std::mem::replace(self, Self { expected_key_count, ..Self::default() })
+    }
+
     pub fn is_empty(&self) -> bool {
         self.chunks.is_empty()
     }
@@ -92,6 +101,9 @@ impl Shard {
             self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..][..Entry::FIXED_SIZE]
                 .copy_from_slice(&entry.encode_fixed());
             return;
+        }
+        if self.is_empty() {
+            self.buckets = HashTable::with_capacity(self.expected_key_count);
         }
         let record_size = HEADER_SIZE + key.len();
         if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_size) {

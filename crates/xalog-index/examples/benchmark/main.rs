@@ -54,7 +54,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1_000_000)]
     hot_key_count: u64,
     /// Each branch looks up and inserts its XID, two hot rows and a new row.
-    #[arg(long, default_value_t = 2_000_000)]
+    #[arg(long, default_value_t = 4_000_000)]
     branch_count: u64,
     /// Branches per second.
     #[arg(long, default_value_t = 300_000.0)]
@@ -169,6 +169,10 @@ impl Arguments {
             let mut latencies: [Histogram<u64>; 4] = std::array::from_fn(|_| Histogram::new(2).unwrap());
             let [hot_get, new_row_get, xid_get, insert] = &mut latencies;
             for branch in (thread_index..self.branch_count).step_by(THREAD_COUNT as usize) {
+                if branch / THREAD_COUNT == self.branch_count / THREAD_COUNT / 2 {
+                    // The first half warms the caches.
+                    [&mut *hot_get, new_row_get, xid_get, insert].into_iter().for_each(Histogram::reset);
+                }
                 let version = self.key_count + branch;
                 let xid = create_key(b"\x02coordinator/0001", self.order_number(branch));
                 assert_eq!(record_latency(xid_get, || subject.get(&xid)), None);

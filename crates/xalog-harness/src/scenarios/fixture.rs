@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    process::Command,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -27,7 +28,7 @@ use crate::{
     },
     cluster::{ClusterOptions, LocalCluster, LocalNode},
     power_loss::PowerLossVolume,
-    process::ProcessUsage,
+    process::{ProcessUsage, run_command},
     workload::{BranchMix, Workload},
 };
 
@@ -36,6 +37,7 @@ pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 pub const SATURATION: Pace = Pace::Concurrency(2048);
 /// The duration of a load that its observer ends.
 pub const UNLIMITED: Duration = Duration::MAX;
+const DATA_DIRECTORY: &str = "volume/node";
 /// Covers a rebuild of the index.
 const READY_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -72,7 +74,7 @@ pub fn build_mix(updates: usize, inserts: usize, deletes: usize) -> BranchMix {
 
 /// The fields drop in order: the node before its volume, and the volume before its directory.
 pub struct Fixture {
-    pub cluster: LocalCluster,
+    cluster: LocalCluster,
     volume: Option<PowerLossVolume>,
     directory: TempDir,
     /// Fields that do not describe the preloaded rows may change between loads.
@@ -87,14 +89,9 @@ pub struct Fixture {
 impl Fixture {
     pub async fn start(context: &ScenarioContext, workload: Workload, uses_volume: bool) -> Result<Self> {
         workload.validate()?;
-        let directory = TempDir::new_in(&context.cluster_options.log_directory)?;
-        // The image is sparse, so its size only has to be ample.
-        let volume_bytes = workload.keys_per_node * get_row_bytes(&workload) * 2 + (32 << 30);
-        let volume_directory = directory.path().join("volume");
-        let volume =
-            uses_volume.then(|| PowerLossVolume::create(&volume_directory, volume_bytes)).transpose()?;
+        let (volume, directory) = create_storage(context, &workload, uses_volume)?;
         let mut cluster = LocalCluster::start(&ClusterOptions {
-            data_directories: vec![volume_directory.join("node")],
+            data_directories: vec![directory.path().join(DATA_DIRECTORY)],
             log_directory: directory.path().to_owned(),
             ..context.cluster_options.clone()
         })?;
@@ -116,6 +113,21 @@ impl Fixture {
             next_stream_number: 0,
             load_time: start_time.elapsed(),
         })
+    }
+
+    /// Moves the store to the directory of `context`, and starts it with that context's arguments.
+    pub async fn move_store(&mut self, context: &ScenarioContext, uses_volume: bool) -> Result<()> {
+        self.stop_after_checkpoint().await?;
+        let (volume, directory) = create_storage(context, &self.workload, uses_volume)?;
+        let (node, data_directory) = (&mut self.cluster.nodes[0], directory.path().join(DATA_DIRECTORY));
+        run_command(Command::new("cp").arg("-a").arg(&node.data_directory).arg(&data_directory))?;
+        rustix::fs::syncfs(fs::File::open(&data_directory)?)?;
+        node.data_directory = data_directory;
+        node.log_path = directory.path().join("node.log");
+        node.serve_arguments = context.cluster_options.serve_arguments.clone();
+        self.volume = volume;
+        self.directory = directory;
+        self.start_node().await
     }
 
     pub fn get_node(&self) -> &LocalNode {
@@ -243,6 +255,22 @@ impl Fixture {
         self.stalled_branches = StalledBranches::new(&self.dataset);
         Ok(summary)
     }
+}
+
+fn create_storage(
+    context: &ScenarioContext,
+    workload: &Workload,
+    uses_volume: bool,
+) -> Result<(Option<PowerLossVolume>, TempDir)> {
+    let directory = TempDir::new_in(&context.cluster_options.log_directory)?;
+    let volume_directory = directory.path().join("volume");
+    fs::create_dir(&volume_directory)?;
+    // The image is sparse, so its size only has to be ample.
+    let volume_bytes = workload.keys_per_node * get_row_bytes(workload) * 2 + (32 << 30);
+    Ok((
+        uses_volume.then(|| PowerLossVolume::create(&volume_directory, volume_bytes)).transpose()?,
+        directory,
+    ))
 }
 
 async fn connect_session(cluster: &mut LocalCluster) -> Result<NodeSession> {

@@ -7,7 +7,7 @@ use xalog_client::AdminClient;
 
 use super::{
     figures::{Figures, compute_rate, convert_to_mib, convert_to_milliseconds},
-    fixture::{Fixture, SATURATION, ScenarioContext, UNLIMITED, build_mix, build_workload},
+    fixture::{Fixture, SATURATION, ScenarioContext, UNLIMITED, build_workload},
     store_files::DiskUsage,
 };
 use crate::{
@@ -30,7 +30,6 @@ const PEAK_SHARE: f64 = 0.97;
 const SMALL_SEGMENT_BYTES: u64 = 16 << 10;
 /// What is left of a small segment after framing and padding.
 pub const ROW_BYTES_PER_SMALL_SEGMENT: u64 = 10_000;
-/// Of the index, for each row of 424 bytes.
 const INDEX_BYTES_PER_ROW: u64 = 16;
 
 pub struct RestartOptions {
@@ -56,29 +55,27 @@ pub async fn measure_restart(context: &ScenarioContext, options: &RestartOptions
     report_restarts(context, Figures::new("restart"), fixture, options).await
 }
 
-/// Loads `options.data_bytes` into tiny segments and tables, then crashes a node with the usual sizes.
+/// Loads `options.data_bytes` into tiny segments and about `table_count` tiny index tables, then
+/// crashes a node whose new segments have the usual size.
 pub async fn measure_many_files(
     context: &ScenarioContext,
     options: &RestartOptions,
     table_count: u64,
 ) -> Result<()> {
-    let mut workload = build_workload(options.data_bytes, 400);
+    // Small values give the most index for the least log.
+    let workload = build_workload(options.data_bytes, 32);
+    let mut context = context.clone();
     let table_bytes = workload.keys_per_node * INDEX_BYTES_PER_ROW / table_count;
+    context.cluster_options.serve_arguments.push(format!("--index-table-size={table_bytes}"));
     // A larger record would extend its segment.
-    let mut small_context =
-        ScenarioContext { load_batch_bytes: SMALL_SEGMENT_BYTES as usize / 5, ..context.clone() };
-    let serve_arguments = &mut small_context.cluster_options.serve_arguments;
-    serve_arguments.extend([
-        format!("--segment-size={SMALL_SEGMENT_BYTES}"),
-        format!("--index-table-size={table_bytes}"),
-    ]);
-    // Updates would let the cleaner and compaction merge the small files.
-    workload.branch = build_mix(0, 3, 0);
-    let mut fixture = Fixture::start(&small_context, workload, options.is_power_loss).await?;
-    fixture.stop_after_checkpoint().await?;
-    fixture.cluster.nodes[0].serve_arguments = context.cluster_options.serve_arguments.clone();
-    fixture.start_node().await?;
-    report_restarts(context, Figures::new("many files"), fixture, options).await
+    let mut load_context =
+        ScenarioContext { load_batch_bytes: SMALL_SEGMENT_BYTES as usize / 8, ..context.clone() };
+    load_context.cluster_options.serve_arguments.push(format!("--segment-size={SMALL_SEGMENT_BYTES}"));
+    // Each new segment costs several syncs, which are free in memory.
+    load_context.cluster_options.log_directory = "/dev/shm".into();
+    let mut fixture = Fixture::start(&load_context, workload, false).await?;
+    fixture.move_store(&context, options.is_power_loss).await?;
+    report_restarts(&context, Figures::new("many files"), fixture, options).await
 }
 
 async fn report_restarts(

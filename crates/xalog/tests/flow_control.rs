@@ -190,3 +190,15 @@ async fn unread_responses_that_cannot_be_recomputed_are_discarded_past_a_bound()
     assert!((1..=BRANCH_COUNT - 200).contains(&discarded_count), "{discarded_count}");
     assert!(read_peak_memory_mib(&node) < 768, "{} MiB", read_peak_memory_mib(&node));
 }
+
+#[tokio::test]
+async fn a_pipelined_load_of_many_times_the_branch_memory_is_slowed_and_not_refused() {
+    let node = TestNode::start_with(&["--branch-memory", "32MiB"]);
+    let client = node.create_client();
+    let create_request = |index: usize| {
+        create_execute(&index.to_string(), vec![put(index.to_string(), vec![7; 1 << 20])], Completion::Commit)
+    };
+    for result in join_all((0..300).map(|index| client.execute(create_request(index)))).await {
+        result.unwrap();
+    }
+}

@@ -166,3 +166,61 @@ async fn both_reflection_versions_list_the_services() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_oversized_message_ends_its_stream_after_the_earlier_responses() {
+    let node = TestNode::start();
+    let mut stub = ResourceManagerClient::new(node.connect_channel().await);
+    let requests = [1, MAX_REQUEST_SIZE].map(|size| {
+        let execute = create_execute(&size.to_string(), vec![put("key", vec![0; size])], Completion::Prepare);
+        MultiplexRequest { request_id: size as u64, request: Some(Request::Execute(execute)) }
+    });
+    let mut responses = stub.multiplex(stream::iter(requests)).await.unwrap().into_inner();
+    assert_eq!(responses.message().await.unwrap().unwrap().request_id, 1);
+    let status = responses.message().await.unwrap_err();
+    assert!(status.message().contains(&MAX_REQUEST_SIZE.to_string()), "{status}");
+    assert_eq!(list_in_doubt(&node.create_client()).await, ["1"]);
+}
+
+#[tokio::test]
+async fn each_branch_state_answers_as_the_protocol_page_says() {
+    use ErrorCode::{AlreadyDecided, InvalidState, OutcomeReleased, UnknownXid};
+    let node = TestNode::start();
+    let client = node.create_client();
+    let expected_errors = [
+        ("unknown", [Some(UnknownXid), Some(UnknownXid), None]),
+        ("active", [None, Some(InvalidState), None]),
+        ("prepared", [None, None, None]),
+        ("committed", [Some(AlreadyDecided), None, Some(AlreadyDecided)]),
+        ("rolled-back", [Some(AlreadyDecided), Some(AlreadyDecided), None]),
+        ("read-only", [None, Some(AlreadyDecided), Some(AlreadyDecided)]),
+        ("released", [Some(OutcomeReleased); 3]),
+    ];
+    let request =
+        ReleaseOutcomesRequest { format_id: 1, start_id: b"released".into(), end_id: b"releasee".into() };
+    client.release_outcomes(request).await.unwrap();
+    for (state, errors) in expected_errors {
+        for (call, expected) in ["prepare", "commit", "rollback"].into_iter().zip(errors) {
+            let name = format!("{state}-{call}");
+            let mut branch = create_branch(&client, &name);
+            if !["unknown", "released"].contains(&state) {
+                branch
+                    .execute(vec![if state == "read-only" { get(&*name) } else { put(&*name, "") }])
+                    .await
+                    .unwrap();
+            }
+            match state {
+                "prepared" | "read-only" => _ = branch.prepare(Vec::new()).await.unwrap(),
+                "committed" => _ = branch.execute_and_commit(Vec::new()).await.unwrap(),
+                "rolled-back" => _ = branch.rollback().await.unwrap(),
+                _ => {}
+            }
+            let error = match call {
+                "prepare" => branch.prepare(Vec::new()).await.err(),
+                "commit" => branch.commit().await.err(),
+                _ => branch.rollback().await.err(),
+            };
+            assert_eq!(error.map(|error| error.get_code().unwrap()), expected, "{name}");
+        }
+    }
+}

@@ -15,7 +15,7 @@ use crate::{
     workload::{Action, Workload, choose_one},
 };
 
-async fn run_action(process: &Process<'_>, action: Action, random: &mut SmallRng) -> Result<()> {
+async fn run_action(process: &Process<'_>, action: Action, waits_for_sync: bool) -> Result<()> {
     match action {
         Action::Send { request, drop_after } => {
             let submission = process.submit_request(request);
@@ -24,7 +24,7 @@ async fn run_action(process: &Process<'_>, action: Action, random: &mut SmallRng
                 None => Some(submission.await?),
             };
             // A client that pipelines goes on before the reply is durable.
-            if let Some(reply) = reply.filter(|_| random.random_bool(0.6)) {
+            if let Some(reply) = reply.filter(|_| waits_for_sync) {
                 process.wait_until_durable(reply.durable_at).await?;
             }
         }
@@ -54,11 +54,12 @@ pub async fn run_clients(
     let (workload, remaining_count) = (&RefCell::new(workload), &Cell::new(action_count));
     let (client_count, waits_for_all) = (choose_one(&mut random, &[1, 2, 4, 8]), random.random());
     let sleep_probability = choose_one(&mut random, &[0.0, 0.1, 0.6]);
+    let wait_probability = choose_one(&mut random, &[0.0, 0.2, 0.6, 1.0]);
     let run_client = async |mut random: SmallRng| {
         while remaining_count.get() > 0 {
             remaining_count.set(remaining_count.get() - 1);
             let action = workload.borrow_mut().generate_action(&process.model.borrow());
-            run_action(process, action, &mut random).await?;
+            run_action(process, action, random.random_bool(wait_probability)).await?;
             if random.random_bool(sleep_probability) {
                 sleep(Duration::from_millis(random.random_range(1..30))).await;
             } else if random.random() {

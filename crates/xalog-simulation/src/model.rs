@@ -354,6 +354,23 @@ impl Model {
         Ok(())
     }
 
+    /// Obtaining `locks` reveals the decision of each branch that held a conflicting one while it was
+    /// prepared, at or before `step`, unless an earlier reply to the branch `owner_index` revealed it.
+    fn reveal_lock_releases(&mut self, locks: &[Lock], step: Step, owner_index: Option<usize>) {
+        let held_locks = owner_index.map_or(&[][..], |index| &self.branches[index].work.locks);
+        for (branch_index, branch) in self.branches.iter().enumerate() {
+            let is_prepared =
+                |(prepare_step, phase): &(Step, Phase)| *phase == Phase::Prepared && *prepare_step <= step;
+            if let Some(history_index) = branch.history.iter().position(is_prepared).map(|index| index + 1)
+                && (branch.acknowledged_index + 1..branch.history.len()).contains(&history_index)
+                && has_conflict(locks, &branch.work.locks)
+                && !has_conflict(held_locks, &branch.work.locks)
+            {
+                self.revealed_facts.push(Fact { branch_index, history_index });
+            }
+        }
+    }
+
     /// Fails if the branch must still hold its locks, which another request has just obtained.
     fn check_locks_released(&mut self, branch_index: usize) -> Result<()> {
         let branch = &self.branches[branch_index];

@@ -9,11 +9,13 @@ use xalog_engine::{EngineOptions, Failure, Limits, StoreError};
 use xalog_log::{
     LogError,
     simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind, SimulatedDisk},
+    simulated_scheduler::BLOCKING_JOB_POINT,
 };
 use xalog_proto::ErrorCode;
 
 use crate::{
     clients::run_clients,
+    process::Process,
     workload::choose_one,
     world::{Stop, World, has_file},
 };
@@ -44,11 +46,66 @@ impl FullDisk {
     }
 }
 
+/// The points at which a thread may stall. Most stalls are in the log's writer, so that much is
+/// unsynced while other work goes on.
+const WRITER_POINTS: [&str; 2] = ["log.before_write", "log.before_sync"];
+const OTHER_POINTS: [&str; 12] = [
+    "log.before_allocating_head",
+    "checkpoint.before_cut",
+    "checkpoint.after_cut",
+    "checkpoint.after_flush",
+    "checkpoint.after_publish",
+    "compaction.before_step",
+    "cleaner.before_lookups",
+    "cleaner.after_copy",
+    "cleaner.after_publish",
+    "cleaner.before_swap",
+    "cleaner.after_swap",
+    BLOCKING_JOB_POINT,
+];
+
+/// Tasks stall at one point for far longer than the scheduler's usual delays.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    point: &'static str,
+    skip_count: u64,
+    duration: Duration,
+    /// The process is killed before the stall ends.
+    is_final: bool,
+}
+
+impl Stall {
+    fn choose_randomly(random: &mut SmallRng) -> Self {
+        let is_in_writer = random.random();
+        Self {
+            point: choose_one(random, if is_in_writer { &WRITER_POINTS } else { &OTHER_POINTS }),
+            skip_count: random.random_range(0..if is_in_writer { 25 } else { 3 }),
+            duration: Duration::from_millis(choose_one(random, &[30, 300, 1_200])),
+            is_final: random.random_bool(if is_in_writer { 0.8 } else { 0.3 }),
+        }
+    }
+
+    /// Returns when the process is to be killed.
+    async fn run_stall(&self, process: &Process<'_>) {
+        let hold = process.scheduler.hold_point_after(self.point, self.skip_count);
+        while !hold.is_reached() {
+            sleep(Duration::from_millis(20)).await;
+        }
+        process.coverage.borrow_mut().add_count("stall at", self.point, 1);
+        sleep(self.duration).await;
+        if !self.is_final {
+            drop(hold);
+            pending().await
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     pub action_count: usize,
     pub fault: Option<Fault>,
     pub full_disk: Option<FullDisk>,
+    pub stall: Option<Stall>,
     /// Limits on memory and on prepared branches that the workload reaches.
     pub has_low_limits: bool,
     /// Ends by deciding every branch, after which no lock or memory may be held.
@@ -81,6 +138,7 @@ impl Plan {
                     .then(|| Duration::from_millis(random.random_range(0..100))),
                 duration: Duration::from_millis(choose_one(random, &[50, 500, 5_000])),
             }),
+            stall: random.random_bool(0.4).then(|| Stall::choose_randomly(random)),
             has_low_limits: random.random_bool(0.08),
             drains_branches: random.random_bool(0.1),
             closes_engine: random.random_bool(0.08),
@@ -135,6 +193,12 @@ impl World {
                 }
                 pending().await
             };
+            let stall = async {
+                match plan.stall {
+                    Some(stall) => stall.run_stall(process).await,
+                    None => pending().await,
+                }
+            };
             let work = async {
                 if reads_rows {
                     process.check_rows(workload).await?;
@@ -148,7 +212,7 @@ impl World {
                 }
                 Ok(())
             };
-            tokio::select! { biased; result = vary_capacity => result, result = work => result }
+            tokio::select! { biased; result = vary_capacity => result, () = stall => Ok(()), result = work => result }
         })?;
         disk.set_capacity(UNLIMITED_CAPACITY);
         self.model.tolerated_codes.clear();

@@ -3,6 +3,7 @@
 use std::{cell::RefCell, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, timeout};
 use xalog_engine::{Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, RecoveryProgress, create_store};
@@ -233,14 +234,16 @@ impl World {
                 Err(Stop::Failed(failure.context("the engine stopped, but reports no failure")?))
             }
             Err(error) => {
-                let failure = timeout(Duration::ZERO, process.engine.wait_for_failure()).await.ok();
-                return Err(error.context(format!("engine failure: {failure:?}")));
+                return Err(match process.engine.wait_for_failure().now_or_never() {
+                    Some(failure) => error.context(format!("the engine has failed with \"{failure}\"")),
+                    None => error,
+                });
             }
             Ok(value) => Ok(value),
         };
-        let result = match timeout(Duration::ZERO, process.engine.wait_for_failure()).await {
+        let result = match process.engine.wait_for_failure().now_or_never() {
             // As the server does. The next start rebuilds the index.
-            Ok(failure @ Failure::IndexDamaged(_)) if self.disk.get_crash_count() == crash_count => {
+            Some(failure @ Failure::IndexDamaged(_)) if self.disk.get_crash_count() == crash_count => {
                 process.engine.close().await;
                 Err(Stop::Failed(failure))
             }

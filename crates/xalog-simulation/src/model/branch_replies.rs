@@ -123,15 +123,13 @@ impl Model {
         response: &ExecuteResponse,
     ) -> Result<()> {
         self.check_token(index, &request.branch_token)?;
-        let operations = request.operations.iter().zip(&response.results);
-        let locks: Vec<Lock> = operations
-            .map(|(operation, result)| Lock::from_operation(operation, result.resume_key.as_ref()))
-            .collect();
+        let locks = Lock::from_results(&request.operations, &response.results);
         for other_index in self.list_branches(Phase::holds_locks) {
             if other_index != index && has_conflict(&locks, &self.branches[other_index].work.locks) {
                 self.check_locks_released(other_index)?;
             }
         }
+        self.reveal_lock_releases(&locks, self.step, Some(index));
 
         let branch = &mut self.branches[index];
         let mut evaluation = Evaluation::new(&self.rows, self.step, std::mem::take(&mut branch.work.writes));

@@ -1,6 +1,6 @@
 //! Which locks an operation needs, and which locks conflict.
 
-use xalog_proto::{Operation, operation::Kind};
+use xalog_proto::{Operation, OperationResult, operation::Kind};
 
 /// The keys in `[start_key, end_key)`. An empty `end_key` means no upper bound.
 #[derive(Clone, Debug)]
@@ -25,6 +25,11 @@ impl Lock {
             }
         };
         Self { start_key: key.clone(), end_key: [key.as_slice(), &[0]].concat(), is_exclusive }
+    }
+
+    pub fn from_results(operations: &[Operation], results: &[OperationResult]) -> Vec<Self> {
+        let pairs = operations.iter().zip(results);
+        pairs.map(|(operation, result)| Self::from_operation(operation, result.resume_key.as_ref())).collect()
     }
 
     fn ends_after(&self, key: &[u8]) -> bool {

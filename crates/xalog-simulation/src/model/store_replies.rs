@@ -89,14 +89,15 @@ impl Model {
             }
         }
         self.revealed_facts.extend(result?);
+        let locks = Lock::from_results(&request.operations, &response.results);
+        self.reveal_lock_releases(&locks, call.start_step, None);
         for &(blocker_index, operation_index) in &call.blockers {
             let resume_key = response.results[operation_index].resume_key.as_ref();
-            let lock = Lock::from_operation(&request.operations[operation_index], resume_key);
             // A limited scan may have ended before the locks that its blocker held at the start.
             let blocker = &self.branches[blocker_index];
             let is_unchanged =
                 blocker.list_phases_since(call.start_step).all(|(_, phase)| phase == Phase::Prepared);
-            if resume_key.is_none() || (is_unchanged && has_conflict(&[lock], &blocker.work.locks)) {
+            if resume_key.is_none() || (is_unchanged && has_conflict(&locks, &blocker.work.locks)) {
                 self.check_locks_released(blocker_index)?;
             }
         }

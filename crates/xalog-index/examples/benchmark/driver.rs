@@ -16,7 +16,7 @@ const COMPACTION_THREAD_COUNT: usize = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct Driver<'a> {
-    subject: &'a dyn Subject,
+    subject: &'a Subject,
     /// Inserts since the last checkpoint began.
     pending_insert_count: AtomicU64,
     checkpoint_count: AtomicU64,
@@ -72,7 +72,7 @@ impl Driver<'_> {
 }
 
 pub fn run_workers<T: Send>(
-    subject: &dyn Subject,
+    subject: &Subject,
     thread_count: u64,
     work: impl Fn(&Driver, u64) -> T + Sync,
 ) -> Report<T> {

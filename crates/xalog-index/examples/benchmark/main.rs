@@ -1,7 +1,7 @@
 //! Times the index under a node's traffic, and checks every answer. `docs/index.md` has results.
 
 mod driver;
-mod lsm_tree_subject;
+
 mod process;
 mod subject;
 
@@ -14,39 +14,28 @@ use std::{
     time::{Duration, Instant},
 };
 
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use hdrhistogram::Histogram;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{Entry, IndexOptions, Value};
 
 use crate::{
     driver::{measure_log_syncs, run_workers},
-    lsm_tree_subject::LsmTree,
     process::{evict_files, get_io_counter, get_memory_mib},
-    subject::{RELEASE_TIME, Subject, XalogIndex},
+    subject::{RELEASE_TIME, Subject},
 };
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const OUTCOME_SPACE: u8 = 2;
 const THREAD_COUNT: u64 = 8;
 const BATCH_SIZE: u64 = 64;
 const INSERTS_PER_BRANCH: u64 = 4;
 /// Outcomes are released this many branches later.
 const RELEASE_LAG: u64 = 100_000;
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Implementation {
-    Xalog,
-    LsmTree,
-    LsmTreePinned,
-}
-
 #[derive(Parser)]
 struct Arguments {
-    #[arg(long, value_enum, default_value = "xalog")]
-    implementation: Implementation,
     /// Rows to load first.
     #[arg(long, default_value_t = 15_000_000)]
     key_count: u64,
@@ -111,18 +100,14 @@ fn print_latencies(name: &str, histogram: &Histogram<u64>) {
 }
 
 impl Arguments {
-    fn open_subject(&self, directory: &Path) -> Box<dyn Subject> {
+    fn open_subject(&self, directory: &Path) -> Subject {
         let options = IndexOptions {
             table_size: self.table_size,
             row_cache_percent: self.row_cache_percent,
             sync_interval: self.sync_interval,
             ..IndexOptions::default()
         };
-        match self.implementation {
-            Implementation::Xalog => Box::new(XalogIndex::open(directory, options)),
-            Implementation::LsmTree => Box::new(LsmTree::open(directory, options, false)),
-            Implementation::LsmTreePinned => Box::new(LsmTree::open(directory, options, true)),
-        }
+        Subject::open(directory, options)
     }
 
     fn order_number(&self, number: u64) -> u64 {
@@ -142,7 +127,7 @@ impl Arguments {
         hot_index * (self.key_count / self.hot_key_count)
     }
 
-    fn load_rows(&self, subject: &dyn Subject) {
+    fn load_rows(&self, subject: &Subject) {
         let report = run_workers(subject, 1, |driver, _| {
             for row in 0..self.key_count {
                 subject.insert(&self.get_row_key(row), create_location(row));
@@ -159,7 +144,7 @@ impl Arguments {
     }
 
     /// Returns the versions of the hot rows. Thread `t` owns those whose index is `t` modulo `THREAD_COUNT`.
-    fn run_branches(&self, subject: &dyn Subject) -> Vec<Vec<u64>> {
+    fn run_branches(&self, subject: &Subject) -> Vec<Vec<u64>> {
         let (start, previous_written_bytes) = (Instant::now(), get_io_counter("wchar:"));
         let report = run_workers(subject, THREAD_COUNT, |driver, thread_index| {
             let mut random = SmallRng::seed_from_u64(thread_index);
@@ -218,7 +203,7 @@ impl Arguments {
         report.results.into_iter().map(|(versions, _)| versions).collect()
     }
 
-    fn time_cached_reads(&self, subject: &dyn Subject, versions: &[Vec<u64>]) {
+    fn time_cached_reads(&self, subject: &Subject, versions: &[Vec<u64>]) {
         let get_hot_key = |number: u64| {
             let index = scatter(number) % (self.hot_key_count / THREAD_COUNT * THREAD_COUNT);
             let version = versions[(index % THREAD_COUNT) as usize][(index / THREAD_COUNT) as usize];
@@ -245,7 +230,7 @@ impl Arguments {
         );
     }
 
-    fn time_queue(&self, subject: &dyn Subject) {
+    fn time_queue(&self, subject: &Subject) {
         let get_key = |number: u64| create_key(b"\0queue/shipments/", number);
         let tombstone = Entry { version: 0, value: Value::Tombstone };
         subject.insert(&get_key(0), create_location(0));
@@ -299,11 +284,11 @@ fn main() {
     }
     let directory = tempfile::tempdir().unwrap();
     let subject = arguments.open_subject(directory.path());
-    arguments.load_rows(&*subject);
-    let (versions, sync_latencies) = measure_log_syncs(|| arguments.run_branches(&*subject));
+    arguments.load_rows(&subject);
+    let (versions, sync_latencies) = measure_log_syncs(|| arguments.run_branches(&subject));
     print_latencies("log sync", &sync_latencies);
-    arguments.time_cached_reads(&*subject, &versions);
-    arguments.time_queue(&*subject);
+    arguments.time_cached_reads(&subject, &versions);
+    arguments.time_queue(&subject);
     subject.write_checkpoint();
     drop(subject);
     println!("peak memory: {:.0} MiB", get_memory_mib("VmHWM:"));

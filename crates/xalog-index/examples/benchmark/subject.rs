@@ -15,48 +15,37 @@ use xalog_log::file_system::{OsFileSystem, ReadMode};
 /// Outcomes with an earlier time are obsolete.
 pub static RELEASE_TIME: AtomicU32 = AtomicU32::new(0);
 
-pub fn is_obsolete(_key: &[u8], entry: &Entry) -> bool {
+fn is_obsolete(_key: &[u8], entry: &Entry) -> bool {
     matches!(entry.value, Value::Outcome { time, .. } if time < RELEASE_TIME.load(Ordering::Relaxed))
 }
 
-pub trait Subject: Sync {
-    fn insert(&self, key: &[u8], entry: Entry);
-    fn get(&self, key: &[u8]) -> Option<Entry>;
-    fn count_range(&self, start: &[u8], end: &[u8], limit: usize) -> usize;
-    /// Makes every earlier insert survive a restart.
-    fn write_checkpoint(&self);
-    fn compact(&self) -> bool;
-    fn is_compaction_behind(&self) -> bool;
-}
-
-pub struct XalogIndex {
+pub struct Subject {
     index: Index,
     state_path: PathBuf,
 }
 
-impl XalogIndex {
+impl Subject {
     pub fn open(directory: &Path, options: IndexOptions) -> Self {
         let state_path = directory.join("checkpoint");
         let state =
             fs::read(&state_path).map(|bytes| postcard::from_bytes(&bytes).unwrap()).unwrap_or_default();
         Self { index: Index::open(Arc::new(OsFileSystem), directory, options, state).unwrap(), state_path }
     }
-}
 
-impl Subject for XalogIndex {
-    fn insert(&self, key: &[u8], entry: Entry) {
+    pub fn insert(&self, key: &[u8], entry: Entry) {
         self.index.insert(key.into(), entry);
     }
 
-    fn get(&self, key: &[u8]) -> Option<Entry> {
+    pub fn get(&self, key: &[u8]) -> Option<Entry> {
         self.index.get(key, ReadMode::Blocking).unwrap()
     }
 
-    fn count_range(&self, start: &[u8], end: &[u8], limit: usize) -> usize {
+    pub fn count_range(&self, start: &[u8], end: &[u8], limit: usize) -> usize {
         self.index.scan(start, end, limit, ReadMode::Blocking).unwrap().entries.len()
     }
 
-    fn write_checkpoint(&self) {
+    /// Makes every earlier insert survive a restart.
+    pub fn write_checkpoint(&self) {
         self.index.freeze();
         self.index.flush(&is_obsolete).unwrap();
         let pin = self.index.pin_state();
@@ -65,11 +54,11 @@ impl Subject for XalogIndex {
         self.index.delete_obsolete_tables().unwrap();
     }
 
-    fn compact(&self) -> bool {
+    pub fn compact(&self) -> bool {
         self.index.compact(&is_obsolete).unwrap()
     }
 
-    fn is_compaction_behind(&self) -> bool {
+    pub fn is_compaction_behind(&self) -> bool {
         self.index.is_compaction_behind()
     }
 }

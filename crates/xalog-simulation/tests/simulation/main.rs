@@ -5,3 +5,4 @@ mod races;
 mod rebuild;
 mod schedules;
 mod script;
+mod threads;

@@ -1,6 +1,6 @@
 //! Reads everything that a node holds, so that the history has it.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_client::{Client, ClientOptions, operation::scan};
 use xalog_proto::{GetBranchRequest, ReadRequest, Xid};
@@ -18,10 +18,16 @@ pub async fn read_node_contents(endpoint: &str, xids: &[Xid]) -> Result<usize> {
 
     let mut next_key = Some(Vec::new());
     while let Some(start_key) = next_key.take() {
-        let request =
-            ReadRequest { operations: vec![scan(start_key, "", SCAN_PAGE_ROWS)], lock_timeout_ms: None };
+        let request = ReadRequest {
+            operations: vec![scan(start_key.clone(), "", SCAN_PAGE_ROWS)],
+            lock_timeout_ms: None,
+        };
         for page in send_until_answered(|| client.read(request.clone())).await??.results {
             item_count += page.rows.len();
+            ensure!(
+                page.resume_key.as_ref().is_none_or(|key| *key > start_key),
+                "a scan's resume_key does not advance"
+            );
             next_key = page.resume_key;
         }
     }

@@ -16,7 +16,10 @@ use anyhow::{Context, Result, ensure};
 use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::coordinator_load::{CLIENTS_PER_COORDINATOR, CoordinatorLoad};
+use super::{
+    coordinator_load::{CLIENTS_PER_COORDINATOR, CoordinatorLoad},
+    wait_for_exit,
+};
 use crate::{
     history::{Event, Recorder},
     process::spawn_dependent_child,
@@ -77,8 +80,8 @@ impl CoordinatorProcess {
     /// Ends the load and waits until the coordinator has resolved all of its branches.
     pub fn finish(&mut self) -> Result<()> {
         let (child, _) = self.running.as_mut().context("the coordinator is down")?;
-        // `wait` closes the child's standard input first.
-        let status = child.wait()?;
+        drop(child.stdin.take());
+        let status = wait_for_exit(|| Ok(child.try_wait()?))?;
         ensure!(status.success(), "a coordinator exited with {status}; see {:?}", self.log_path);
         self.kill()
     }

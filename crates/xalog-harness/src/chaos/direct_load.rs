@@ -114,7 +114,7 @@ impl DirectClient {
             if let Some(branch) = page.branches.choose(&mut self.generator.random) {
                 drop(self.client.get_branch(GetBranchRequest { xid: branch.xid.clone() }));
             }
-            if page.next_page_token.is_empty() {
+            if page.next_page_token.is_empty() || self.shutdown.is_cancelled() {
                 return Ok(());
             }
             request.page_token = page.next_page_token;

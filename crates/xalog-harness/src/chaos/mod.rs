@@ -11,7 +11,14 @@ mod proxy;
 mod run;
 mod system;
 
-use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::PathBuf,
+    process::ExitStatus,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
@@ -29,6 +36,22 @@ pub const HISTORY_FILE_NAME: &str = "history";
 
 /// A node or a branch that is unavailable for this long fails the run.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(90);
+
+/// Polls a process that has been asked to end, so that one that hangs fails the run instead of blocking it.
+fn wait_for_exit(mut poll_exit: impl FnMut() -> Result<Option<ExitStatus>>) -> Result<ExitStatus> {
+    let start_time = Instant::now();
+    loop {
+        if let Some(status) = poll_exit()? {
+            return Ok(status);
+        }
+        ensure!(
+            start_time.elapsed() < 2 * RESOLUTION_TIMEOUT,
+            "a process did not exit in {:?}",
+            2 * RESOLUTION_TIMEOUT
+        );
+        thread::sleep(Duration::from_millis(2));
+    }
+}
 
 pub enum Nodes {
     Local {

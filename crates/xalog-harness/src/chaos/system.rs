@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use super::{
     ChaosOptions, FaultKind, Nodes, coordinator_load::CoordinatorLoad,
-    coordinator_process::CoordinatorProcess, proxy::Proxy,
+    coordinator_process::CoordinatorProcess, proxy::Proxy, wait_for_exit,
 };
 use crate::{
     cluster::{ClusterOptions, LocalCluster, LocalNode},
@@ -139,7 +139,8 @@ impl Node {
         self.process.check_process()?;
         match crash {
             Crash::Terminate => {
-                let status = self.process.stop()?;
+                self.process.send_signal(Signal::TERM)?;
+                let status = wait_for_exit(|| self.process.poll_exit())?;
                 ensure!(
                     status.success(),
                     "SIGTERM ended node {} with {status}:\n{}",

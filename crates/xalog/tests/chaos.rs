@@ -1,0 +1,81 @@
+//! `xalog chaos` and `xalog storm` on real processes.
+
+use std::{
+    fs,
+    process::{Command, Output},
+};
+
+use serde_json::Value;
+
+fn run_xalog(arguments: &str, directory: &tempfile::TempDir) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_xalog"));
+    command.args(arguments.split(' ')).current_dir(directory).output().unwrap()
+}
+
+#[track_caller]
+fn parse_report(output: Output) -> Value {
+    let (report, messages) =
+        (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{report}\n{messages}");
+    serde_json::from_str(&report).unwrap()
+}
+
+fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = format!("chaos --seed 1 --nodes 3 --rate 400 --directory run --json {fault_arguments}");
+    let report = parse_report(run_xalog(&arguments, &directory));
+    assert_eq!(report["fault_counts"].as_object().unwrap().len(), expected_kind_count);
+    for name in [
+        "transactions committed on several nodes",
+        "branches in doubt across a restart",
+        "in-doubt branches required in a listing",
+        "lock conflicts checked against their holder",
+        "decisions repeated",
+        "contradictory decisions refused",
+        "dependencies between transactions",
+    ] {
+        assert!(report["coverage"][name].as_u64() > Some(0), "the run has no {name}");
+    }
+
+    let offline_report = parse_report(run_xalog("chaos --check run/history --json", &directory));
+    assert_eq!(offline_report["coverage"], report["coverage"]);
+
+    let history = fs::read(directory.path().join("run/history")).unwrap();
+    fs::write(directory.path().join("truncated"), &history[..history.len() / 2]).unwrap();
+    assert!(!run_xalog("chaos --check truncated", &directory).status.success());
+}
+
+#[test]
+fn promises_hold_under_process_and_network_faults() {
+    check_chaos_run("--fault-count 22", 11);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn promises_hold_under_power_loss() {
+    check_chaos_run("--fault-count 24 --faults power-loss,recovery-crash,coordinator-power-loss", 3);
+}
+
+#[test]
+fn fault_that_cannot_be_injected_is_refused() {
+    let output = run_xalog("chaos --endpoints 127.0.0.1:0 --faults kill", &tempfile::tempdir().unwrap());
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the fault kill cannot be injected"));
+}
+
+#[test]
+fn storm_with_a_second_crash_loses_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = include_str!("../../../workloads/fleet.toml")
+        .replace("node_count = 40", "node_count = 4")
+        .replace("keys_per_node = 250000", "keys_per_node = 2000")
+        .replace("{ min = 2, max = 4 }", "{ min = 2, max = 2 }");
+    fs::write(directory.path().join("small.toml"), workload).unwrap();
+    let arguments = "storm --workload small.toml --crash kill --second-crash --rate 200 --duration 1s --json";
+    let report = parse_report(run_xalog(arguments, &directory));
+    assert_eq!(report["in_doubt_count"], 10_000);
+    assert_eq!(report["duplicate_count"], 10_000);
+    assert!(report["in_doubt_count_after_second_crash"].as_u64().unwrap() < 10_000);
+    assert!(report["refused_contradiction_count"].as_u64() > Some(0));
+    assert!(report["normal"]["bookings_per_second"].as_u64() > Some(0));
+}

@@ -180,7 +180,7 @@ impl Index {
     /// Like [`Self::get`], for a key that is unlikely to be read again: it bypasses the row cache.
     pub fn peek(&self, key: &[u8], mode: ReadMode) -> Result<Option<Entry>, IndexError> {
         let hash = hash_key(key);
-        let entry = self.shards[get_shard_index(hash)].lock().memtable.get(key, hash);
+        let entry = self.lock_shard(hash).memtable.get(key, hash);
         if entry.is_some() {
             return Ok(entry);
         }

@@ -65,7 +65,8 @@ impl Default for IndexOptions {
             cache_size: 256 << 20,
             row_cache_percent: 40,
             table_size: 64 << 20,
-            block_size: 2048,
+            // With its last record and its trailer, a block then fits an allocator's 2 KiB size class.
+            block_size: 1950,
             sync_interval: 2 << 20,
             max_open_files: 256,
         }

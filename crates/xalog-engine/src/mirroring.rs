@@ -63,6 +63,11 @@ pub(crate) fn needs_fence(request: &Request) -> bool {
 }
 
 impl Node {
+    /// The cleaner starts before the replicator is set.
+    pub(crate) fn may_have_mirrors(&self) -> bool {
+        self.options.incarnation.is_some() || self.log.get_replicator().is_some()
+    }
+
     /// Makes `reply` wait for a batch that is sent after its request arrived, when `sent_sequence`
     /// was the last record sent. A mirror confirms that batch only if no other node has taken over.
     pub(crate) fn fence_reply(&self, reply: &mut Reply, sent_sequence: u64) {

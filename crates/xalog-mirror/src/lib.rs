@@ -12,6 +12,7 @@ mod operator;
 pub mod protocol;
 mod repair;
 mod replica;
+mod scrub;
 mod session;
 mod snapshot;
 mod staging;

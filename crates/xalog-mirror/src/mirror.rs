@@ -12,6 +12,7 @@ use crate::{
     error::{MirrorError, Result, fail},
     protocol::{Call, LocalPeer, Peer, ReplicaStatus, Reply, Request, Response},
     replica::Replica,
+    scrub::{list_full_segments, scrub_segments},
     state::{ReplicaState, Role},
 };
 
@@ -38,9 +39,26 @@ impl Mirror {
         LocalPeer::create(&self.replica.files.environment, move |call| mirror.handle(call))
     }
 
-    /// Returns after a failed write or sync, which is never retried. The process must exit.
-    pub async fn wait_for_failure(&self) -> MirrorError {
-        self.failure.wait().await.clone()
+    /// Looks for damage in the background. Returns after a failed write or sync, which is never
+    /// retried: the process must exit.
+    pub async fn run_until_failure(&self) -> MirrorError {
+        let environment = &self.replica.files.environment;
+        let list_segments = || {
+            let replica = self.replica.clone();
+            let job = move || {
+                replica.require_log().ok().map(|(directory, tip)| list_full_segments(&directory, tip))
+            };
+            async { environment.run_blocking(job).await.flatten().unwrap_or_default() }
+        };
+        let check_segment = |segment| {
+            let replica = self.replica.clone();
+            environment.run_blocking(move || replica.check_segment(segment))
+        };
+        tokio::select! {
+            biased;
+            failure = self.failure.wait() => failure.clone(),
+            () = scrub_segments(list_segments, check_segment) => unreachable!("scrubbing never ends"),
+        }
     }
 
     /// Blocks while an append or an installation runs.

@@ -18,7 +18,7 @@ use xalog_log::{LogTip, Replicator, SegmentId};
 use crate::{
     error::{Result, fail},
     node::{MirroredNode, OpenStore},
-    protocol::{Link, MirrorPhase, MirrorSummary, Request},
+    protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
     startup::Statuses,
     state::{Member, Membership, MembershipVersion, ReplicaState},
 };
@@ -35,9 +35,9 @@ pub struct MirrorState {
     pub is_ready: bool,
     /// The node's tip when the operator dropped it.
     pub dropped_at: Option<LogTip>,
-    /// The first membership that lists it, if this incarnation added it while serving.
+    /// The first membership that lists it, if this incarnation added it.
     added_version: MembershipVersion,
-    /// The latest membership that it has stored. The default until this incarnation has fenced it.
+    /// The latest membership that it has stored.
     pub stored_version: MembershipVersion,
     pub is_admitted: bool,
     /// The furthest that it has ever confirmed. A mirror that reports less has lost data.
@@ -159,13 +159,19 @@ impl MirrorSet {
     ) -> Arc<Self> {
         let (engine, membership) = (store.engine.clone(), stored.membership.clone());
         let tip = engine.get_log().get_tip();
+        let is_known_to_all = |status: &ReplicaStatus| status.membership.contains_id(status.id);
         let describe_member = |Member { address, id }: &Member| {
             let status = statuses.get(address);
             let mirror = MirrorState {
                 id: *id,
                 is_ready: true,
                 dropped_at: status.is_none().then_some(tip),
-                stored_version: membership.version,
+                added_version: if status.is_some_and(is_known_to_all) {
+                    Default::default()
+                } else {
+                    membership.version
+                },
+                stored_version: status.map_or(membership.version, |status| status.membership.version),
                 is_admitted: status.is_some_and(|status| status.is_admitted),
                 highest_tip: status.and_then(|status| status.tip),
                 ..MirrorState::default()
@@ -185,6 +191,7 @@ impl MirrorSet {
         let set = Arc::new(Self { node: node.clone(), store: store.clone(), engine, state });
         set.spawn_task(set.clone().maintain_membership(stored));
         set.spawn_task(set.clone().serve_repairs(repair_receiver));
+        set.spawn_task(set.clone().scrub_log());
         statuses.keys().for_each(|address| set.spawn_task(set.clone().run_sessions(address.clone())));
         set
     }
@@ -274,8 +281,6 @@ impl MirrorSet {
 
     /// Makes each change of the membership durable here, and only then effective.
     async fn maintain_membership(self: Arc<Self>, mut stored: ReplicaState) {
-        stored.membership.members.sort_by(|left, right| left.address.cmp(&right.address));
-        stored.dropped_addresses.sort();
         loop {
             let is_outdated = |state: &SetState| {
                 let (members, dropped_addresses) = state.plan_membership();

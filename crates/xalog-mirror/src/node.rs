@@ -220,7 +220,8 @@ impl MirroredNode {
         if let Some(replicator) = log.get_replicator() {
             tokio::select! {
                 biased;
-                error = log.wait_for_failure() => return Err(error.into()),
+                // The caller learns of it from the engine.
+                _ = engine.wait_for_failure() => {}
                 () = replicator.wait_for_copy(log.get_tip()) => {}
             }
         }
@@ -263,11 +264,6 @@ impl MirroredNode {
         let Some((replica, state)) = run_blocking(&self.environment, job).await? else { return Ok(None) };
         if let Some(error) = replica.get_damage() {
             tracing::error!(%error, "the store is damaged; trying to repair it from a mirror");
-        }
-        {
-            let dropped =
-                state.dropped_addresses.iter().filter(|address| !self.configured_addresses.contains(address));
-            self.startup.lock().dropped_addresses.extend(dropped.cloned());
         }
         let agreement =
             Startup { node: self, replica: replica.clone(), state, progress }.reach_agreement().await?;

@@ -11,6 +11,7 @@ use crate::{
     error::{Result, fail},
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
+    scrub::{list_full_segments, scrub_segments},
 };
 
 /// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
@@ -37,6 +38,13 @@ fn overwrite_batch(
 }
 
 impl MirrorSet {
+    pub async fn scrub_log(self: Arc<Self>) {
+        let log = self.engine.get_log();
+        let replicator = log.get_replicator().expect("the set has installed its hook");
+        let list_segments = || std::future::ready(list_full_segments(log, log.get_tip()));
+        scrub_segments(list_segments, |segment| replicator.repair_segment(segment)).await;
+    }
+
     pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
         let mut last_repaired_segment = None;
         while let Some((segment, responder)) = requests.recv().await {

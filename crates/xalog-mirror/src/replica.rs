@@ -133,6 +133,27 @@ impl Replica {
         *self.content.lock() = Content::Damaged(error);
     }
 
+    /// Marks the copy as damaged if the full segment is, so that the node sends it again.
+    pub fn check_segment(&self, segment: SegmentId) {
+        let Some((directory, _)) = self.get_log() else { return };
+        let find_damage =
+            || directory.open_reader(segment).map_or(Some(0), |mut reader| reader.find_damage(0, u32::MAX));
+        if find_damage().is_none() {
+            return;
+        }
+        // An installation may have removed or replaced the file during the first reading.
+        let _guard = self.removed_segments.lock();
+        if self.get_log().is_some_and(|(current, _)| Arc::ptr_eq(&current, &directory))
+            && directory.get_manifest().segments.contains_key(&segment)
+            && let Some(offset) = find_damage()
+        {
+            let error =
+                LogError::from_corruption(&directory.get_segment_path(segment), offset, "batch is damaged");
+            tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
+            self.report_damage(error);
+        }
+    }
+
     /// Fails unless the copy is intact and a node has started on it.
     pub fn require_log(&self) -> Result<(Arc<LogDirectory>, LogTip)> {
         match (self.get_log(), self.get_damage()) {

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use xalog_engine::StoreError;
 use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 
@@ -17,6 +17,8 @@ use crate::{
 
 /// The least time between two checkpoints that a mirror gets. Its promotion replays about this much.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle node learns this soon that a mirror is gone, has lost data, or follows another node.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 
@@ -192,7 +194,20 @@ impl Session<'_> {
                 state.trim_queue();
             });
             pin.take_if(|_| is_near);
-            wait_until(&set.state, |state| state.sent_tip > tip).await;
+            if timeout(HEARTBEAT_INTERVAL, wait_until(&set.state, |state| state.sent_tip > tip))
+                .await
+                .is_err()
+            {
+                // Not awaited alone: a batch that arrives meanwhile would wait for two round trips.
+                tokio::select! {
+                    biased;
+                    () = wait_until(&set.state, |state| state.sent_tip > tip) => {}
+                    status = link.call_for_status(Request::GetStatus) => match status? {
+                        status if (status.promised_epoch, status.tip) == (link.epoch, Some(tip)) => continue,
+                        _ => fail!(Unreachable, "its log or its promise has changed"),
+                    }
+                }
+            }
             let batches = match self.take_queued_batches(tip) {
                 Some(batches) => batches,
                 None => {

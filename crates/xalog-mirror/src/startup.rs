@@ -45,10 +45,9 @@ pub struct Startup<'a> {
 
 impl Startup<'_> {
     /// Retries while a mirror is unreachable or incomplete. The operator may drop it meanwhile.
-    pub async fn reach_agreement(mut self) -> Result<Agreement> {
+    pub async fn reach_agreement(self) -> Result<Agreement> {
         let mut next_warning_time = Instant::now() + RETRY_DELAY * 5;
         loop {
-            self.state.dropped_addresses = self.node.get_dropped_addresses();
             match self.attempt_startup().await {
                 Err(MirrorError::Unreachable(reason) | MirrorError::Fenced(reason)) => {
                     // The operator needs the node's address to drop a mirror that it waits for.
@@ -64,8 +63,16 @@ impl Startup<'_> {
         }
     }
 
-    fn is_dropped(&self, address: &String) -> bool {
-        self.state.dropped_addresses.contains(address)
+    /// A drop that the state file records yields to a flag. On an old disk it also yields to a new
+    /// mirror at the same address.
+    fn is_dropped(&self, address: &String, base: &Membership) -> bool {
+        let find_id = |membership: &Membership| {
+            membership.members.iter().find(|member| member.address == *address).map(|member| member.id)
+        };
+        let is_recorded = self.state.dropped_addresses.contains(address)
+            && !self.node.configured_addresses.contains(address)
+            && find_id(&self.state.membership).is_none_or(|id| find_id(base) == Some(id));
+        is_recorded || self.node.get_dropped_addresses().contains(address)
     }
 
     /// Asks the configured mirrors, and the members of the latest membership that anyone has.
@@ -89,7 +96,7 @@ impl Startup<'_> {
             let members =
                 base.members.iter().filter(|member| !has_moved(member)).map(|member| &member.address);
             let mut required: Vec<&String> =
-                configured.iter().chain(members).filter(|address| !self.is_dropped(address)).collect();
+                configured.iter().chain(members).filter(|address| !self.is_dropped(address, &base)).collect();
             required.sort_unstable();
             required.dedup();
             let unasked: Vec<&String> =
@@ -233,64 +240,63 @@ impl Startup<'_> {
         Ok(())
     }
 
-    async fn attempt_startup(&mut self) -> Result<Agreement> {
+    async fn attempt_startup(&self) -> Result<Agreement> {
         let (base, mut statuses) = self.collect_statuses().await?;
         self.check_completeness(&base, &statuses)?;
         let store_id = self.find_store_id(statuses.iter())?.expect("a complete copy names its store");
         let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
+        // The promise of a promoted mirror counts too: a lost disk may have a batch of that epoch.
         let promises = statuses.values().map(|status| status.promised_epoch);
         let floor = promises.chain([own_floor, base.version.0, self.state.promised_epoch]).max().unwrap_or(0);
         let environment = &self.replica.files.environment;
         let epoch = Incarnation::generate_id(floor, environment.scheduler.generate_random());
 
-        let mut members: Vec<Member> = statuses
-            .iter()
-            .map(|(address, status)| Member { address: address.clone(), id: status.id })
-            .collect();
-        // A dropped member stays listed until another has all of its records.
-        let is_leaving = |member: &&Member| {
-            self.is_dropped(&member.address) && statuses.values().all(|status| status.id != member.id)
-        };
-        members.extend(base.members.iter().filter(is_leaving).filter(|_| !statuses.is_empty()).cloned());
-        let membership = Membership { version: (epoch, 0), members };
-        // Former members lose their admission before any other mirror lists them again.
-        let mut addresses: Vec<String> = statuses.keys().cloned().collect();
-        addresses.sort_by_key(|address| base.contains_id(statuses[address].id));
-        for address in addresses {
-            let id = statuses[&address].id;
-            let (base_version, keeps_admission) = (base.version, base.contains_id(id));
-            let request =
-                Request::Fence { store_id, base_version, membership: membership.clone(), keeps_admission };
-            let status = self.node.connect(&address, epoch)?.call_for_status(request).await;
-            match status.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
-                status if status.id == id => statuses.insert(address, status),
-                _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
+        // The membership changes only once this directory is complete. Otherwise a second attempt
+        // would take a new, empty mirror for a member that has lost its records.
+        for (address, status) in &mut statuses {
+            let request = Request::Fence {
+                store_id,
+                base_version: base.version,
+                membership: base.clone(),
+                keeps_admission: true,
             };
+            let fenced = self.node.connect(address, epoch)?.call_for_status(request).await;
+            match fenced.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
+                fenced if fenced.id == status.id => *status = fenced,
+                _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
+            }
         }
         self.check_completeness(&base, &statuses)?;
-
         self.progress.report_locked();
-        let mut state = self.state.clone();
-        state.dropped_addresses.retain(|address| membership.contains_address(address));
-        state.membership = membership;
         if self.replica.is_empty() {
             // Without this file, the fetched store would open as one that has no mirrors.
-            self.write_state(&state).await?;
+            self.node.write_state(ReplicaState { membership: base.clone(), ..self.state.clone() }).await?;
         }
         self.adopt_best_copy(&statuses, epoch).await?;
-        state.role = Role::Node;
-        self.write_state(&state).await?;
+
+        let state = self.plan_state(base, &statuses, epoch);
+        if state != self.state {
+            self.node.write_state(state.clone()).await?;
+        }
         Ok(Agreement { epoch, state, statuses })
     }
 
-    async fn write_state(&self, state: &ReplicaState) -> Result<()> {
-        let is_unchanged =
-            state.role == self.state.role && state.membership.members == self.state.membership.members;
-        match self.node.write_state(state.clone()).await {
-            // The mirrors have the new version, so a full volume need not stop the start.
-            Err(MirrorError::Store(error)) if error.is_storage_full() && is_unchanged => Ok(()),
-            result => result,
-        }
+    fn plan_state(&self, base: Membership, statuses: &Statuses, epoch: u64) -> ReplicaState {
+        // A dropped member stays listed until another has all of its records.
+        let is_leaving = |member: &&Member| {
+            !statuses.is_empty()
+                && self.is_dropped(&member.address, &base)
+                && statuses.values().all(|status| status.id != member.id)
+        };
+        let mut members: Vec<Member> = base.members.iter().filter(is_leaving).cloned().collect();
+        let dropped_addresses = members.iter().map(|member| member.address.clone()).collect();
+        members.extend(
+            statuses.iter().map(|(address, status)| Member { address: address.clone(), id: status.id }),
+        );
+        members.sort_by(|left, right| left.address.cmp(&right.address));
+        let membership =
+            if members == base.members { base } else { Membership { version: (epoch, 0), members } };
+        ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() }
     }
 
     /// Copies from the mirror with the most recent log, or from an equal one if that fails.

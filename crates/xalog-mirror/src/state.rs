@@ -42,6 +42,7 @@ pub type MembershipVersion = (u64, u64);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub version: MembershipVersion,
+    /// Sorted by address.
     pub members: Vec<Member>,
 }
 

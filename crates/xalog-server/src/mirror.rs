@@ -47,7 +47,7 @@ pub async fn run_mirror(
     on_listening(address);
     tokio::select! {
         () = shutdown => Ok(()),
-        error = mirror.wait_for_failure() => Err(ServerError::MirrorFailed(error)),
+        error = mirror.run_until_failure() => Err(ServerError::MirrorFailed(error)),
     }
 }
 

@@ -30,6 +30,8 @@ pub struct Campaign {
     pub max_schedule_count: u64,
     pub max_violation_count: usize,
     pub is_traced: bool,
+    /// Runs the schedules of a node with mirrors and backups, in place of a single node's.
+    pub is_mirrored: bool,
 }
 
 impl Campaign {
@@ -47,7 +49,9 @@ impl Campaign {
             while let Some(seed) = take_seed() {
                 let mut world = World::new(seed);
                 world.is_traced = self.is_traced;
-                let result = catch_unwind(AssertUnwindSafe(|| world.run_schedules(seed)));
+                let result = catch_unwind(AssertUnwindSafe(|| {
+                    if self.is_mirrored { world.run_mirrored_schedules() } else { world.run_schedules(seed) }
+                }));
                 let report = &mut lock_state().1;
                 report.coverage.merge_counts(&world.coverage);
                 report.violations.extend(

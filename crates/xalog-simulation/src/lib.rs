@@ -5,6 +5,7 @@ mod campaign;
 pub mod clients;
 pub mod coverage;
 pub mod inspection;
+mod mirrored;
 pub mod model;
 mod panics;
 mod plan;

@@ -19,6 +19,9 @@ struct Arguments {
     /// Runs only this seed, and prints every request, reply and fault.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["schedules", "first_seed"])]
     trace: Option<u64>,
+    /// Simulates a node with mirrors and backups, lost disks and partitions.
+    #[arg(long)]
+    mirrored: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -35,7 +38,11 @@ fn main() -> std::io::Result<ExitCode> {
         max_schedule_count: arguments.schedules,
         max_violation_count: arguments.max_violations.get(),
         is_traced: arguments.trace.is_some(),
+        is_mirrored: arguments.mirrored,
     };
+    if campaign.is_traced {
+        tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).without_time().init();
+    }
     let start_time = Instant::now();
     let report = campaign.run_seeds(|report| {
         if report.coverage.get_count("total", "seeds") % PROGRESS_INTERVAL_SEED_COUNT == 0 {

@@ -74,7 +74,7 @@ pub struct World {
     pub is_index_damaged: bool,
     /// Prints every request, reply and fault.
     pub is_traced: bool,
-    unix_time_offset_ms: i64,
+    pub(crate) unix_time_offset_ms: i64,
     /// As of the last verification.
     pub(crate) log_contents: LogContents,
 }

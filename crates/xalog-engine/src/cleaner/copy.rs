@@ -80,7 +80,7 @@ impl<'a> Copier<'a> {
             }
             let Some(batch) = reader.read_next_batch().map_err(damaged)? else { return Ok(()) };
             // A copy would hide the damage under a new checksum, and replace the mirror's intact batch.
-            if self.node.log.get_replicator().is_some() && !batch.is_intact() {
+            if self.node.may_have_mirrors() && !batch.is_intact() {
                 let path = self.node.log.get_segment_path(victim);
                 return Err(damaged(LogError::from_corruption(
                     &path,

@@ -1,6 +1,7 @@
 mod corruption;
 mod full_disk;
 mod fuzzing;
+mod mirrored;
 mod races;
 mod rebuild;
 mod schedules;

@@ -10,6 +10,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
         max_schedule_count: u64::MAX,
         max_violation_count: 1,
         is_traced: false,
+        is_mirrored: false,
     };
     let report = campaign.run_seeds(|_| ());
     if let Some((seed, error)) = report.violations.first() {

@@ -1,0 +1,269 @@
+//! The machines around the node, and the faults that hit them.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use xalog_log::{
+    SegmentId,
+    batch::BATCH_HEADER_SIZE,
+    scheduler::Scheduler,
+    simulated_disk::{Fault, FaultEffect, SimulatedDisk},
+    simulated_scheduler::Delays,
+};
+use xalog_mirror::Mirror;
+
+use super::network::{Host, Network};
+use crate::{DATA_DIRECTORY, coverage::Coverage, workload::choose_one};
+
+pub const LOG_DIRECTORY: &str = "/data/log";
+
+pub struct MirrorMachine {
+    pub address: String,
+    pub disk: SimulatedDisk,
+    /// Earlier states of its disk.
+    pub images: Vec<SimulatedDisk>,
+    pub host: Option<Host>,
+    /// It stays down for this many more ticks.
+    downtime: u32,
+}
+
+pub struct Deployment {
+    /// The mirrors that the operator wants the store to have.
+    pub mirrors: Vec<MirrorMachine>,
+    pub node_images: Vec<SimulatedDisk>,
+    pub backup_disk: SimulatedDisk,
+    pub has_backup: bool,
+    /// No copy has lost data since all mirrors last counted, so any one copy may now be lost.
+    pub is_redundant: bool,
+    /// A copy may have damage that only scrubbing finds.
+    pub has_latent_damage: bool,
+    pub random: SmallRng,
+    pub coverage: Coverage,
+    pub is_traced: bool,
+    delays: Delays,
+    machine_count: usize,
+}
+
+impl Deployment {
+    pub const TICK: Duration = Duration::from_millis(25);
+
+    pub fn new(seed: u64, delays: Delays, is_traced: bool) -> Self {
+        Self {
+            mirrors: Vec::new(),
+            node_images: Vec::new(),
+            backup_disk: SimulatedDisk::new(seed),
+            has_backup: false,
+            is_redundant: false,
+            has_latent_damage: false,
+            random: SmallRng::seed_from_u64(seed),
+            coverage: Coverage::default(),
+            is_traced,
+            delays,
+            machine_count: 0,
+        }
+    }
+
+    pub fn record_event(&mut self, name: &str) {
+        self.coverage.add_count("mirroring", name, 1);
+        if self.is_traced {
+            eprintln!("--- {name}; mirrors {:?}", self.list_addresses());
+        }
+    }
+
+    pub fn create_disk(&mut self) -> SimulatedDisk {
+        SimulatedDisk::new(self.random.random())
+    }
+
+    pub fn start_host(&mut self, name: &str, disk: &SimulatedDisk) -> Host {
+        Host::start(name, disk, self.random.random(), self.delays)
+    }
+
+    pub fn list_addresses(&self) -> Vec<String> {
+        self.mirrors.iter().map(|machine| machine.address.clone()).collect()
+    }
+
+    pub fn add_mirror(&mut self) {
+        self.machine_count += 1;
+        let (address, disk) = (format!("mirror-{}", self.machine_count), self.create_disk());
+        self.mirrors.push(MirrorMachine { address, disk, images: Vec::new(), host: None, downtime: 0 });
+        self.is_redundant = false;
+    }
+
+    pub fn crash_disk(&mut self, disk: &SimulatedDisk) {
+        disk.take_injected_faults().iter().for_each(|fault| self.coverage.add_fault(fault));
+        if self.random.random() { disk.lose_power() } else { disk.crash_process() }
+    }
+
+    /// The tasks of the process stay, but reach neither the disk nor the network.
+    pub fn stop_mirror(&mut self, index: usize) {
+        self.mirrors[index].host = None;
+        self.crash_disk(&self.mirrors[index].disk.clone());
+    }
+
+    pub fn choose_fault(&mut self) -> Fault {
+        let random = &mut self.random;
+        let effect = if random.random_bool(0.8) { FaultEffect::Crash } else { FaultEffect::Error };
+        let path_substring = choose_one(
+            random,
+            &["", "", "", "head", "manifest", "replica", "install", "group", "staged", "partial"],
+        );
+        let max_skip_count = if path_substring.is_empty() { choose_one(random, &[20, 200]) } else { 8 };
+        Fault { effect, kind: None, path_substring, skip_count: random.random_range(0..max_skip_count) }
+    }
+
+    /// Does what a supervisor does, once for each tick.
+    pub fn restart_mirrors(&mut self, network: &Network) -> Result<()> {
+        for index in 0..self.mirrors.len() {
+            let machine = &mut self.mirrors[index];
+            machine.downtime = machine.downtime.saturating_sub(1);
+            match &machine.host {
+                Some(host) if !host.is_alive() => self.stop_mirror(index),
+                None if machine.downtime == 0 => self.start_mirror(index, network)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn start_mirror(&mut self, index: usize, network: &Network) -> Result<()> {
+        let (address, disk) = (self.mirrors[index].address.clone(), self.mirrors[index].disk.clone());
+        let host = self.start_host(&address, &disk);
+        match Mirror::open(&host.environment, Path::new(DATA_DIRECTORY)) {
+            Ok(mirror) => {
+                network.0.lock().listeners.insert(address, (host.clone(), mirror.connect()));
+                let process = host.clone();
+                host.scheduler.spawn_worker(
+                    "main",
+                    Box::pin(async move {
+                        tokio::select! {
+                            biased;
+                            () = process.wait_for_crash() => {}
+                            _ = mirror.run_until_failure() => if process.is_alive() { process.disk.crash_process() },
+                        }
+                    }),
+                );
+                self.mirrors[index].host = Some(host);
+            }
+            Err(error) => {
+                ensure!(!disk.take_injected_faults().is_empty(), "{address} cannot start: {error}");
+                self.crash_disk(&disk);
+            }
+        }
+        Ok(())
+    }
+
+    /// Damages or deletes a file in `log/`. A segment qualifies only if all `other_disks` have it.
+    pub fn damage_log(
+        &mut self,
+        disk: &SimulatedDisk,
+        other_disks: &[SimulatedDisk],
+        names: &[&str],
+    ) -> Result<()> {
+        let read_header = |disk: &SimulatedDisk, path: &Path| {
+            let exists = disk.list_files(LOG_DIRECTORY).iter().any(|listed| listed == path);
+            exists.then(|| disk.read_file(path).into_iter().take(BATCH_HEADER_SIZE).collect::<Vec<u8>>())
+        };
+        let mut paths = disk.list_files(LOG_DIRECTORY);
+        paths.retain(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_segment = SegmentId::from_file_name(&name).is_some() && !disk.read_file(path).is_empty();
+            names.contains(&&*name)
+                || (is_segment
+                    && other_disks.iter().all(|other| read_header(other, path) == read_header(disk, path)))
+        });
+        let path = paths.choose(&mut self.random).context("the log has no files")?;
+        if self.is_traced {
+            eprintln!("--- damaging {path:?}");
+        }
+        if self.random.random_bool(0.25) && !path.ends_with("replica") {
+            disk.delete_file(path);
+        } else {
+            // Most bytes of a block are padding.
+            let length = disk.read_file(path).len() as u64;
+            let block_start = self.random.random_range(0..length) / 4096 * 4096;
+            disk.flip_bit(
+                path,
+                (block_start + self.random.random_range(0..160)) % length,
+                self.random.random_range(0..8),
+            );
+        }
+        (self.is_redundant, self.has_latent_damage) = (false, true);
+        Ok(())
+    }
+
+    pub fn empty_mirror(&mut self, index: usize) {
+        self.stop_mirror(index);
+        (self.mirrors[index].disk, self.is_redundant) = (self.create_disk(), false);
+    }
+
+    /// Takes data from one mirror, as the failure model permits only in a redundant store.
+    fn lose_mirror_data(&mut self, index: usize) -> Result<()> {
+        self.stop_mirror(index);
+        let image = self.mirrors[index].images.choose(&mut self.random).cloned();
+        let event = match (self.random.random_range(0..4), image) {
+            (0, Some(image)) => {
+                self.mirrors[index].disk = image.fork(self.random.random());
+                "a mirror returns old"
+            }
+            (1, _) => {
+                self.damage_log(&self.mirrors[index].disk.clone(), &[], &["manifest", "identity"])?;
+                "a mirror returns damaged"
+            }
+            (2, _) => {
+                self.mirrors.remove(index);
+                if self.mirrors.is_empty() || self.random.random() {
+                    self.add_mirror();
+                }
+                "a mirror is destroyed"
+            }
+            _ => {
+                self.empty_mirror(index);
+                "a mirror returns empty"
+            }
+        };
+        self.is_redundant = false;
+        self.record_event(event);
+        Ok(())
+    }
+
+    /// One fault, or the end of one.
+    pub fn inject_fault(&mut self, network: &Network, node_name: &str) -> Result<()> {
+        let Some(last_index) = self.mirrors.len().checked_sub(1) else { return Ok(()) };
+        let index = self.random.random_range(0..=last_index);
+        let address = self.mirrors[index].address.clone();
+        match self.random.random_range(0..12) {
+            0 | 1 => {
+                self.stop_mirror(index);
+                self.mirrors[index].downtime = choose_one(&mut self.random, &[0, 4, 40]);
+                self.record_event("a mirror crashes");
+            }
+            2 | 3 => self.mirrors[index].disk.clone().schedule_fault(self.choose_fault()),
+            4 => {
+                network.0.lock().cut_links.insert((node_name.into(), address));
+                self.record_event("a mirror is cut off");
+            }
+            5 => drop(
+                network.0.lock().max_delays_ms.insert(address, choose_one(&mut self.random, &[0, 1, 10, 60])),
+            ),
+            6 => network.0.lock().loss_probability = choose_one(&mut self.random, &[0.0, 0.01, 0.05]),
+            7 | 9 if self.is_redundant => self.lose_mirror_data(index)?,
+            8 if self.mirrors.len() == 1 && self.random.random_bool(0.2) => {
+                self.add_mirror();
+                self.record_event("a second mirror starts");
+            }
+            _ => network.0.lock().cut_links.retain(|(sender, _)| sender != node_name),
+        }
+        Ok(())
+    }
+
+    pub fn end_faults(&mut self, network: &Network, node_name: &str) {
+        let state = &mut *network.0.lock();
+        state.cut_links.retain(|(sender, _)| sender != node_name);
+        (state.loss_probability, state.max_delays_ms) = Default::default();
+        for machine in &mut self.mirrors {
+            machine.disk.cancel_faults();
+            machine.downtime = 0;
+        }
+    }
+}

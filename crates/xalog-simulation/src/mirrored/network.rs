@@ -1,0 +1,157 @@
+//! A network that delays, loses, duplicates and reorders calls, and cuts links.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::time::sleep;
+use xalog_log::{
+    Environment,
+    scheduler::Scheduler,
+    simulated_disk::SimulatedDisk,
+    simulated_scheduler::{Delays, SimulatedScheduler},
+};
+use xalog_mirror::{
+    MirrorError,
+    protocol::{Call, Peer, Reply, Transport},
+};
+
+/// One life of a process on a disk.
+#[derive(Clone)]
+pub struct Host {
+    pub name: String,
+    pub disk: SimulatedDisk,
+    pub scheduler: Arc<SimulatedScheduler>,
+    pub environment: Environment,
+    pub crash_count: u64,
+}
+
+impl Host {
+    pub fn start(name: &str, disk: &SimulatedDisk, seed: u64, delays: Delays) -> Self {
+        let scheduler = SimulatedScheduler::new(seed);
+        scheduler.set_delays(delays);
+        let (environment, crash_count) = (scheduler.create_environment(disk), disk.get_crash_count());
+        Self { name: name.into(), disk: disk.clone(), scheduler, environment, crash_count }
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.disk.get_crash_count() == self.crash_count
+    }
+
+    pub async fn wait_for_crash(&self) {
+        while self.is_alive() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+pub struct NetworkState {
+    random: SmallRng,
+    pub listeners: BTreeMap<String, (Host, Arc<dyn Peer>)>,
+    /// Pairs of a sender's name and an address.
+    pub cut_links: BTreeSet<(String, String)>,
+    pub loss_probability: f64,
+    /// By address.
+    pub max_delays_ms: BTreeMap<String, u64>,
+}
+
+#[derive(Clone)]
+pub struct Network(pub Arc<Mutex<NetworkState>>);
+
+impl Network {
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(NetworkState {
+            random: SmallRng::seed_from_u64(seed),
+            listeners: BTreeMap::new(),
+            cut_links: BTreeSet::new(),
+            loss_probability: 0.0,
+            max_delays_ms: BTreeMap::new(),
+        })))
+    }
+
+    pub fn create_transport(&self, sender: &Host) -> Arc<dyn Transport> {
+        Arc::new(Connection { network: self.clone(), sender: sender.clone(), address: String::new() })
+    }
+
+    async fn deliver_call(&self, address: &str, call: Call) -> Option<Reply> {
+        let (host, peer) =
+            self.0.lock().listeners.get(address).cloned().filter(|(host, _)| host.is_alive())?;
+        tokio::select! {
+            biased;
+            () = host.wait_for_crash() => None,
+            reply = peer.call(call) => host.is_alive().then_some(reply),
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Connection {
+    network: Network,
+    sender: Host,
+    address: String,
+}
+
+impl Connection {
+    /// Returns whether the message arrives.
+    async fn send_message(&self) -> bool {
+        let (delay_ms, is_lost) = {
+            let state = &mut *self.network.0.lock();
+            let max_delay_ms = state.max_delays_ms.get(&self.address).copied().unwrap_or(1);
+            let is_cut = state.cut_links.contains(&(self.sender.name.clone(), self.address.clone()));
+            (
+                state.random.random_range(0..=max_delay_ms),
+                is_cut || state.random.random_bool(state.loss_probability),
+            )
+        };
+        let is_sent = self.sender.is_alive();
+        if delay_ms > 0 {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+        is_sent && !is_lost
+    }
+
+    /// A copy of the call may arrive much later, at whichever process then has the address.
+    fn schedule_duplicate(&self, call: &Call) {
+        let state = &mut *self.network.0.lock();
+        if self.sender.is_alive() && state.random.random_bool(state.loss_probability) {
+            let delay = Duration::from_millis(1 << state.random.random_range(0..12));
+            let (connection, call) = (self.clone(), call.clone());
+            tokio::spawn(async move {
+                sleep(delay).await;
+                connection.network.deliver_call(&connection.address, call).await;
+            });
+        }
+    }
+}
+
+impl Peer for Connection {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let connection = self.clone();
+        Box::pin(async move {
+            connection.schedule_duplicate(&call);
+            if connection.send_message().await
+                && let Some(reply) = connection.network.deliver_call(&connection.address, call).await
+                && connection.send_message().await
+            {
+                return reply;
+            }
+            sleep(Duration::from_millis(20)).await;
+            Err(MirrorError::Unreachable("no response".into()))
+        })
+    }
+}
+
+impl Transport for Connection {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>, MirrorError> {
+        Ok(Arc::new(Self { address: address.into(), ..self.clone() }))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.sender.scheduler.spawn_worker("mirror", task);
+    }
+}

@@ -1,0 +1,409 @@
+//! One round: every process starts, the node serves under faults, and all processes die.
+
+use std::{
+    cell::{Cell, RefCell},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::Rng;
+use tokio::time::{Instant, sleep, timeout};
+use xalog_engine::Engine;
+use xalog_log::{SegmentId, simulated_disk::SimulatedDisk};
+use xalog_mirror::{
+    MirroredNode, TransferProgress, back_up_store, promote_mirror,
+    protocol::{Link, MirrorPhase, Request},
+};
+use xalog_proto::{ErrorCode, Response};
+
+use super::{
+    BACKUP_DIRECTORY,
+    deployment::{Deployment, LOG_DIRECTORY},
+    network::{Host, Network},
+};
+use crate::{
+    DATA_DIRECTORY, Process, World,
+    clients::run_clients,
+    model::Model,
+    process::ProcessStopped,
+    requests::{build_get, build_read, build_recover},
+};
+
+const LIVENESS_TIMEOUT: Duration = Duration::from_secs(100);
+/// Faults end after this time, so that every wait must end too.
+const FAULT_DURATION: Duration = Duration::from_secs(20);
+const SCRUB_DURATION: Duration = Duration::from_secs(35);
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub action_count: usize,
+    /// For each tick.
+    pub fault_probability: f64,
+    pub has_node_fault: bool,
+    /// Otherwise the node relies on the mirrors that it remembers.
+    pub passes_addresses: bool,
+    pub makes_backup: bool,
+    /// Another node takes over while this one still runs.
+    pub has_failover: bool,
+    pub waits_for_redundancy: bool,
+}
+
+#[derive(Clone)]
+struct NodeProcess {
+    host: Host,
+    node: Arc<MirroredNode>,
+}
+
+pub struct Round<'a> {
+    pub plan: Plan,
+    pub deployment: RefCell<&'a mut Deployment>,
+    /// Each finished backup, with the model of what it must hold.
+    pub backups: RefCell<Vec<(SimulatedDisk, Model)>>,
+    network: Network,
+    current_node: RefCell<Option<NodeProcess>>,
+    fault_end_time: Cell<Instant>,
+}
+
+/// Makes one of the mirrors the node. Returns its disk.
+pub fn promote_random_mirror(deployment: &mut Deployment) -> Result<SimulatedDisk> {
+    let index = deployment.random.random_range(0..deployment.mirrors.len());
+    deployment.stop_mirror(index);
+    let disk = deployment.mirrors.remove(index).disk;
+    let host = deployment.start_host("promote", &disk);
+    promote_mirror(&host.environment, Path::new(DATA_DIRECTORY), &[]).context("cannot promote a mirror")?;
+    if deployment.mirrors.is_empty() || deployment.random.random() {
+        deployment.add_mirror();
+    }
+    deployment.record_event("a mirror is promoted");
+    Ok(disk)
+}
+
+impl<'a> Round<'a> {
+    pub fn new(deployment: &'a mut Deployment, plan: Plan) -> Self {
+        Self {
+            plan,
+            network: Network::new(deployment.random.random()),
+            deployment: RefCell::new(deployment),
+            backups: RefCell::default(),
+            current_node: RefCell::default(),
+            fault_end_time: Cell::new(Instant::now() + FAULT_DURATION),
+        }
+    }
+
+    fn choose_seed(&self) -> u64 {
+        self.deployment.borrow_mut().random.random()
+    }
+
+    fn choose_bool(&self, probability: f64) -> bool {
+        self.deployment.borrow_mut().random.random_bool(probability)
+    }
+
+    pub async fn run(&self, world: &mut World) -> Result<()> {
+        let result = tokio::select! {
+            biased;
+            result = self.run_machines() => result,
+            result = self.run_nodes(world) => result,
+            () = self.run_operator() => unreachable!("the operator never stops"),
+        };
+        let deployment = &mut **self.deployment.borrow_mut();
+        deployment.crash_disk(&world.disk);
+        (0..deployment.mirrors.len()).for_each(|index| deployment.stop_mirror(index));
+        self.network.0.lock().listeners.clear();
+        result
+    }
+
+    async fn run_machines(&self) -> Result<()> {
+        loop {
+            {
+                let deployment = &mut **self.deployment.borrow_mut();
+                let name =
+                    self.current_node.borrow().as_ref().map_or(String::new(), |node| node.host.name.clone());
+                if Instant::now() >= self.fault_end_time.get() {
+                    deployment.end_faults(&self.network, &name);
+                } else if deployment.random.random_bool(self.plan.fault_probability) {
+                    deployment.inject_fault(&self.network, &name)?;
+                }
+                deployment.restart_mirrors(&self.network)?;
+            }
+            sleep(Deployment::TICK).await;
+        }
+    }
+
+    /// Drops the mirrors that are gone, and adds those that are new.
+    async fn run_operator(&self) {
+        loop {
+            sleep(Duration::from_millis(self.choose_seed() % 300)).await;
+            let Some(NodeProcess { node, host }) = self.current_node.borrow().clone() else { continue };
+            let (link, expected) =
+                (Link::new(node.create_peer(), 0), self.deployment.borrow().list_addresses());
+            let listed = node.list_mirrors();
+            let unexpected = listed
+                .iter()
+                .find(|mirror| mirror.phase != MirrorPhase::Dropping && !expected.contains(&mirror.address));
+            let missing =
+                expected.iter().find(|address| listed.iter().all(|mirror| mirror.address != **address));
+            let (request, event) = match (unexpected, missing) {
+                (Some(mirror), _) => {
+                    (Request::DropMirror { address: mirror.address.clone() }, "a mirror is dropped")
+                }
+                (_, Some(address)) => {
+                    (Request::AddMirror { address: address.clone() }, "a mirror is added to a running node")
+                }
+                _ => continue,
+            };
+            if host.is_alive()
+                && matches!(timeout(Duration::from_secs(5), link.call_for_mirrors(request)).await, Ok(Ok(_)))
+            {
+                self.deployment.borrow_mut().record_event(event);
+            }
+        }
+    }
+
+    /// Returns `None` if an injected fault ends the process first.
+    async fn start_node(
+        &self,
+        world: &World,
+        name: &str,
+        passes_addresses: bool,
+    ) -> Result<Option<(NodeProcess, Engine)>> {
+        let host = self.deployment.borrow_mut().start_host(name, &world.disk);
+        host.scheduler.adjust_unix_time(world.unix_time_offset_ms);
+        let addresses = if passes_addresses { self.deployment.borrow().list_addresses() } else { Vec::new() };
+        let transport = self.network.create_transport(&host);
+        let node =
+            MirroredNode::new(host.environment.clone(), transport, Path::new(DATA_DIRECTORY), addresses);
+        self.network.0.lock().listeners.insert(name.into(), (host.clone(), node.create_peer()));
+        let process = NodeProcess { host, node };
+        self.current_node.replace(Some(process.clone()));
+        let result = tokio::select! {
+            biased;
+            () = process.host.wait_for_crash() => return Ok(None),
+            result = timeout(LIVENESS_TIMEOUT, process.node.open_engine(world.options.clone(), Arc::default())) => result,
+        };
+        match result.with_context(|| format!("the node does not start: {:?}", process.node.list_mirrors()))? {
+            Ok(engine) => Ok(Some((process, engine))),
+            Err(_) if !world.disk.take_injected_faults().is_empty() => Ok(None),
+            Err(error) => bail!("the node cannot start: {error}"),
+        }
+    }
+
+    async fn run_nodes(&self, world: &mut World) -> Result<()> {
+        world.model.tolerated_codes =
+            Vec::from_iter(self.plan.has_node_fault.then_some(ErrorCode::Unavailable));
+        if self.plan.has_node_fault {
+            world.disk.schedule_fault(self.deployment.borrow_mut().choose_fault());
+        }
+        let Some((first, engine)) = self.start_node(world, "node", self.plan.passes_addresses).await? else {
+            return Ok(());
+        };
+        let is_running = self
+            .serve_clients(world, &first, &engine, self.plan.waits_for_redundancy && !self.plan.has_failover)
+            .await?;
+        if !(is_running && self.plan.has_failover && self.deployment.borrow().is_redundant) {
+            return Ok(());
+        }
+        let old_disk = world.disk.clone();
+        old_disk.cancel_faults();
+        let old_addresses = self.deployment.borrow().list_addresses();
+        let is_promotion = self.choose_bool(0.5);
+        for address in old_addresses.iter().filter(|_| self.choose_bool(0.75)) {
+            self.network.0.lock().cut_links.insert((first.host.name.clone(), address.clone()));
+        }
+        {
+            let deployment = &mut **self.deployment.borrow_mut();
+            world.disk =
+                if is_promotion { promote_random_mirror(deployment)? } else { deployment.create_disk() };
+            deployment.is_redundant = false;
+            deployment.record_event("a running node is replaced");
+        }
+        let is_replaced = Cell::new(false);
+        let serve_successor = async {
+            let (second, successor) =
+                self.start_node(world, "successor", true).await?.context("no fault was injected")?;
+            is_replaced.set(true);
+            world.model.acknowledge_replies(engine.get_durable_sequence());
+            self.serve_clients(world, &second, &successor, self.plan.waits_for_redundancy).await?;
+            // The other mirror remembers the promise that this one forgets.
+            let deployment_addresses = self.deployment.borrow().list_addresses();
+            if self.deployment.borrow().is_redundant
+                && old_addresses.len() == 2
+                && old_addresses == deployment_addresses
+            {
+                self.fault_end_time.set(Instant::now() + FAULT_DURATION);
+                self.network.0.lock().cut_links.insert((second.host.name.clone(), old_addresses[0].clone()));
+                self.deployment.borrow_mut().empty_mirror(0);
+                self.deployment.borrow_mut().record_event("a replaced node finds an empty mirror");
+            }
+            self.network.0.lock().cut_links.retain(|(sender, _)| *sender != first.host.name);
+            sleep(Duration::from_secs(2)).await;
+            Ok(())
+        };
+        let result = tokio::select! {
+            biased;
+            result = probe_replaced_node(&engine, &is_replaced) => result,
+            result = serve_successor => result,
+        };
+        let deployment = &mut **self.deployment.borrow_mut();
+        deployment.crash_disk(&old_disk);
+        deployment.node_images.push(old_disk);
+        result
+    }
+
+    /// Returns whether the node is still running.
+    async fn serve_clients(
+        &self,
+        world: &mut World,
+        node: &NodeProcess,
+        engine: &Engine,
+        waits_for_redundancy: bool,
+    ) -> Result<bool> {
+        let process = Process {
+            engine: engine.clone(),
+            scheduler: node.host.scheduler.clone(),
+            disk: node.host.disk.clone(),
+            model: RefCell::new(&mut world.model),
+            coverage: RefCell::new(&mut world.coverage),
+            crash_count: node.host.crash_count,
+            start_time: Instant::now(),
+            is_traced: world.is_traced,
+        };
+        // Until then, the model's pending replies have the sequence numbers of an earlier process.
+        let has_recovered = Cell::new(false);
+        let work = async {
+            process.check_recovery().await.context("wrong state after a restart")?;
+            has_recovered.set(true);
+            process.check_history_point().await?;
+            process.check_rows(&world.workload).await?;
+            let clients =
+                run_clients(&process, &mut world.workload, self.plan.action_count, self.choose_seed());
+            futures::future::try_join(clients, self.back_up_node(&process, &node.host.name)).await?;
+            if waits_for_redundancy {
+                timeout(LIVENESS_TIMEOUT, self.wait_for_redundancy(node, engine)).await.with_context(
+                    || format!("the mirrors do not catch up: {:?}", node.node.list_mirrors()),
+                )?;
+            }
+            Ok(())
+        };
+        let result: Result<()> = tokio::select! {
+            biased;
+            () = node.host.wait_for_crash() => Err(ProcessStopped.into()),
+            _ = engine.wait_for_failure() => Err(ProcessStopped.into()),
+            result = work => result,
+        };
+        if has_recovered.get() {
+            process.model.borrow_mut().acknowledge_replies(engine.get_durable_sequence());
+        }
+        match result {
+            Err(error) if error.is::<ProcessStopped>() => {
+                let failure = timeout(Duration::from_millis(1), engine.wait_for_failure()).await;
+                ensure!(
+                    !process.disk.take_injected_faults().is_empty(),
+                    "the node stopped without a fault: {failure:?}"
+                );
+                Ok(false)
+            }
+            result => result.map(|()| process.disk.take_injected_faults().is_empty()),
+        }
+    }
+
+    async fn back_up_node(&self, process: &Process<'_>, address: &str) -> Result<()> {
+        if !self.plan.makes_backup {
+            return Ok(());
+        }
+        sleep(Duration::from_millis(self.choose_seed() % 200)).await;
+        let disk = self.deployment.borrow().backup_disk.clone();
+        disk.crash_process();
+        let host = self.deployment.borrow_mut().start_host("backup", &disk);
+        if self.choose_bool(0.3) {
+            disk.schedule_fault(self.deployment.borrow_mut().choose_fault());
+        }
+        process.model.borrow_mut().acknowledge_replies(process.engine.get_durable_sequence());
+        let (transport, progress) = (self.network.create_transport(&host), TransferProgress::default());
+        let result =
+            back_up_store(&host.environment, &*transport, address, Path::new(BACKUP_DIRECTORY), &progress)
+                .await;
+        let is_disturbed = !disk.take_injected_faults().is_empty()
+            || self.plan.fault_probability > 0.0
+            || self.plan.has_node_fault;
+        let deployment = &mut **self.deployment.borrow_mut();
+        disk.lose_power();
+        match result {
+            Ok(_) => {
+                deployment.has_backup = true;
+                self.backups
+                    .borrow_mut()
+                    .push((disk.fork(deployment.random.random()), process.model.borrow().clone()));
+            }
+            Err(_) if is_disturbed || deployment.has_latent_damage => {
+                deployment.record_event("a backup is interrupted")
+            }
+            Err(error) => bail!("the backup failed without a fault: {error}"),
+        }
+        Ok(())
+    }
+
+    /// Also checks that each mirror removes the segments that the node has removed.
+    async fn wait_for_redundancy(&self, node: &NodeProcess, engine: &Engine) {
+        self.fault_end_time.set(Instant::now());
+        let has_latent_damage = self.deployment.borrow().has_latent_damage;
+        sleep(if has_latent_damage { SCRUB_DURATION } else { Duration::ZERO }).await;
+        loop {
+            sleep(Duration::from_millis(700 + self.choose_seed() % 500)).await;
+            let deployment = &mut **self.deployment.borrow_mut();
+            let (mirrors, manifest) = (node.node.list_mirrors(), engine.get_log().get_manifest());
+            let is_counting = |address: &String| {
+                mirrors.iter().any(|mirror| {
+                    mirror.address == *address
+                        && mirror.phase == MirrorPhase::Counting
+                        && mirror.lag_record_count == 0
+                })
+            };
+            let has_segments = |disk: &SimulatedDisk| {
+                let paths = disk.list_files(LOG_DIRECTORY);
+                let segments: Vec<_> = paths
+                    .iter()
+                    .filter_map(|path| SegmentId::from_file_name(path.file_name()?.to_str()?))
+                    .collect();
+                // Three files wait to be recycled, and each side allocates two ahead.
+                let extra_count =
+                    segments.iter().filter(|segment| !manifest.segments.contains_key(segment)).count();
+                extra_count <= 5
+                    && manifest.segments.keys().all(|segment| segment.is_head() || segments.contains(segment))
+            };
+            if mirrors.len() == deployment.mirrors.len()
+                && deployment
+                    .mirrors
+                    .iter()
+                    .all(|machine| is_counting(&machine.address) && has_segments(&machine.disk))
+            {
+                (deployment.is_redundant, deployment.has_latent_damage) = (!mirrors.is_empty(), false);
+                deployment.record_event("all mirrors have caught up");
+                return;
+            }
+        }
+    }
+}
+
+/// Keeps reading from a node. No read that starts after its successor has started may be answered.
+async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Result<()> {
+    let mut late_replies = Vec::new();
+    for request in [build_recover(0), build_read(vec![build_get(b"absent", false)])].iter().cycle() {
+        let is_late = is_replaced.get();
+        let reply = engine.handle(request.clone(), &Arc::from("probe")).await;
+        if is_late
+            && !matches!(&reply.response, Response::Error(error) if error.retryable)
+            && late_replies.len() < 4
+        {
+            late_replies.push(reply);
+        }
+        if let Some(reply) =
+            late_replies.iter().find(|reply| reply.durable_at <= engine.get_durable_sequence())
+        {
+            bail!("a replaced node answered: {:?}", reply.response);
+        }
+        sleep(Duration::from_millis(15)).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! The quick, fixed set of schedules with mirrors and backups.
+
+use xalog_simulation::{Campaign, World};
+
+#[test]
+fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
+    let campaign = Campaign {
+        seeds: 0..160,
+        thread_count: 4,
+        max_schedule_count: u64::MAX,
+        max_violation_count: 1,
+        is_traced: false,
+        is_mirrored: true,
+    };
+    let report = campaign.run_seeds(|_| ());
+    if let Some((seed, error)) = report.violations.first() {
+        panic!("repeat with `cargo run -p xalog-simulation -- --mirrored --trace {seed}`: {error:#}");
+    }
+    #[rustfmt::skip]
+    let required_events = [
+        "the node returns old", "the node returns empty", "the node returns damaged", "the node returns from a backup",
+        "a mirror returns old", "a mirror returns empty", "a mirror returns damaged", "a mirror is destroyed",
+        "a mirror is cut off", "a mirror is promoted", "a mirror is dropped", "a mirror is added to a running node",
+        "a running node is replaced", "a replaced node finds an empty mirror", "a mirror is verified",
+        "a backup is verified", "a backup is interrupted",
+    ];
+    for name in required_events {
+        assert!(report.coverage.get_count("mirroring", name) > 0, "in no run {name}\n{}", report.coverage);
+    }
+}
+
+#[test]
+fn seed_determines_every_count_with_mirrors() {
+    let run_seed = |seed| {
+        let mut world = World::new(seed);
+        world.run_mirrored_schedules().unwrap();
+        world.coverage
+    };
+    for seed in 0..8 {
+        let on_other_thread = std::thread::spawn(move || run_seed(seed));
+        assert!(run_seed(seed) == on_other_thread.join().unwrap(), "seed {seed} is not deterministic");
+    }
+}

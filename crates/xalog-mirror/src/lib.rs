@@ -3,6 +3,7 @@
 //! `docs/mirror.md` has the protocol and its safety argument, and `docs/backup.md` the rest.
 
 mod backup;
+mod condition;
 mod error;
 pub mod grpc;
 mod mirror;

@@ -87,7 +87,7 @@ impl Mirror {
     fn dispatch(&self, Call { epoch, request, data }: Call) -> Reply {
         let status = match request {
             Request::GetStatus => self.get_status(),
-            Request::Fence { store_id, base_version, membership, keeps_admission } => {
+            Request::Fence { store_id, base_version, membership, required_tip } => {
                 self.update_state(|state| {
                     if let Some(own_id) = state.store_id.filter(|own_id| *own_id != store_id) {
                         fail!(Refused, "the mirror belongs to store {own_id}, not to store {store_id}");
@@ -100,7 +100,8 @@ impl Mirror {
                     {
                         fail!(Refused, "the mirror knows of a later change of the store's mirrors");
                     }
-                    state.is_admitted &= keeps_admission && membership.contains_id(state.id);
+                    state.is_admitted &=
+                        self.replica.get_tip() >= required_tip && membership.contains_id(state.id);
                     (state.store_id, state.promised_epoch, state.membership) =
                         (Some(store_id), epoch, membership);
                     Ok(())

@@ -9,13 +9,14 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 use xalog_engine::Engine;
 use xalog_log::{LogTip, Replicator, SegmentId};
 
 use crate::{
+    condition::Watched,
     error::{Result, fail},
     node::{MirroredNode, OpenStore},
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
@@ -90,6 +91,21 @@ impl SetState {
         (members.collect(), dropped.collect())
     }
 
+    /// Whether [`Self::plan_membership`] differs from what is stored. Runs for every batch.
+    fn is_membership_outdated(&self, dropped_addresses: &[String]) -> bool {
+        self.mirrors.iter().any(|(address, mirror)| match mirror.dropped_at {
+            Some(_) => !dropped_addresses.contains(address) || self.is_drop_complete(mirror),
+            None => {
+                mirror.is_ready
+                    && !self
+                        .membership
+                        .members
+                        .iter()
+                        .any(|member| member.address == *address && member.id == mirror.id)
+            }
+        })
+    }
+
     pub fn trim_queue(&mut self) {
         while let Some((tip, bytes)) = self.queue.front() {
             let is_needed = self
@@ -109,14 +125,14 @@ pub type RepairRequest = (SegmentId, oneshot::Sender<bool>);
 
 /// The part that the log owns. It must not refer to the engine.
 struct Hook {
-    state: watch::Sender<SetState>,
+    state: Watched<SetState>,
     repair_requests: mpsc::UnboundedSender<RepairRequest>,
 }
 
 impl Replicator for Hook {
     fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
         let bytes = Bytes::copy_from_slice(bytes);
-        self.state.send_modify(|state| {
+        self.state.modify(|state| {
             state.sent_tip = tip;
             state.queue_bytes += bytes.len();
             state.queue.push_back((tip, bytes));
@@ -125,9 +141,10 @@ impl Replicator for Hook {
     }
 
     fn wait_for_copy(&self, tip: LogTip) -> BoxFuture<'_, ()> {
-        Box::pin(wait_until(&self.state, move |state| {
-            state.membership.members.is_empty() || state.is_confirmed(tip)
-        }))
+        Box::pin(
+            self.state
+                .wait_until(move |state| state.membership.members.is_empty() || state.is_confirmed(tip)),
+        )
     }
 
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
@@ -137,15 +154,11 @@ impl Replicator for Hook {
     }
 }
 
-pub async fn wait_until(state: &watch::Sender<SetState>, condition: impl FnMut(&SetState) -> bool) {
-    let _ = state.subscribe().wait_for(condition).await;
-}
-
 pub struct MirrorSet {
     pub node: Arc<MirroredNode>,
     pub store: Arc<OpenStore>,
     pub engine: Engine,
-    pub state: watch::Sender<SetState>,
+    pub state: Watched<SetState>,
 }
 
 impl MirrorSet {
@@ -179,7 +192,7 @@ impl MirrorSet {
             (address.clone(), mirror)
         };
         let mirrors = membership.members.iter().map(describe_member).collect();
-        let state = watch::Sender::new(SetState {
+        let state = Watched::new(SetState {
             membership,
             mirrors,
             queue: VecDeque::new(),
@@ -215,18 +228,19 @@ impl MirrorSet {
     /// The last batch that is synced here or being written.
     pub fn get_tip(&self) -> LogTip {
         let synced_tip = self.engine.get_log().get_tip();
-        synced_tip.max(self.state.borrow().sent_tip)
+        synced_tip.max(self.state.lock().sent_tip)
     }
 
     pub fn create_fence(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
-        let membership = self.state.borrow().membership.clone();
+        let required_tip = (!keeps_admission).then(|| self.get_tip());
+        let membership = self.state.lock().membership.clone();
         let (store_id, version) = (self.engine.get_store_id(), membership.version);
-        (Request::Fence { store_id, base_version: version, membership, keeps_admission }, version)
+        (Request::Fence { store_id, base_version: version, membership, required_tip }, version)
     }
 
     pub fn add_mirror(self: &Arc<Self>, address: &str, id: u64) -> Result<()> {
         let mut result = Ok(false);
-        self.state.send_modify(|state| {
+        self.state.modify(|state| {
             result = match state.mirrors.iter().find(|(other, mirror)| *other == address || mirror.id == id) {
                 Some((other, mirror)) if other == address && mirror.dropped_at.is_none() => Ok(false),
                 Some((other, _)) => Err(other.clone()),
@@ -248,20 +262,20 @@ impl MirrorSet {
 
     pub fn drop_mirror(&self, address: &str) -> Result<()> {
         let tip = self.get_tip();
-        let is_known = self.state.send_if_modified(|state| {
+        let is_known = self.state.modify(|state| {
             // Every batch that the mirror may have confirmed alone is before this tip.
             let tip = tip.max(state.sent_tip);
             state.mirrors.get_mut(address).map(|mirror| mirror.dropped_at.get_or_insert(tip)).is_some()
         });
         if !is_known {
-            let addresses: Vec<String> = self.state.borrow().mirrors.keys().cloned().collect();
+            let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
             fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {addresses:?}");
         }
         Ok(())
     }
 
     pub fn list_mirrors(&self) -> Vec<MirrorSummary> {
-        let state = self.state.borrow();
+        let state = self.state.lock();
         let describe = |(address, mirror): (&String, &MirrorState)| MirrorSummary {
             address: address.clone(),
             phase: match mirror {
@@ -282,15 +296,10 @@ impl MirrorSet {
     /// Makes each change of the membership durable here, and only then effective.
     async fn maintain_membership(self: Arc<Self>, mut stored: ReplicaState) {
         loop {
-            let is_outdated = |state: &SetState| {
-                let (members, dropped_addresses) = state.plan_membership();
-                members != stored.membership.members
-                    || dropped_addresses != stored.dropped_addresses
-                    || state.mirrors.values().any(|mirror| mirror.dropped_at.is_some() && !mirror.is_ready)
-            };
-            wait_until(&self.state, is_outdated).await;
+            let dropped_addresses = stored.dropped_addresses.clone();
+            self.state.wait_until(move |state| state.is_membership_outdated(&dropped_addresses)).await;
             let mut planned = stored.clone();
-            (planned.membership.members, planned.dropped_addresses) = self.state.borrow().plan_membership();
+            (planned.membership.members, planned.dropped_addresses) = self.state.lock().plan_membership();
             let epoch = self.engine.get_log().get_incarnation();
             planned.membership.version = (epoch, stored.membership.version.1 + 1);
             match self.node.write_state(planned.clone()).await {
@@ -305,7 +314,7 @@ impl MirrorSet {
             let addresses: Vec<&str> = membership.members.iter().map(|member| &*member.address).collect();
             tracing::info!(?addresses, "the store's mirrors have changed");
             let mut removed = Vec::new();
-            self.state.send_modify(|state| {
+            self.state.modify(|state| {
                 let is_removed = |address: &String, mirror: &mut MirrorState| {
                     mirror.dropped_at.is_some() && !membership.contains_address(address)
                 };

@@ -23,7 +23,9 @@ pub enum Request {
         /// A new epoch is refused if the mirror has stored a later membership than this one.
         base_version: MembershipVersion,
         membership: Membership,
-        keeps_admission: bool,
+        /// The mirror loses its admission unless it has reached this tip. So a late copy of the
+        /// request does not undo a later `Admit`.
+        required_tip: Option<LogTip>,
     },
     /// Tells a mirror that, once it has reached `tip`, it lacks nothing that depends on it.
     Admit {

@@ -90,7 +90,7 @@ impl MirrorSet {
     async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
         // Only a mirror that this node has matched has the same head segments.
         let addresses: Vec<String> = {
-            let state = self.state.borrow();
+            let state = self.state.lock();
             let matched = state.mirrors.iter().filter(|(_, mirror)| mirror.confirmed_tip.is_some());
             matched.map(|(address, _)| address.clone()).collect()
         };

@@ -9,7 +9,7 @@ use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 
 use crate::{
     error::{MirrorError, Result, fail},
-    mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, wait_until},
+    mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
     protocol::{Link, ReplicaStatus, Request, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
     transfer::{Pace, Transfer, TransferProgress},
@@ -26,12 +26,10 @@ impl MirrorSet {
     /// Returns when the mirror is dropped or this node is fenced.
     pub async fn run_sessions(self: Arc<Self>, address: String) {
         let session = Session { set: &self, address: &address };
-        let is_dropped = |state: &crate::mirror_set::SetState| {
-            state.mirrors.get(&address).is_none_or(|mirror| mirror.dropped_at.is_some())
-        };
+        let is_dropped = |_: &SetState, mirror: &MirrorState| mirror.dropped_at.is_some();
         tokio::select! {
             biased;
-            () = wait_until(&self.state, is_dropped) => session.update(|mirror| mirror.confirmed_tip = None),
+            () = session.wait_until(is_dropped) => session.update(|mirror| mirror.confirmed_tip = None),
             reason = session.repeat_until_fenced() => {
                 let message = format!("another node has replaced this one: mirror {address}: {reason}");
                 self.engine.get_log().fail_with(LogError::Fenced(message));
@@ -47,21 +45,29 @@ struct Session<'a> {
 
 impl Session<'_> {
     fn update(&self, change: impl FnOnce(&mut MirrorState)) {
-        self.set.state.send_modify(|state| {
+        self.set.state.modify(|state| {
             state.mirrors.get_mut(self.address).map(change);
             state.trim_queue();
         });
     }
 
     fn inspect<T: Default>(&self, read: impl FnOnce(&MirrorState) -> T) -> T {
-        self.set.state.borrow().mirrors.get(self.address).map(read).unwrap_or_default()
+        self.set.state.lock().mirrors.get(self.address).map(read).unwrap_or_default()
+    }
+
+    /// Also returns if the mirror is no longer listed, in which case the session is ending.
+    async fn wait_until(&self, condition: impl Fn(&SetState, &MirrorState) -> bool + Send + 'static) {
+        let address = self.address.to_owned();
+        self.set
+            .state
+            .wait_until(move |state| {
+                state.mirrors.get(&address).is_none_or(|mirror| condition(state, mirror))
+            })
+            .await;
     }
 
     async fn wait_for_confirmation(&self, tip: LogTip) {
-        wait_until(&self.set.state, |state| {
-            state.mirrors.get(self.address).is_some_and(|mirror| mirror.confirmed_tip >= Some(tip))
-        })
-        .await;
+        self.wait_until(move |_, mirror| mirror.confirmed_tip >= Some(tip)).await;
     }
 
     async fn repeat_until_fenced(&self) -> String {
@@ -155,7 +161,7 @@ impl Session<'_> {
             self.update(|mirror| mirror.is_admitted = false);
             // It may also have forgotten a promise to a successor, which fenced every member.
             let others: Vec<String> =
-                self.set.state.borrow().list_members().map(|(address, _)| address.clone()).collect();
+                self.set.state.lock().list_members().map(|(address, _)| address.clone()).collect();
             for address in others.iter().filter(|address| *address != self.address) {
                 match self.set.connect(address)?.call_for_status(Request::GetStatus).await {
                     Ok(status) => self.check_status(&status, link.epoch)?,
@@ -184,7 +190,7 @@ impl Session<'_> {
         let mut pin = Some(pin);
         loop {
             let mut is_near = false;
-            set.state.send_modify(|state| {
+            set.state.modify(|state| {
                 is_near = tip >= state.sent_tip
                     || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
                 if let Some(mirror) = state.mirrors.get_mut(self.address) {
@@ -194,14 +200,14 @@ impl Session<'_> {
                 state.trim_queue();
             });
             pin.take_if(|_| is_near);
-            if timeout(HEARTBEAT_INTERVAL, wait_until(&set.state, |state| state.sent_tip > tip))
+            if timeout(HEARTBEAT_INTERVAL, set.state.wait_until(move |state| state.sent_tip > tip))
                 .await
                 .is_err()
             {
                 // Not awaited alone: a batch that arrives meanwhile would wait for two round trips.
                 tokio::select! {
                     biased;
-                    () = wait_until(&set.state, |state| state.sent_tip > tip) => {}
+                    () = set.state.wait_until(move |state| state.sent_tip > tip) => {}
                     status = link.call_for_status(Request::GetStatus) => match status? {
                         status if (status.promised_epoch, status.tip) == (link.epoch, Some(tip)) => continue,
                         _ => fail!(Unreachable, "its log or its promise has changed"),
@@ -224,7 +230,7 @@ impl Session<'_> {
 
     /// Returns `None` if the batch after `tip` has left the queue. It is then synced on the disk.
     fn take_queued_batches(&self, tip: LogTip) -> Option<Bytes> {
-        let state = self.set.state.borrow();
+        let state = self.set.state.lock();
         let index =
             state.queue.binary_search_by_key(&tip.next_batch, |(queued, _)| queued.last_batch).ok()?;
         let same_segment = state
@@ -239,15 +245,13 @@ impl Session<'_> {
     /// Sends each new membership, and admits the mirror once it is a member that has caught up.
     async fn publish_membership(&self, link: &Link) -> Result<Infallible> {
         loop {
-            let mut is_outdated = false;
-            wait_until(&self.set.state, |state| {
-                state.mirrors.get(self.address).is_some_and(|mirror| {
-                    is_outdated = mirror.stored_version < state.membership.version;
-                    is_outdated || (!mirror.is_admitted && state.membership.contains_id(mirror.id))
-                })
+            self.wait_until(|state, mirror| {
+                mirror.stored_version < state.membership.version
+                    || (!mirror.is_admitted && state.membership.contains_id(mirror.id))
             })
             .await;
-            if is_outdated {
+            let version = self.set.state.lock().membership.version;
+            if self.inspect(|mirror| mirror.stored_version < version) {
                 let (request, version) = self.set.create_fence(true);
                 let status = link.call_for_status(request).await?;
                 if self.inspect(|mirror| mirror.id != status.id) {

@@ -258,7 +258,7 @@ impl Startup<'_> {
                 store_id,
                 base_version: base.version,
                 membership: base.clone(),
-                keeps_admission: true,
+                required_tip: None,
             };
             let fenced = self.node.connect(address, epoch)?.call_for_status(request).await;
             match fenced.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {

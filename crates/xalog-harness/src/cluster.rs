@@ -39,6 +39,10 @@ pub struct ClusterOptions {
     pub cpu_list: Option<CpuList>,
     /// Caps each node's memory, page cache included. Needs root.
     pub memory_limit_bytes: Option<u64>,
+    /// Mirror `j` of node `i` uses `node-i-mirror-j` in `mirror_directory`, and a free port.
+    pub mirror_count: usize,
+    /// By default `log_directory`.
+    pub mirror_directory: Option<PathBuf>,
 }
 
 impl ClusterOptions {
@@ -52,6 +56,8 @@ impl ClusterOptions {
             first_port: None,
             cpu_list: None,
             memory_limit_bytes: None,
+            mirror_count: 0,
+            mirror_directory: None,
         }
     }
 }
@@ -68,9 +74,12 @@ impl LocalCluster {
             .with_context(|| format!("cannot create {:?}", options.log_directory))?;
         let start_node = |index: usize| -> Result<LocalNode> {
             let mut node = LocalNode::new(options, index)?;
-            if !node.data_directory.join("log").exists() {
+            // A node that has lost its directory recovers it from its mirrors.
+            let has_log = |process: &LocalNode| process.data_directory.join("log").exists();
+            if !has_log(&node) && !node.mirrors.iter().any(has_log) {
                 node.create_store()?;
             }
+            node.mirrors.iter_mut().try_for_each(LocalNode::start)?;
             node.start()?;
             Ok(node)
         };
@@ -130,6 +139,9 @@ pub struct LocalNode {
     pub data_directory: PathBuf,
     pub serve_arguments: Vec<String>,
     pub log_path: PathBuf,
+    /// Its `xalog mirror` processes, which are controlled in the same way. They have no mirrors.
+    pub mirrors: Vec<LocalNode>,
+    subcommand: &'static str,
     address: SocketAddr,
     cpu_list: Option<CpuList>,
     memory_limit: Option<MemoryLimit>,
@@ -140,6 +152,27 @@ pub struct LocalNode {
 
 impl LocalNode {
     fn new(options: &ClusterOptions, index: usize) -> Result<Self> {
+        let mut node = Self::reserve_port(options, index)?;
+        for mirror_index in 0..options.mirror_count {
+            let name = format!("node-{index}-mirror-{mirror_index}");
+            let shared_options = ClusterOptions {
+                first_port: None,
+                cpu_list: None,
+                memory_limit_bytes: None,
+                ..options.clone()
+            };
+            let mut mirror = Self::reserve_port(&shared_options, index)?;
+            mirror.data_directory =
+                options.mirror_directory.as_ref().unwrap_or(&options.log_directory).join(&name);
+            (mirror.log_path, mirror.subcommand) = (options.log_directory.join(name + ".log"), "mirror");
+            mirror.serve_arguments.clear();
+            node.serve_arguments.push(format!("--mirror={}", mirror.address));
+            node.mirrors.push(mirror);
+        }
+        Ok(node)
+    }
+
+    fn reserve_port(options: &ClusterOptions, index: usize) -> Result<Self> {
         let port = options.first_port.map_or(0, |first_port| usize::from(first_port) + index);
         let port =
             u16::try_from(port).with_context(|| format!("port {port} of node {index} exceeds 65535"))?;
@@ -152,6 +185,8 @@ impl LocalNode {
             data_directory: options.data_directories[index].clone(),
             serve_arguments: options.serve_arguments.clone(),
             log_path: options.log_directory.join(format!("node-{index}.log")),
+            mirrors: Vec::new(),
+            subcommand: "serve",
             address: net::getsockname(&socket)?.try_into()?,
             cpu_list: options.cpu_list,
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
@@ -178,7 +213,7 @@ impl LocalNode {
     pub fn start(&mut self) -> Result<()> {
         ensure!(self.child.is_none(), "the node at {} is already running", self.address);
         let log = File::options().create(true).append(true).open(&self.log_path)?;
-        let mut command = self.build_command("serve");
+        let mut command = self.build_command(self.subcommand);
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         // Ctrl-C then reaches only this process, which can still use its nodes while it shuts down.
@@ -250,13 +285,13 @@ impl LocalNode {
         Ok(status)
     }
 
-    /// Fails, with the end of the node's log, if the process has exited by itself.
+    /// Fails, with the end of the node's log, if the process or a mirror has exited by itself.
     pub fn check_process(&mut self) -> Result<()> {
         match self.poll_exit()? {
             Some(status) => {
                 bail!("the node in {:?} exited ({status}):\n{}", self.data_directory, self.read_log_tail())
             }
-            None => Ok(()),
+            None => self.mirrors.iter_mut().try_for_each(Self::check_process),
         }
     }
 
@@ -273,7 +308,8 @@ impl LocalNode {
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 
-    fn build_command(&self, subcommand: &str) -> Command {
+    /// `xalog SUBCOMMAND` for the data directory.
+    pub fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.executable);
         command.args([subcommand, "--data-directory"]).arg(&self.data_directory);
         command

@@ -8,6 +8,7 @@ use rand::{Rng, rngs::SmallRng};
 use rustix::process::Signal;
 
 use super::{
+    mirror_faults::inject_mirror_fault,
     proxy::{Condition, MAX_DELAY},
     system::{Crash, System},
 };
@@ -33,6 +34,20 @@ pub enum FaultKind {
     PowerLoss,
     /// SIGKILL a node and delete its index, which it must rebuild from the log
     IndexLoss,
+    /// SIGKILL a mirror
+    MirrorKill,
+    /// SIGSTOP a mirror, which cuts it off from its node
+    MirrorPause,
+    /// SIGKILL a mirror, and bring it back old, empty or damaged
+    MirrorDiskLoss,
+    /// SIGKILL a node and delete its directory (needs mirrors)
+    DiskLoss,
+    /// SIGKILL a node and put back an earlier copy of its directory (needs mirrors)
+    OldDisk,
+    /// SIGKILL a node and delete or garble a file of its log (needs mirrors)
+    Corruption,
+    /// SIGKILL a node, and replace its directory with a promoted mirror's
+    Promotion,
     /// Refuse a node's streams, or drop its requests or its responses
     Cut,
     /// Delay and reorder a node's messages
@@ -59,11 +74,17 @@ impl FaultKind {
         match self {
             Self::Kill | Self::KillAll | Self::RecoveryCrash | Self::Stop | Self::Pause => Target::Node,
             Self::PowerLoss | Self::IndexLoss => Target::Node,
+            Self::MirrorKill | Self::MirrorPause | Self::MirrorDiskLoss => Target::Node,
+            Self::DiskLoss | Self::OldDisk | Self::Corruption | Self::Promotion => Target::Node,
             Self::Cut | Self::Delay | Self::Duplicate => Target::Network,
             Self::CoordinatorKill | Self::CoordinatorPause | Self::CoordinatorPowerLoss => {
                 Target::Coordinator
             }
         }
+    }
+
+    pub fn needs_mirror(self) -> bool {
+        (Self::MirrorKill..=Self::Promotion).contains(&self)
     }
 
     pub fn needs_root(self) -> bool {
@@ -129,6 +150,15 @@ pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut
             node.process.pause()?;
             sleep(pause);
             node.process.resume()?;
+        }
+        FaultKind::MirrorKill
+        | FaultKind::MirrorPause
+        | FaultKind::MirrorDiskLoss
+        | FaultKind::DiskLoss
+        | FaultKind::OldDisk
+        | FaultKind::Corruption
+        | FaultKind::Promotion => {
+            inject_mirror_fault(&mut system.nodes[index].lock(), kind, downtime, pause, random)?
         }
         FaultKind::Cut => {
             let conditions = [Condition::RefuseStreams, Condition::DropRequests, Condition::DropResponses];

@@ -6,6 +6,7 @@ mod coordinator_process;
 mod direct_load;
 mod faults;
 mod maintenance;
+mod mirror_faults;
 mod operations;
 mod proxy;
 mod run;
@@ -56,6 +57,7 @@ fn wait_for_exit(mut poll_exit: impl FnMut() -> Result<Option<ExitStatus>>) -> R
 pub enum Nodes {
     Local {
         count: usize,
+        mirror_count: usize,
         serve_arguments: Vec<String>,
     },
     /// Empty stores that nothing else uses. Their processes and disks are not under the run's control.
@@ -96,10 +98,12 @@ impl Nodes {
     /// The kinds that apply to these nodes.
     pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
         let is_local = matches!(self, Self::Local { .. });
+        let has_mirrors = matches!(self, Self::Local { mirror_count: 1.., .. });
         FaultKind::value_variants()
             .iter()
             .copied()
             .filter(move |kind| is_local || kind.get_target() != Target::Node)
+            .filter(move |kind| has_mirrors || !kind.needs_mirror())
     }
 }
 
@@ -107,6 +111,8 @@ impl ChaosOptions {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.fault_kinds.is_empty(), "the list of faults is empty");
         for kind in &self.fault_kinds {
+            let has_mirrors = self.nodes.list_fault_kinds().any(FaultKind::needs_mirror);
+            ensure!(has_mirrors || !kind.needs_mirror(), "the fault {kind} needs --mirrors");
             let is_applicable = self.nodes.list_fault_kinds().any(|applicable| applicable == *kind);
             ensure!(is_applicable, "the fault {kind} cannot be injected into nodes given by their endpoints");
             let is_permitted = !kind.needs_root() || PowerLossVolume::is_supported();

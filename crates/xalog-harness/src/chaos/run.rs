@@ -22,9 +22,10 @@ use super::{
     audit::read_node_contents,
     direct_load::{ROLES, run_direct_client},
     faults::{Target, inject_fault},
+    mirror_faults::restart_with_empty_disk,
     operations::OperationGenerator,
     proxy::MAX_DELAY,
-    system::System,
+    system::{Crash, System},
 };
 use crate::history::{EventKind, History, Recorder, checker::check_history};
 
@@ -190,7 +191,8 @@ impl Run<'_> {
         Ok(schedule.undrawn_kinds.pop().map(|kind| (kind, SmallRng::from_rng(&mut schedule.random))))
     }
 
-    /// Reads every node as it is, then after a crash, then after a rebuild from its log alone.
+    /// Reads every node as it is, then after a crash, then after a rebuild from its log alone, and
+    /// then after a recovery from its mirrors alone.
     fn audit_nodes(&self, xids: &[Vec<Xid>]) -> Result<()> {
         self.system.recorder.record_event(EventKind::AuditStarted(()));
         let read_nodes = || {
@@ -212,6 +214,14 @@ impl Run<'_> {
                     node.delete_index()?;
                 }
                 node.process.start()?;
+            }
+            read_nodes()?;
+        }
+        if self.system.nodes.iter().any(|node| !node.lock().process.mirrors.is_empty()) {
+            for node in &self.system.nodes {
+                let mut node = node.lock();
+                node.crash(Crash::Kill)?;
+                restart_with_empty_disk(&mut node)?;
             }
             read_nodes()?;
         }

@@ -61,8 +61,8 @@ impl System {
     pub fn start(options: &ChaosOptions, recorder: Arc<Recorder>) -> Result<Self> {
         let (nodes, node_endpoints) = match &options.nodes {
             Nodes::Remote { endpoints } => (Vec::new(), endpoints.clone()),
-            Nodes::Local { count, serve_arguments } => {
-                let nodes = start_nodes(options, *count, serve_arguments, &recorder)?;
+            Nodes::Local { count, mirror_count, serve_arguments } => {
+                let nodes = start_nodes(options, *count, *mirror_count, serve_arguments, &recorder)?;
                 let endpoints = nodes.iter().map(|node| node.process.get_endpoint()).collect();
                 (nodes, endpoints)
             }
@@ -167,6 +167,7 @@ impl Node {
 fn start_nodes(
     options: &ChaosOptions,
     count: usize,
+    mirror_count: usize,
     serve_arguments: &[String],
     recorder: &Arc<Recorder>,
 ) -> Result<Vec<Node>> {
@@ -175,6 +176,7 @@ fn start_nodes(
     let (data_directories, volumes): (Vec<_>, Vec<_>) = storages.collect::<Result<_>>()?;
     let cluster = LocalCluster::start(&ClusterOptions {
         data_directories,
+        mirror_count,
         serve_arguments: serve_arguments.to_vec(),
         ..ClusterOptions::new(&options.executable, &options.directory, count)
     })?;

@@ -6,7 +6,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use serde_json::json;
+use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
 
 use super::local_nodes::{NodeArguments, register_stop_signals};
 
@@ -50,10 +51,13 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
     let (endpoints, process_ids) = (cluster.get_endpoints(), cluster.get_process_ids());
     let mut output = io::stdout();
     if is_json {
+        let describe = |mirror: &LocalNode| json!({ "endpoint": mirror.get_endpoint(), "process_id": mirror.get_process_id() });
+        let mirrors: Vec<Vec<_>> =
+            cluster.nodes.iter().map(|node| node.mirrors.iter().map(describe).collect()).collect();
         return writeln!(
             output,
             "{}",
-            serde_json::json!({ "endpoints": endpoints, "process_ids": process_ids })
+            json!({ "endpoints": endpoints, "process_ids": process_ids, "mirrors": mirrors })
         );
     }
     for (index, (node, process_id)) in cluster.nodes.iter().zip(process_ids).enumerate() {
@@ -63,6 +67,10 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
             node.get_endpoint(),
             node.data_directory
         )?;
+        for mirror in &node.mirrors {
+            let (endpoint, process_id) = (mirror.get_endpoint(), mirror.get_process_id().unwrap_or_default());
+            writeln!(output, "  mirror {endpoint}  process {process_id}  {:?}", mirror.data_directory)?;
+        }
     }
     writeln!(output, "endpoints: {}", endpoints.join(","))
 }

@@ -1,0 +1,152 @@
+//! The faults of a node that has mirrors. One copy of a store at a time loses data: each such fault
+//! starts and ends with every mirror counting.
+
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{
+    FaultKind, RESOLUTION_TIMEOUT,
+    system::{Crash, Node},
+};
+use crate::{cluster::LocalNode, process::run_command};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Waits until `is_expected` accepts the number of mirrors that count.
+fn wait_for_mirrors(node: &mut LocalNode, is_expected: impl Fn(usize) -> bool) -> Result<()> {
+    let start_time = Instant::now();
+    loop {
+        node.check_process()?;
+        let mut command = Command::new(&node.executable);
+        let listing = run_command(command.args(["mirrors", "--json", "--endpoint", &node.get_endpoint()]))?;
+        if is_expected(listing.matches(r#""state":"counting""#).count()) {
+            return Ok(());
+        }
+        ensure!(start_time.elapsed() < RESOLUTION_TIMEOUT, "the mirrors stay in this state: {listing}");
+        sleep(POLL_INTERVAL);
+    }
+}
+
+fn wait_for_redundancy(node: &mut LocalNode) -> Result<()> {
+    let mirror_count = node.mirrors.len();
+    wait_for_mirrors(node, |counting_count| counting_count == mirror_count)
+}
+
+/// Replaces `destination` with a synced copy of `source`, which may be on another volume.
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    if destination.exists() {
+        fs::remove_dir_all(destination)?;
+    }
+    run_command(Command::new("cp").arg("-a").arg(source).arg(destination))?;
+    run_command(Command::new("sync").arg("--file-system").arg(destination)).map(drop)
+}
+
+/// Deletes a segment, or garbles the manifest or the identity. Startup notices each of these.
+fn damage_log(data_directory: &Path, random: &mut SmallRng) -> Result<()> {
+    let directory = data_directory.join("log");
+    if random.random_bool(0.3) {
+        let path = directory.join(["manifest", "identity"].choose(random).expect("the list is not empty"));
+        let mut bytes = fs::read(&path)?;
+        let index = random.random_range(0..bytes.len());
+        bytes[index] ^= 1;
+        return Ok(fs::write(path, bytes)?);
+    }
+    let mut paths = fs::read_dir(&directory)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
+    paths.sort();
+    Ok(fs::remove_file(paths.choose(random).context("the log has no segment")?)?)
+}
+
+/// Loses the disk of a stopped node, and starts it.
+pub fn restart_with_empty_disk(node: &mut Node) -> Result<()> {
+    fs::remove_dir_all(&node.process.data_directory)?;
+    node.process.start()
+}
+
+pub fn inject_mirror_fault(
+    node: &mut Node,
+    kind: FaultKind,
+    downtime: Duration,
+    pause: Duration,
+    random: &mut SmallRng,
+) -> Result<()> {
+    let index = random.random_range(0..node.process.mirrors.len());
+    node.process.check_process()?;
+    let mirror = &mut node.process.mirrors[index];
+    match kind {
+        FaultKind::MirrorKill => {
+            mirror.kill()?;
+            sleep(pause);
+            return mirror.start();
+        }
+        FaultKind::MirrorPause => {
+            mirror.pause()?;
+            sleep(pause);
+            return mirror.resume();
+        }
+        _ => {}
+    }
+    let (node_directory, mirror_directory) =
+        (node.process.data_directory.clone(), mirror.data_directory.clone());
+    let image = mirror_directory.with_added_extension("old");
+    wait_for_redundancy(&mut node.process)?;
+    match kind {
+        FaultKind::DiskLoss => {
+            node.crash(Crash::Kill)?;
+            sleep(downtime);
+            restart_with_empty_disk(node)?;
+        }
+        FaultKind::OldDisk => {
+            node.crash(Crash::Kill)?;
+            copy_directory(&node_directory, &image)?;
+            node.process.start()?;
+            wait_for_redundancy(&mut node.process)?;
+            sleep(pause);
+            node.crash(Crash::Kill)?;
+            copy_directory(&image, &node_directory)?;
+            node.process.start()?;
+        }
+        FaultKind::Corruption => {
+            node.crash(Crash::Kill)?;
+            damage_log(&node_directory, random)?;
+            node.process.start()?;
+        }
+        FaultKind::Promotion => {
+            node.crash(Crash::Kill)?;
+            let mirror = &mut node.process.mirrors[index];
+            mirror.kill()?;
+            run_command(&mut mirror.build_command("promote"))?;
+            copy_directory(&mirror_directory, &node_directory)?;
+            fs::remove_dir_all(&mirror_directory)?;
+            mirror.start()?;
+            node.process.start()?;
+        }
+        _ => {
+            let (variant, mirror_count) = (random.random_range(0..3), node.process.mirrors.len());
+            let mirror = &mut node.process.mirrors[index];
+            if variant == 0 {
+                mirror.kill()?;
+                copy_directory(&mirror_directory, &image)?;
+                mirror.start()?;
+                sleep(pause);
+            }
+            mirror.kill()?;
+            wait_for_mirrors(&mut node.process, |counting_count| counting_count < mirror_count)?;
+            match variant {
+                0 => copy_directory(&image, &mirror_directory)?,
+                1 => damage_log(&mirror_directory, random)?,
+                _ => fs::remove_dir_all(&mirror_directory)?,
+            }
+            node.process.mirrors[index].start()?;
+        }
+    }
+    wait_for_redundancy(&mut node.process)
+}

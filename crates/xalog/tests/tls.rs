@@ -9,6 +9,7 @@ use support::*;
 use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use xalog_client::{Client, ClientError, ClientOptions, TlsOptions};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 
 struct Authority(CertifiedIssuer<'static, KeyPair>);
@@ -115,4 +116,26 @@ fn unusable_tls_files_are_refused_before_listening() {
         assert_eq!(result.stdout, "");
         result.assert_failure(1, "invalid TLS");
     }
+}
+
+#[tokio::test]
+async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
+    let (_files, flags) = write_files(&Authority::generate().issue_certificate("127.0.0.1"));
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.kill().unwrap();
+    node.process.mirrors[0].serve_arguments.extend(flags.clone());
+    node.process.mirrors[0].restart().unwrap();
+    node.process.start().unwrap();
+    assert!(node.run_command(&["mirrors"]).assert_success().contains("awaited"));
+
+    node.process.kill().unwrap();
+    fs::remove_dir_all(&node.process.data_directory).unwrap();
+    node.process.serve_arguments.extend(flags.clone());
+    node.process.start().unwrap();
+    let arguments = [&["get", "key"], &flags.each_ref().map(String::as_str)[..]].concat();
+    wait_until("the node serves its mirror's row", async || node.run_command(&arguments).stdout == "value\n")
+        .await;
 }

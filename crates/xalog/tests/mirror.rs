@@ -1,0 +1,236 @@
+//! Mirrors, as an operator uses them. The simulation and `xalog chaos` cover the interleavings.
+
+mod support;
+
+use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
+
+use support::*;
+use tokio::time::timeout;
+use xalog_client::{Client, operation};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
+
+/// For what must not happen. A slow machine only makes the test weaker.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Nodes 1 and up are stopped, and their directories and mirrors are unused spares.
+fn start_cluster(node_count: usize, mirror_count: usize) -> (TestNode, Vec<LocalNode>) {
+    let directory = create_directory();
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), node_count);
+    (options.mirror_count, options.serve_arguments) = (mirror_count, vec!["--segment-size=64KiB".into()]);
+    let mut nodes = LocalCluster::start(&options).unwrap().nodes;
+    for spare in &mut nodes[1..] {
+        spare.kill().unwrap();
+        fs::remove_dir_all(&spare.data_directory).unwrap();
+        spare.mirrors.iter_mut().for_each(empty_directory);
+    }
+    (TestNode { process: nodes.remove(0), directory }, nodes)
+}
+
+fn empty_directory(process: &mut LocalNode) {
+    process.kill().unwrap();
+    fs::remove_dir_all(&process.data_directory).unwrap();
+}
+
+fn connect(process: &LocalNode) -> Client {
+    Client::new(&process.get_endpoint(), build_client_options()).unwrap()
+}
+
+fn run_on_directory(arguments: &[&str], directory: &Path) -> CommandResult {
+    run_xalog(&[arguments, &["--data-directory", directory.to_str().unwrap()]].concat())
+}
+
+async fn wait_for_states(node: &TestNode, expected_states: &[&str]) {
+    let has_states = async || {
+        let listing = node.run_command(&["mirrors", "--json"]).assert_success();
+        let parse_state =
+            |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["state"].to_string();
+        let mut states: Vec<String> =
+            listing.lines().map(|line| parse_state(line).replace('"', "")).collect();
+        states.sort();
+        states == expected_states
+    };
+    wait_until(&format!("the mirrors are {expected_states:?}"), has_states).await;
+}
+
+/// Leaves a row, a branch in doubt and an outcome.
+async fn fill_store(client: &Client) {
+    try_put(client, "row", "value").await.unwrap();
+    prepare_branch(client, "in-doubt", vec![operation::put("locked", "pending")]).await;
+    prepare_branch(client, "decided", vec![operation::put("other", "value")]).await;
+    client.commit(create_commit("decided")).await.unwrap();
+}
+
+async fn check_store(client: &Client) {
+    assert_eq!(try_get(client, "row").await.unwrap().as_deref(), Some("value"));
+    assert_eq!(list_in_doubt(client).await, ["in-doubt"]);
+    assert_refused(try_get(client, "locked").await, xalog_proto::ErrorCode::LockConflict);
+    client.commit(create_commit("decided")).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_empty_directory_recovers_the_store_and_all_mirrors_from_one_address() {
+    let (mut node, _) = start_cluster(1, 2);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    // Only the second mirror gets the records, and the replacement is told only of the first.
+    node.process.mirrors[0].kill().unwrap();
+    fill_store(&node.create_client()).await;
+    empty_directory(&mut node.process);
+    node.process.mirrors[0].start().unwrap();
+    node.process.serve_arguments.pop();
+    check_store(&node.crash_and_restart()).await;
+    wait_for_states(&node, &["counting", "counting"]).await;
+}
+
+#[tokio::test]
+async fn a_store_waits_for_its_mirror_without_the_flag_until_it_is_dropped() {
+    let (mut node, _) = start_cluster(1, 1);
+    let (client, address) = (node.create_client(), node.process.mirrors[0].get_endpoint());
+    fill_store(&client).await;
+    node.process.mirrors[0].kill().unwrap();
+    assert!(timeout(SHORT_TIMEOUT, try_put(&client, "key", "value")).await.is_err());
+    assert!(timeout(SHORT_TIMEOUT, client.recover_all()).await.is_err());
+
+    node.process.serve_arguments.clear();
+    let client = node.crash_and_restart();
+    wait_for_states(&node, &["awaited"]).await;
+    assert!(timeout(SHORT_TIMEOUT, client.wait_until_ready(LONG_TIMEOUT)).await.is_err());
+    node.run_command(&["drop-mirror", &address]).assert_success();
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    check_store(&client).await;
+    check_store(&node.crash_and_restart()).await;
+    assert_eq!(node.run_command(&["mirrors"]).assert_success(), "no mirrors\n");
+}
+
+#[tokio::test]
+async fn a_replaced_node_that_wakes_answers_nothing_and_exits_for_good() {
+    let (mut node, mut spares) = start_cluster(2, 1);
+    let old_client = node.create_client();
+    fill_store(&old_client).await;
+    node.process.pause().unwrap();
+    spares[0].serve_arguments = node.process.serve_arguments.clone();
+    spares[0].start().unwrap();
+    let client = connect(&spares[0]);
+    check_store(&client).await;
+    try_put(&client, "row", "newer").await.unwrap();
+
+    let old_client = old_client.with_request_timeout(Duration::from_secs(3));
+    let (read, listing) =
+        (old_client.read(create_get("row", Duration::ZERO)), old_client.recover(Default::default()));
+    let commit = old_client.commit(create_commit("in-doubt"));
+    node.process.resume().unwrap();
+    assert!(read.await.is_err() && listing.await.is_err() && commit.await.is_err());
+    assert_eq!(node.process.wait_for_exit().unwrap().code(), Some(8));
+    assert!(node.process.read_log_tail().contains("another node has replaced this one"));
+    assert_eq!(list_in_doubt(&client).await, ["in-doubt"]);
+}
+
+#[tokio::test]
+async fn a_mirror_is_added_to_a_running_node_and_later_promoted_without_a_rebuild() {
+    let (mut node, mut spares) = start_cluster(2, 1);
+    wait_for_states(&node, &["counting"]).await;
+    let (old_address, mirror) = (node.process.mirrors[0].get_endpoint(), &mut spares[0].mirrors[0]);
+    let client = node.create_client();
+    fill_store(&client).await;
+    node.run_command(&["checkpoint"]).assert_success();
+    node.run_command(&["add-mirror", &mirror.get_endpoint()]).assert_failure(4, "Connection refused");
+    run_on_directory(&["init", "--mirror"], &mirror.data_directory).assert_success();
+    mirror.start().unwrap();
+    node.run_command(&["add-mirror", &mirror.get_endpoint()]).assert_success();
+    node.run_command(&["drop-mirror", &old_address]).assert_success();
+    try_put(&client, "last", "value").await.unwrap();
+    empty_directory(&mut node.process);
+
+    let directory = mirror.data_directory.clone();
+    run_on_directory(&["promote"], &directory).assert_failure(1, "in use");
+    mirror.kill().unwrap();
+    run_on_directory(&["serve", "--listen=127.0.0.1:0"], &directory).assert_failure(4, "xalog promote");
+    run_on_directory(&["promote"], &directory).assert_success();
+    (node.process.data_directory, node.process.serve_arguments) = (directory, Vec::new());
+    let client = node.crash_and_restart();
+    check_store(&client).await;
+    assert!(try_get(&client, "last").await.unwrap().is_some());
+    assert!(node.process.read_log_tail().lines().last().unwrap().contains("was_rebuilt=false"));
+}
+
+#[tokio::test]
+async fn a_lost_node_is_not_replaced_from_a_lagging_mirror_while_the_other_is_empty() {
+    let (mut node, _) = start_cluster(1, 2);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    node.process.mirrors[0].kill().unwrap();
+    fill_store(&node.create_client()).await;
+    empty_directory(&mut node.process);
+    empty_directory(&mut node.process.mirrors[1]);
+    node.process.mirrors.iter_mut().for_each(|mirror| mirror.start().unwrap());
+    let client = node.crash_and_restart();
+    wait_for_states(&node, &["awaited"]).await;
+    assert!(timeout(SHORT_TIMEOUT, client.wait_until_ready(LONG_TIMEOUT)).await.is_err());
+
+    empty_directory(&mut node.process.mirrors[0]);
+    node.process.kill().unwrap();
+    node.process.mirrors[0].start().unwrap();
+    assert!(node.process.start().unwrap_err().to_string().contains("no mirror has a complete copy"));
+}
+
+#[tokio::test]
+async fn a_new_store_never_overwrites_the_mirror_of_another() {
+    let (mut node, _) = start_cluster(1, 1);
+    fill_store(&node.create_client()).await;
+    empty_directory(&mut node.process);
+    node.process.create_store().unwrap();
+    assert!(node.process.start().unwrap_err().to_string().contains("belongs to store"));
+    empty_directory(&mut node.process);
+    check_store(&node.crash_and_restart()).await;
+    run_on_directory(&["mirror", "--listen=127.0.0.1:0"], &node.process.data_directory)
+        .assert_failure(1, "in use");
+    node.process.kill().unwrap();
+    run_on_directory(&["mirror", "--listen=127.0.0.1:0"], &node.process.data_directory)
+        .assert_failure(4, "a node's store");
+}
+
+#[tokio::test]
+async fn a_damaged_value_is_repaired_by_the_read_that_finds_it() {
+    let (node, _) = start_cluster(1, 1);
+    let client = node.create_client();
+    try_put(&client, "key", "a recognizable value").await.unwrap();
+    let path = node.process.data_directory.join("log/head-000000000000.segment");
+    let find_value = || fs::read(&path).unwrap().windows(12).position(|window| window == b"recognizable");
+    let offset = find_value().unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset as u64).unwrap();
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
+    assert_eq!(find_value(), Some(offset));
+}
+
+#[tokio::test]
+async fn a_mirror_frees_what_its_node_has_cleaned() {
+    let (node, _) = start_cluster(1, 1);
+    let client = node.create_client();
+    for _ in 0..400 {
+        try_put(&client, "key", vec![7; 20_000]).await.unwrap();
+    }
+    node.run_command(&["clean"]).assert_success();
+    let directory = node.process.mirrors[0].data_directory.join("log");
+    let measure_log = || {
+        fs::read_dir(&directory)
+            .unwrap()
+            .filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()))
+            .sum::<u64>()
+    };
+    wait_until("the mirror holds a tenth of the 8 MB written", async || measure_log() < 800_000).await;
+}
+
+#[test]
+fn a_mirror_listens_beyond_loopback_only_with_tls_or_permission() {
+    let directory = create_directory();
+    run_on_directory(&["mirror", "--listen=0.0.0.0:0"], directory.path())
+        .assert_failure(2, "--allow-insecure");
+    run_on_directory(&["serve", "--mirror=no-port"], directory.path()).assert_failure(2, "HOST:PORT");
+}
+
+#[test]
+fn a_short_chaos_run_with_lost_disks_breaks_no_promise() {
+    let faults = "--faults=disk-loss,old-disk,corruption,promotion,mirror-disk-loss,mirror-kill,mirror-pause";
+    let directory = create_directory();
+    let arguments =
+        ["chaos", "--mirrors=2", "--nodes=2", "--fault-count=7", "--seed=1", faults, "--directory"];
+    run_xalog(&[&arguments[..], &[directory.path().to_str().unwrap()]].concat()).assert_success();
+}

@@ -116,6 +116,8 @@ impl Node {
             listen_address: "127.0.0.1:0".parse().unwrap(),
             metrics_address: None,
             tls: None,
+            mirror_addresses: Vec::new(),
+            mirror_transport: xalog_mirror::grpc::GrpcTransport(Default::default()),
         };
         let ((address_sender, address), (shutdown, shutdown_receiver)) =
             (oneshot::channel(), oneshot::channel());

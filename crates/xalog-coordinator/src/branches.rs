@@ -147,7 +147,12 @@ impl BranchSet {
             }
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
-                self.coordinator.wait_for_store(node_index).await?;
+                // Otherwise each retry during an outage would cost every other participant a prepare,
+                // a rollback and the wait of whoever needs the same keys.
+                let store = self.coordinator.wait_for_store(node_index).await?;
+                if let Some(source) = store.get_stream(self.id).client.get_connection_error() {
+                    return Err(TransactionError::Node { node_index, source });
+                }
                 self.handles.push(BranchHandle {
                     node_index,
                     status: BranchStatus::Unsent,

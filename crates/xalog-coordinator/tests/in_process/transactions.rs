@@ -216,3 +216,26 @@ async fn closed_coordinator_decides_nothing() {
     assert!(matches!(coordinator.begin().commit().await, Err(TransactionError::Closed)));
     assert_eq!(cluster.list_states(&xid).await, [Prepared; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_on_a_node_that_is_down_sends_nothing_to_its_other_nodes() {
+    let mut cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    cluster.nodes[1].stop().await;
+    wait_until(async || {
+        let result = coordinator.read(1, Vec::new()).await;
+        matches!(
+            result,
+            Err(TransactionError::Node { source: xalog_client::ClientError::NotSent { .. }, .. })
+        )
+    })
+    .await;
+
+    let transaction = coordinator.begin();
+    let xid = transaction.get_xid();
+    let error = transaction.execute_and_commit(build_puts([0, 1], "k")).await.unwrap_err();
+    assert!(error.is_retryable() && matches!(error, TransactionError::Node { node_index: 1, .. }), "{error}");
+    // This follows any request of the failed transaction on the same stream.
+    coordinator.begin().execute_and_commit(build_puts([0], "k")).await.unwrap();
+    assert_eq!(cluster.nodes[0].get_state(&xid).await, Some(Unspecified));
+}

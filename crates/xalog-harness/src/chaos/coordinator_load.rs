@@ -37,6 +37,7 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
     let options = CoordinatorOptions {
         request_timeout: REQUEST_TIMEOUT,
         delivery_timeout: Duration::from_millis(200),
+        lock_timeout: Duration::from_millis(50),
         recovery_interval: Duration::from_millis(500),
         // Small enough for the log to be compacted every few seconds.
         log_segment_size: 64 << 10,
@@ -75,10 +76,11 @@ async fn run_and_classify_transaction(
 ) -> Option<EventKind> {
     let mut transaction = coordinator.begin();
     let lock_timeout = generator.choose_lock_timeout();
-    transaction.set_lock_policy(match generator.random.random() {
-        true => LockPolicy::Parallel { lock_timeout },
-        false => LockPolicy::Ordered { lock_timeout },
-    });
+    match generator.random.random_range(0..3) {
+        0 => transaction.set_lock_policy(LockPolicy::Parallel { lock_timeout }),
+        1 => transaction.set_lock_policy(LockPolicy::Ordered { lock_timeout }),
+        _ => {}
+    }
     transaction.set_branch_timeout(BRANCH_TIMEOUT);
     let xid = transaction.get_xid();
     let node_count = coordinator.get_node_count();

@@ -225,7 +225,11 @@ impl LocalNode {
         if let Some(memory_limit) = &self.memory_limit {
             memory_limit.apply_to_command(&mut command)?;
         }
-        let child = self.child.insert(spawn_dependent_child(command)?);
+        let describe_failure = || match self.cpu_list {
+            Some(_) => "cannot start a node on the given CPU list",
+            None => "cannot start a node",
+        };
+        let child = self.child.insert(spawn_dependent_child(command).with_context(describe_failure)?);
         let mut line = String::new();
         BufReader::new(child.stdout.as_mut().expect("standard output is piped")).read_line(&mut line)?;
         if !line.starts_with("listening on ") {

@@ -100,3 +100,9 @@ pub async fn run_two_phases(call: Call, xid: Xid) -> Result<()> {
     call.plan.verify_one_shot_results(&call.workload, &results)?;
     Ok(branch.commit().await.map(drop)?)
 }
+
+pub async fn run_one_phase(call: Call, xid: Xid) -> Result<()> {
+    let mut branch = Branch::new(&call.client, xid).with_lock_timeout(LOCK_TIMEOUT);
+    let results = branch.execute_and_commit(call.plan.build_one_shot_operations(&call.workload)).await?;
+    call.plan.verify_one_shot_results(&call.workload, &results)
+}

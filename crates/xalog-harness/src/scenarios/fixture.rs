@@ -4,7 +4,6 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -181,31 +180,6 @@ impl Fixture {
         let (statistics, usage) = self.run_observed_load(options, observe_load).await?;
         let figures = describe_load(&statistics, options.duration, usage);
         Ok((statistics, figures))
-    }
-
-    /// Returns when the running load has written `bytes` of rows.
-    pub async fn wait_for_written_bytes(
-        &mut self,
-        control: &LoadControl,
-        bytes: u64,
-        mut sample: impl AsyncFnMut(&mut Self, u64) -> Result<()>,
-    ) -> Result<()> {
-        loop {
-            let written_bytes = self.count_written_bytes(control);
-            sample(self, written_bytes.min(bytes)).await?;
-            if written_bytes >= bytes {
-                return Ok(());
-            }
-            self.cluster.check_nodes()?;
-            ensure!(!control.is_finished(), "the load ended after {written_bytes} of {bytes} bytes");
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-
-    /// The keys and values that the running load has committed.
-    pub fn count_written_bytes(&self, control: &LoadControl) -> u64 {
-        let row_count = (self.workload.branch.updates + self.workload.branch.inserts) as u64;
-        control.committed_count.load(Relaxed) * row_count * get_row_bytes(&self.workload)
     }
 
     /// A power loss if the node is on a volume, and otherwise SIGKILL. Either leaves a cold cache.

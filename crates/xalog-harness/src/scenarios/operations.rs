@@ -5,12 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use xalog_client::{Branch, ClientOptions, operation};
 use xalog_proto::{
-    BranchState, CommitRequest, Completion, ExecuteRequest, ReadRequest,
+    BranchState, CommitRequest, Completion, ExecuteRequest, ReadRequest, Xid,
     resource_manager_client::ResourceManagerClient,
 };
 
 use super::{
-    direct_load::{Call, LOCK_TIMEOUT, run_direct_load, run_two_phases},
+    direct_load::{Call, LOCK_TIMEOUT, run_direct_load, run_one_phase, run_two_phases},
     figures::{Figures, compute_rate, convert_to_mib, convert_to_milliseconds},
     fixture::{Fixture, ScenarioContext, build_mix, build_workload, describe_disk, get_row_bytes},
 };
@@ -114,12 +114,17 @@ pub async fn measure_operation(
             })
             .await?
         }
-        OnePhase | ReadOnly => {
-            let run_call = move |call: Call| {
-                let branch = Branch::new(&call.client, xids.allocate_xid()).with_lock_timeout(LOCK_TIMEOUT);
-                run_single_phase(call, branch, case == ReadOnly)
-            };
-            run_direct_load(fixture, concurrency, duration, run_call).await?
+        OnePhase => {
+            run_direct_load(fixture, concurrency, duration, move |call| {
+                run_one_phase(call, xids.allocate_xid())
+            })
+            .await?
+        }
+        ReadOnly => {
+            run_direct_load(fixture, concurrency, duration, move |call| {
+                run_read_only_branch(call, xids.allocate_xid())
+            })
+            .await?
         }
         Read | Scan => {
             let run_call = async |call: Call| {
@@ -148,17 +153,11 @@ fn build_read_request(call: &Call) -> ReadRequest {
     ReadRequest { operations: call.plan.build_one_shot_operations(&call.workload), lock_timeout_ms: None }
 }
 
-/// A one-phase commit, or a branch that ends with its read-only vote.
-async fn run_single_phase(call: Call, mut branch: Branch, is_read_only: bool) -> Result<()> {
-    let operations = call.plan.build_one_shot_operations(&call.workload);
-    let results = if is_read_only {
-        let results = branch.execute(operations).await?;
-        let vote = branch.prepare(Vec::new()).await?;
-        ensure!(vote == BranchState::ReadOnly, "a branch without writes voted {vote:?}");
-        results
-    } else {
-        branch.execute_and_commit(operations).await?
-    };
+async fn run_read_only_branch(call: Call, xid: Xid) -> Result<()> {
+    let mut branch = Branch::new(&call.client, xid);
+    let results = branch.execute(call.plan.build_one_shot_operations(&call.workload)).await?;
+    let vote = branch.prepare(Vec::new()).await?;
+    ensure!(vote == BranchState::ReadOnly, "a branch without writes voted {vote:?}");
     call.plan.verify_one_shot_results(&call.workload, &results)
 }
 

@@ -1,10 +1,14 @@
 //! Disk use, write amplification and latency while the cleaner runs.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::{
+    direct_load::{run_direct_load, run_one_phase},
     figures::{Figures, convert_to_mib},
     fixture::{
         Fixture, SATURATION, ScenarioContext, UNLIMITED, build_mix, build_workload, describe_disk,
@@ -16,9 +20,11 @@ use super::{
 use crate::{
     bench::{
         load::{LoadControl, LoadOptions, Pace},
+        node::XidSequence,
         report::divide_rounded,
     },
     machine::DeviceUsage,
+    process::ProcessUsage,
     workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload},
 };
 
@@ -55,50 +61,100 @@ impl DiskSamples {
     }
 }
 
-/// Rewrites rows at saturation, and prepares `stalled_count` branches at even steps along the way.
+/// Follows disk use and write amplification until a load has written `total_bytes` of rows.
+struct WriteMeter {
+    total_bytes: u64,
+    start_time: Instant,
+    samples: DiskSamples,
+    /// Row bytes and counters when half had been written.
+    midpoint: Option<(u64, ProcessUsage, Option<DeviceUsage>)>,
+}
+
+impl WriteMeter {
+    fn new(total_bytes: u64) -> Self {
+        eprintln!("Writing {} MiB of rows", convert_to_mib(total_bytes));
+        Self { total_bytes, start_time: Instant::now(), samples: DiskSamples::default(), midpoint: None }
+    }
+
+    /// `row_count` rows have been written so far. Returns the figures once that is enough.
+    fn sample_progress(&mut self, fixture: &mut Fixture, row_count: u64) -> Result<Option<Figures>> {
+        let (written_bytes, usage) =
+            (row_count * get_row_bytes(&fixture.workload), fixture.measure_process()?);
+        let directory = fixture.get_data_directory();
+        self.samples.add_sample(written_bytes as f64 / self.total_bytes as f64, fixture.measure_disk());
+        if written_bytes < self.total_bytes / 2 {
+            return Ok(None);
+        }
+        let (midpoint_bytes, midpoint_usage, midpoint_device_usage) =
+            *self.midpoint.get_or_insert_with(|| (written_bytes, usage, DeviceUsage::measure(directory)));
+        if written_bytes < self.total_bytes {
+            return Ok(None);
+        }
+        let divide_by_row_bytes =
+            |bytes: u64| divide_rounded(bytes as f64, (written_bytes - midpoint_bytes) as f64);
+        // The device also sees the file system's journal and the coordinators' logs.
+        let device_usage = DeviceUsage::measure_since(directory, midpoint_device_usage);
+        Ok(Some(
+            Figures::default()
+                .add_value("written_mib", convert_to_mib(written_bytes))
+                .add_value("seconds", self.start_time.elapsed().as_secs())
+                .add_figures(self.samples.describe_samples())
+                .add_value(
+                    "write_amplification",
+                    divide_by_row_bytes(usage.written_bytes - midpoint_usage.written_bytes),
+                )
+                .add_value(
+                    "device_write_amplification",
+                    device_usage.map(|usage| divide_by_row_bytes(usage.written_bytes)),
+                ),
+        ))
+    }
+}
+
+/// Runs bookings until they have written `bytes`, and prepares `stalled_count` branches at even steps.
 async fn write_rows(
     fixture: &mut Fixture,
     options: &LoadOptions,
     bytes: u64,
     stalled_count: u64,
 ) -> Result<(DiskSamples, Figures)> {
-    eprintln!("Writing {} MiB of rows", convert_to_mib(bytes));
-    let mut samples = DiskSamples::default();
+    let mut meter = WriteMeter::new(bytes);
+    let rows_per_branch = (fixture.workload.branch.updates + fixture.workload.branch.inserts) as u64;
+    let total_row_count = bytes.div_ceil(get_row_bytes(&fixture.workload));
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
-        let mut midpoint = None;
-        let sample = async |fixture: &mut Fixture, written_bytes: u64| {
-            let progress = written_bytes as f64 / bytes as f64;
-            samples.add_sample(progress, fixture.measure_disk());
-            if progress >= 0.5 && midpoint.is_none() {
-                let device_usage = DeviceUsage::measure(fixture.get_data_directory());
-                midpoint =
-                    Some((fixture.count_written_bytes(control), fixture.measure_process()?, device_usage));
+        loop {
+            let row_count = control.committed_count.load(Relaxed) * rows_per_branch;
+            let prepared_count = (stalled_count * row_count / total_row_count).min(stalled_count);
+            fixture.stalled_branches.prepare_branches(prepared_count).await?;
+            if let Some(figures) = meter.sample_progress(fixture, row_count)? {
+                return Ok(figures);
             }
-            fixture.stalled_branches.prepare_branches((stalled_count as f64 * progress).ceil() as u64).await
-        };
-        fixture.wait_for_written_bytes(control, bytes, sample).await?;
-        let (midpoint_bytes, midpoint_usage, midpoint_device_usage) =
-            midpoint.expect("the last sample has a progress of 1");
-        let row_bytes = (fixture.count_written_bytes(control) - midpoint_bytes) as f64;
-        let node_bytes = fixture.measure_process()?.subtract_counters(midpoint_usage).written_bytes;
-        // The device also sees block padding, the file system's journal and the coordinators' logs.
-        let device_usage = DeviceUsage::measure_since(fixture.get_data_directory(), midpoint_device_usage);
-        let amplification = Figures::default()
-            .add_value("write_amplification", divide_rounded(node_bytes as f64, row_bytes))
-            .add_value(
-                "device_write_amplification",
-                device_usage.map(|usage| divide_rounded(usage.written_bytes as f64, row_bytes)),
-            );
-        Ok((amplification, control.get_elapsed()))
+            ensure!(!control.is_finished(), "the load ended after {row_count} of {total_row_count} rows");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     };
-    let (statistics, (amplification, duration)) = fixture.run_observed_load(options, observe_load).await?;
-    let figures = Figures::default()
-        .add_value("written_mib", convert_to_mib(bytes))
-        .add_value("seconds", duration.as_secs())
-        .add_value("branch_count", statistics.sum_intervals().committed_count)
-        .add_figures(samples.describe_samples())
-        .add_figures(amplification);
-    Ok((samples, figures))
+    let (_, figures) = fixture.run_observed_load(options, observe_load).await?;
+    Ok((meter.samples, figures))
+}
+
+/// Updates rows with one-phase commits. In two phases a lock is held several times as long, and the
+/// hottest key would keep a skewed load far below the rate that stresses the cleaner.
+async fn write_rows_in_one_phase(fixture: &mut Fixture, bytes: u64) -> Result<Figures> {
+    const ROUND_DURATION: Duration = Duration::from_millis(500);
+    let (mut meter, xids) = (WriteMeter::new(bytes), XidSequence::default());
+    loop {
+        let round_xids = xids.clone();
+        run_direct_load(fixture, 1024, ROUND_DURATION, move |call| {
+            run_one_phase(call, round_xids.allocate_xid())
+        })
+        .await?;
+        xids.release_outcomes(&fixture.dataset.session.client).await?;
+        if let Some(figures) =
+            meter.sample_progress(fixture, fixture.ledger.updates.get_weight_sum() as u64)?
+        {
+            return Ok(figures);
+        }
+    }
 }
 
 /// Three updates a branch: as many bytes as an ordinary branch, over a constant live set.
@@ -118,8 +174,11 @@ pub async fn measure_space(
 ) -> Result<()> {
     let mut fixture =
         Fixture::start(context, build_update_workload(live_bytes, key_zipf_theta), false).await?;
-    let (_, figures) =
-        write_rows(&mut fixture, &LoadOptions::new(SATURATION, UNLIMITED), written_bytes, 0).await?;
+    let figures = if key_zipf_theta > 0.0 {
+        write_rows_in_one_phase(&mut fixture, written_bytes).await?
+    } else {
+        write_rows(&mut fixture, &LoadOptions::new(SATURATION, UNLIMITED), written_bytes, 0).await?.1
+    };
     let summary = fixture.audit_node().await?;
     context.report_figures(
         Figures::new("space")

@@ -6,9 +6,13 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use xalog_proto::Request;
 
-use crate::budget::{Budget, Pool, Reservation};
+use crate::{
+    budget::{Budget, Pool, Reservation},
+    framing::RECEIVE_LIMIT,
+};
 
 const MIB: usize = 1 << 20;
 /// Approximate memory of a waiting request beyond its message: its task, future and timer.
@@ -21,6 +25,8 @@ pub(crate) struct Pools {
     pub lock_waiters: Arc<Pool>,
     /// Waiting requests that cannot be.
     pub other_waiters: Arc<Pool>,
+    /// One permit for each byte of the large requests that are being received.
+    pub receive_permits: Arc<Semaphore>,
 }
 
 impl Default for Pools {
@@ -29,6 +35,7 @@ impl Default for Pools {
             replies: Pool::new(16 * MIB, 128 * MIB),
             lock_waiters: Pool::new(128 * MIB, 256 * MIB),
             other_waiters: Pool::new(4 * MIB, 64 * MIB),
+            receive_permits: Arc::new(Semaphore::new(RECEIVE_LIMIT)),
         }
     }
 }

@@ -24,8 +24,8 @@ pub(crate) struct ConnectionInfo {
 }
 
 impl ConnectionInfo {
-    pub fn from_call<T>(call: &tonic::Request<T>) -> Self {
-        call.extensions().get::<Self>().expect("every call arrives on a Connection").clone()
+    pub fn from_extensions(extensions: &tonic::Extensions) -> Self {
+        extensions.get::<Self>().expect("every call arrives on a Connection").clone()
     }
 }
 

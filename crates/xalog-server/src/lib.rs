@@ -7,6 +7,7 @@ mod admission;
 mod budget;
 mod connection;
 mod fencing;
+mod framing;
 mod health;
 mod metrics;
 mod mirror;

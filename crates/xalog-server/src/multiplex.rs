@@ -15,17 +15,20 @@ use std::{
     time::Instant,
 };
 
-use futures::{FutureExt, Stream, StreamExt, future::BoxFuture};
+use axum::extract::State;
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::task::{JoinSet, coop};
 use tokio_util::sync::WaitForCancellationFutureOwned;
-use tonic::{Status, Streaming};
+use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::Reply;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 
 use crate::{
     admission::PendingBudgets,
     budget::{Budget, Reservation},
+    connection::ConnectionInfo,
     fencing::{Fence, FenceRegistry},
+    framing::{decode_stream, encode_stream},
     node::{Node, OpenEngine},
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
@@ -79,10 +82,27 @@ struct DurableWaiter {
     is_durable: BoxFuture<'static, bool>,
 }
 
-pub struct MultiplexStream {
+type RequestStream = BoxStream<'static, Result<MultiplexRequest, Status>>;
+
+pub(crate) async fn open_stream(
+    State(node): State<Arc<Node>>,
+    call: axum::extract::Request,
+) -> axum::response::Response {
+    let (parts, body) = call.into_parts();
+    let client = ConnectionInfo::from_extensions(&parts.extensions).client;
+    match node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await {
+        Ok(engine) => {
+            let requests = decode_stream(body, node.pools.receive_permits.clone()).boxed();
+            encode_stream(MultiplexStream::new(&node, engine, client, requests))
+        }
+        Err(status) => status.into_http(),
+    }
+}
+
+struct MultiplexStream {
     session: Arc<Session>,
     /// `None` once no more requests are read. The stream ends when the rest are answered.
-    requests: Option<Streaming<MultiplexRequest>>,
+    requests: Option<RequestStream>,
     final_status: Option<Status>,
     stop_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     pending_budgets: PendingBudgets,
@@ -97,12 +117,7 @@ pub struct MultiplexStream {
 }
 
 impl MultiplexStream {
-    pub(crate) fn new(
-        node: &Node,
-        engine: Arc<OpenEngine>,
-        client: Arc<str>,
-        requests: Streaming<MultiplexRequest>,
-    ) -> Self {
+    fn new(node: &Node, engine: Arc<OpenEngine>, client: Arc<str>, requests: RequestStream) -> Self {
         Self {
             requests: Some(requests),
             final_status: None,

@@ -8,7 +8,6 @@ use xalog_proto::{resource_manager_server::ResourceManager, *};
 use crate::{
     admission::PendingBudgets,
     connection::ConnectionInfo,
-    multiplex::MultiplexStream,
     node::Node,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
@@ -28,7 +27,7 @@ impl ResourceManagerService {
 
     async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
         let (ConnectionInfo { client, reply_budget }, arrival_time) =
-            (ConnectionInfo::from_call(&call), Instant::now());
+            (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         let mut request = call.into_inner();
         let call = Call::from(&request);
@@ -71,16 +70,13 @@ macro_rules! implement_service {
                 }
             })*
 
-            type MultiplexStream = MultiplexStream;
+            type MultiplexStream = futures::stream::Empty<Result<MultiplexResponse, Status>>;
 
             async fn multiplex(
                 &self,
-                call: tonic::Request<Streaming<MultiplexRequest>>,
-            ) -> Result<tonic::Response<MultiplexStream>, Status> {
-                let client = ConnectionInfo::from_call(&call).client;
-                let (metadata, _, requests) = call.into_parts();
-                let engine = self.node.wait_for_engine(&metadata).await?;
-                Ok(MultiplexStream::new(&self.node, engine, client, requests).into())
+                _: tonic::Request<Streaming<MultiplexRequest>>,
+            ) -> Result<tonic::Response<Self::MultiplexStream>, Status> {
+                unreachable!("the router passes this call to multiplex::open_stream")
             }
         }
     };

@@ -4,6 +4,7 @@ use std::{
     convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration,
 };
 
+use axum::{middleware, routing::any};
 use futures::FutureExt;
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -27,7 +28,9 @@ use xalog_proto::{
 
 use crate::{
     admin::AdminService,
+    framing::receive_unary_request,
     health::HealthService,
+    multiplex::open_stream,
     node::{Node, OpenEngine, Phase},
     prometheus,
     replies::attach_reservation,
@@ -115,8 +118,16 @@ fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Resul
     };
     let resource_manager = ResourceManagerServer::new(ResourceManagerService::new(node.clone()));
     let routes = Routes::new(resource_manager.max_decoding_message_size(MAX_REQUEST_SIZE)).into_axum_router();
+    // A layer applies only to the routes before it, which are the unary calls.
+    let routes = routes
+        .layer(middleware::map_response(attach_reservation))
+        .route_layer(middleware::from_fn_with_state(
+            node.pools.receive_permits.clone(),
+            receive_unary_request,
+        ))
+        .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()));
     Ok(builder
-        .add_routes(routes.layer(axum::middleware::map_response(attach_reservation)).into())
+        .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
         .add_service(create_service(node.mirroring.create_peer()))
         .add_service(HealthServer::new(HealthService(node.clone())))

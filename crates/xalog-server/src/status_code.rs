@@ -11,7 +11,7 @@ pub(crate) fn create_error(code: ErrorCode, message: impl Into<String>) -> Error
     Error {
         code: code.into(),
         message: message.into(),
-        retryable: matches!(code, ErrorCode::Unavailable | ErrorCode::StorageFull),
+        retryable: matches!(code, ErrorCode::Unavailable | ErrorCode::StorageFull | ErrorCode::Overloaded),
         ..Error::default()
     }
 }

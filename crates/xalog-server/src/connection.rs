@@ -10,6 +10,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
+    sync::OwnedSemaphorePermit,
 };
 use tonic::transport::server::Connected;
 
@@ -29,19 +30,24 @@ impl ConnectionInfo {
     }
 }
 
-pub(crate) struct Connection {
-    socket: TcpStream,
-    info: ConnectionInfo,
+pub(crate) struct Connection<Info = ConnectionInfo> {
+    pub socket: TcpStream,
+    pub info: Info,
+    pub _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
     /// Ties the socket to the calling thread's event loop.
-    pub fn new(socket: std::net::TcpStream, reply_pool: &Arc<Pool>) -> io::Result<Self> {
+    pub fn new(
+        socket: std::net::TcpStream,
+        permit: OwnedSemaphorePermit,
+        reply_pool: &Arc<Pool>,
+    ) -> io::Result<Self> {
         let info = ConnectionInfo {
             client: socket.peer_addr()?.to_string().into(),
             reply_budget: Budget::new(reply_pool),
         };
-        Ok(Self { socket: TcpStream::from_std(socket)?, info })
+        Ok(Self { socket: TcpStream::from_std(socket)?, info, _permit: permit })
     }
 }
 
@@ -53,7 +59,7 @@ impl Connected for Connection {
     }
 }
 
-impl AsyncRead for Connection {
+impl<Info: Unpin> AsyncRead for Connection<Info> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -63,7 +69,7 @@ impl AsyncRead for Connection {
     }
 }
 
-impl AsyncWrite for Connection {
+impl<Info: Unpin> AsyncWrite for Connection<Info> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

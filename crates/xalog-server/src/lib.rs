@@ -9,6 +9,7 @@ mod connection;
 mod fencing;
 mod framing;
 mod health;
+mod listener;
 mod metrics;
 mod mirror;
 mod multiplex;

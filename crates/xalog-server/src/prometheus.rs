@@ -20,16 +20,18 @@ use xalog_log::SYNC_LATENCY_BOUNDS_US;
 use xalog_proto::NodeState;
 
 use crate::{
+    listener::BoundedListener,
     metrics::{Metric, Snapshot},
     node::Node,
     request_metrics::{Call, LATENCY_BOUNDS_US},
 };
 
+const FILE_DESCRIPTOR_DIVISOR: u64 = 32;
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn serve_http(listener: TcpListener, node: Arc<Node>) -> std::io::Result<()> {
     let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
-    axum::serve(listener, router.with_state(node)).await
+    axum::serve(BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR), router.with_state(node)).await
 }
 
 async fn get_health(State(node): State<Arc<Node>>) -> impl IntoResponse {

@@ -3,40 +3,33 @@
 //! A thread reads, runs and answers its connections' requests without waking another. With a
 //! work-stealing runtime, most messages wake a second thread; see `journal/threading.md`.
 
-use std::{io, net, num::NonZeroUsize, sync::Arc, thread, time::Duration};
+use std::{io, net, num::NonZeroUsize, sync::Arc, thread};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::{
     net::TcpListener,
     runtime::Builder,
-    sync::{mpsc, oneshot},
-    time::sleep,
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
 };
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::Router;
 
-use crate::{budget::Pool, connection::Connection};
+use crate::{budget::Pool, connection::Connection, listener::BoundedListener};
 
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const FILE_DESCRIPTOR_DIVISOR: u64 = 2;
 
 async fn serve_connections(
     router: Router,
-    mut connections: mpsc::UnboundedReceiver<net::TcpStream>,
+    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, OwnedSemaphorePermit)>,
     reply_pool: Arc<Pool>,
     drain_token: CancellationToken,
 ) {
     let connections = stream::poll_fn(move |context| connections.poll_recv(context))
-        .map(|socket| Connection::new(socket, &reply_pool));
+        .map(|(socket, permit)| Connection::new(socket, permit, &reply_pool));
     if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
     {
         tracing::error!(%error, "a request thread stopped");
     }
-}
-
-async fn accept_connection(listener: &TcpListener) -> io::Result<net::TcpStream> {
-    let (connection, _) = listener.accept().await?;
-    connection.set_nodelay(true)?;
-    connection.into_std()
 }
 
 /// Uses the caller's runtime and `thread_count - 1` more threads. The returned future accepts
@@ -64,16 +57,14 @@ pub fn start_transport(
             .spawn(move || (runtime.block_on(server), drop(guard)))?;
         servers.push(has_ended.map(drop).boxed());
     }
+    let mut listener = BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR);
     let accept = async move {
         for sender in senders.iter().cycle() {
-            match accept_connection(&listener).await {
+            let (socket, _, permit) = listener.accept_socket().await;
+            match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
                 // The receiver is gone only while the node stops.
-                Ok(connection) => drop(sender.send(connection)),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    // Without a delay, running out of file descriptors would spin this loop.
-                    sleep(ACCEPT_RETRY_DELAY).await;
-                }
+                Ok(socket) => drop(sender.send((socket, permit))),
+                Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
         }
     };

@@ -31,6 +31,14 @@ Peak resident memory of the node in `crates/xalog/tests/flow_control.rs`:
 | 2,000 streamed reads of 1 MiB behind one lock | 2,331 MiB | Under the test's limit of 512 MiB |
 | 1,000 unary reads of 1 MiB | 1,181 MiB | Under the test's limit of 512 MiB |
 
-## Still open
+## Requests that are being received
 
-Unary requests that are being received are not bounded. Pausing some of a connection's request bodies can deadlock it, because their unread bytes fill the connection's window that the others need.
+The first version bounded only what came after decoding. Under a 1 GiB memory cap, the kernel killed the node in three tests of `crates/xalog/tests/scenarios/overload.rs`. tonic allocates the announced length of every message at once, and a stream keeps its largest receive and send buffers for life. The second was a wrong guess: an idle connection was assumed to cost kilobytes.
+
+| Load | tonic's framing | Own framing, peak resident memory |
+|---|---|---|
+| 2,000 concurrent unary writes of 2 MiB on 4 connections | Killed | 361 MiB |
+| 40 streams, each sending one request of 64 MiB | Killed | 286 MiB |
+| 150 idle streams that had each carried 8 MiB both ways | Killed | 90 MiB |
+
+tonic gives no access to those buffers, so `Multiplex` is an HTTP route that frames its own messages. A large request takes its whole length from one semaphore before it is read, because partial shares could deadlock. A stream waits for its share. A unary call is refused instead: the unread bytes of calls that waited would fill the connection's window that the admitted ones need. A sender that stalls loses its share after 10 s.

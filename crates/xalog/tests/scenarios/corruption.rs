@@ -1,0 +1,257 @@
+//! Flipped bits, missing files and truncated files in a real data directory.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use futures::future::join_all;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use xalog_client::{Client, ClientOptions, operation::*};
+use xalog_harness::process::run_command;
+use xalog_proto::{BranchState, ErrorCode, GetBranchRequest};
+
+use crate::{fixture::*, support::*};
+
+const DAMAGED_KEY: &str = "row000100";
+
+fn flip_bit(path: &Path, offset: usize) {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    file.write_all_at(&[byte[0] ^ 0x10], offset as u64).unwrap();
+}
+
+/// The file and offset of each copy of `bytes` in the log.
+fn find_in_log(node: &TestNode, bytes: &[u8]) -> Vec<(PathBuf, usize)> {
+    let find_in_file = |path: PathBuf| {
+        let offset = fs::read(&path).ok()?.windows(bytes.len()).position(|window| window == bytes)?;
+        Some((path, offset))
+    };
+    node.list_files("log", "").into_iter().filter_map(find_in_file).collect()
+}
+
+#[track_caller]
+fn assert_names_location(message: &str, path: &Path) {
+    assert!(message.contains(get_file_name(path)) && message.contains("offset"), "{path:?}: {message}");
+}
+
+/// Leaves sealed segments, index tables, a checkpoint and a tail. The branch `x` is in doubt.
+async fn load_store(node: &TestNode) -> Rows {
+    let client = node.create_client();
+    let mut rows = create_rows("row", 300, 1000);
+    commit_operations(&client, create_puts(&rows)).await.unwrap();
+    prepare_branch(&client, "x", vec![put("x", "x"), scan("gap", "gaq", 0)]).await;
+    prepare_branch(&client, "deleter", vec![delete("row000007")]).await;
+    client.commit(create_commit("deleter")).await.unwrap();
+    run_churn(node).await;
+    for (key, value) in create_rows("tail", 20, 1000) {
+        try_put(&client, &key, value.clone()).await.unwrap();
+        rows.insert(key, value);
+    }
+    rows.remove("row000007");
+    rows.insert("x".into(), "x".into());
+    rows
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedBit(usize),
+    Truncated(usize),
+    Missing,
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    None,
+    FailedRead,
+    RefusedStart,
+}
+
+/// Returns `Err` if the node cannot answer now, so that the audit has to start again.
+async fn audit_store(client: &Client, rows: &Rows, path: &Path) -> Result<Effect, ()> {
+    let check_error = |error: xalog_client::ClientError| assert!(error.is_retryable(), "{error}");
+    let request = GetBranchRequest { xid: Some(create_xid("deleter")) };
+    assert_eq!(client.get_branch(request).await.map_err(check_error)?.state(), BranchState::Committed);
+    client.commit(create_commit("x")).await.map_err(check_error)?;
+    assert_eq!(client.read_value("row000007").await.map_err(check_error)?, None);
+    let mut effect = Effect::None;
+    for (key, result) in rows.keys().zip(join_all(rows.keys().map(|key| client.read_value(&**key))).await) {
+        match result {
+            Ok(value) => assert!(value.as_ref() == Some(&rows[key]), "{key} has the wrong value"),
+            Err(error) if error.get_code() == Some(ErrorCode::DataCorrupted) => {
+                assert_names_location(&error.to_string(), path);
+                effect = Effect::FailedRead;
+            }
+            result => drop(result.map_err(check_error)?),
+        }
+    }
+    Ok(effect)
+}
+
+async fn start_and_audit(node: &mut TestNode, rows: &Rows, path: &Path) -> Effect {
+    fs::write(&node.process.log_path, "").unwrap();
+    let mut effect = node.process.start().err().map(|_| Effect::RefusedStart);
+    let options = ClientOptions { wait_for_ready: false, ..build_client_options() };
+    let client = Client::new(&node.process.get_endpoint(), options).unwrap();
+    wait_until("the node answers or exits", async || {
+        if let Some(status) = node.process.poll_exit().unwrap() {
+            assert!(status.code().is_some_and(|code| code != 0 && code != 101), "{status}");
+            effect = Some(Effect::RefusedStart);
+        } else if effect.is_none() {
+            effect = audit_store(&client, rows, path).await.ok();
+        }
+        effect.is_some()
+    })
+    .await;
+    if effect == Some(Effect::RefusedStart) {
+        assert_names_location(&node.process.read_log_tail(), path);
+    }
+    node.process.kill().unwrap();
+    effect.unwrap()
+}
+
+#[tokio::test]
+async fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
+    let mut node = TestNode::start_with(&SMALL_SEGMENTS);
+    let rows = load_store(&node).await;
+    assert!(node.process.stop().unwrap().success());
+    let (original, copy) = (node.process.data_directory.clone(), node.directory.path().join("copy"));
+    // It is allocated again, and copying it would take most of the time.
+    fs::remove_file(original.join("reserve")).unwrap();
+    let mut paths = [node.list_files("log", ""), node.list_files("index", "")].concat();
+    paths.retain(|path| path.is_file());
+    let value_locations = ["row000100", "tail000010"].map(|key| find_in_log(&node, &rows[key])).concat();
+    node.process.data_directory = copy.clone();
+    let (mut random, mut effects) = (StdRng::seed_from_u64(6), BTreeSet::new());
+    for path in &paths {
+        let is_derived = path.starts_with(original.join("index"));
+        let length = fs::read(path).unwrap().iter().rposition(|byte| *byte != 0).map_or(1, |index| index + 1);
+        let mut offsets = vec![0, 50 % length, length - 1, random.random_range(0..length)];
+        offsets
+            .extend(value_locations.iter().filter(|(other, _)| other == path).map(|(_, offset)| offset + 9));
+        let flips = offsets.into_iter().map(Damage::FlippedBit);
+        // The last of these removes only whole batches that no checkpoint covers.
+        let truncations = [0, length / 2, length.saturating_sub(10 * 4096)].map(Damage::Truncated);
+        for damage in flips.chain(truncations).chain([Damage::Missing]) {
+            // A restart reads little of the log, so it is damaged a second time for a rebuild.
+            for rebuilds in [false, true].into_iter().filter(|rebuilds| !(is_derived && *rebuilds)) {
+                let _ = fs::remove_dir_all(&copy);
+                run_command(Command::new("cp").arg("-r").args([&original, &copy])).unwrap();
+                let path = copy.join(path.strip_prefix(&original).unwrap());
+                match damage {
+                    Damage::FlippedBit(offset) => flip_bit(&path, offset),
+                    Damage::Truncated(length) => {
+                        fs::write(&path, &fs::read(&path).unwrap()[..length]).unwrap()
+                    }
+                    Damage::Missing => fs::remove_file(&path).unwrap(),
+                }
+                if rebuilds {
+                    fs::remove_dir_all(copy.join("index")).unwrap();
+                }
+                print!("{} {damage:?}, rebuilds {rebuilds}: ", get_file_name(&path));
+                let effect = start_and_audit(&mut node, &rows, &path).await;
+                println!("{effect:?}");
+                assert!(!is_derived || effect == Effect::None);
+                effects.insert(effect);
+            }
+        }
+    }
+    assert_eq!(effects.len(), 3, "{effects:?}");
+}
+
+#[tokio::test]
+async fn index_damage_found_while_serving_is_repaired_without_a_wrong_answer() {
+    let mut node = TestNode::start();
+    let rows = create_rows("row", 60_000, 20);
+    commit_operations(&node.create_client(), create_puts(&rows)).await.unwrap();
+    prepare_branch(&node.create_client(), "x", vec![put("~x", "1")]).await;
+    for deletes_file in [false, true] {
+        node.clean_log().await;
+        let client = node.crash_and_restart();
+        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let incarnation = client.get_history_point().unwrap().incarnation;
+        let get_length = |path: &PathBuf| path.metadata().unwrap().len();
+        let table_path = node.list_files("index", "").into_iter().max_by_key(get_length).unwrap();
+        if deletes_file {
+            // Truncated first, because an open file outlives its name.
+            fs::write(&table_path, "").unwrap();
+            fs::remove_file(&table_path).unwrap();
+        } else {
+            flip_bit(&table_path, get_length(&table_path) as usize / 2);
+        }
+        // Commits that are acknowledged while the damage is found must survive the rebuild.
+        let names = create_names(&format!("~{deletes_file}"), 200);
+        let write_rows = join_all(names.iter().map(|name| try_put(&client, name, &**name)));
+        let scan_rows = wait_until("a scan succeeds", async || {
+            let mut scanned = Rows::new();
+            let result = visit_rows(&client, "", "~", |key, value| drop(scanned.insert(key, value))).await;
+            assert!(result.is_err() || scanned == rows);
+            result.map_err(|error| assert!(error.is_retryable(), "{error}")).is_ok()
+        });
+        let (results, ()) = tokio::join!(write_rows, scan_rows);
+        for (name, _) in names.iter().zip(results).filter(|(_, result)| result.is_ok()) {
+            assert_eq!(try_get(&client, name).await.unwrap().as_ref(), Some(name));
+        }
+        assert!(client.get_history_point().unwrap().incarnation > incarnation);
+        assert_blocked(&client, "~x").await;
+        node.process.check_process().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_value_fails_only_its_own_reads_before_and_after_the_cleaner_moves_it() {
+    let mut node = TestNode::start_with(&SMALL_SEGMENTS);
+    let client = node.create_client();
+    let mut rows = create_rows("row", 200, 1000);
+    commit_operations(&client, create_puts(&rows)).await.unwrap();
+    let in_doubt_rows = create_rows("x", 2, 1000);
+    prepare_branch(&client, "x", create_puts(&in_doubt_rows)).await;
+    rows.extend(in_doubt_rows);
+    let damaged_keys = [DAMAGED_KEY, "x000000"];
+    let original_paths = damaged_keys.map(|key| {
+        let (path, offset) = find_in_log(&node, &rows.remove(key).unwrap()).remove(0);
+        flip_bit(&path, offset + 500);
+        path
+    });
+    let result = client.read_value(DAMAGED_KEY).await;
+    assert_names_location(&assert_refused(result, ErrorCode::DataCorrupted).message, &original_paths[0]);
+
+    run_churn(&node).await;
+    // A start deletes the files that were waiting to be recycled.
+    node.crash_and_restart().commit(create_commit("x")).await.unwrap();
+    assert!(original_paths.iter().all(|path| !path.exists()), "the cleaner has not moved the values");
+    for rebuilds in [false, true] {
+        run_churn(&node).await;
+        let client = if rebuilds { node.crash_and_rebuild() } else { node.crash_and_restart() };
+        for key in damaged_keys {
+            let error = assert_refused(client.read_value(key).await, ErrorCode::DataCorrupted);
+            assert!(error.message.contains("sealed-") && error.message.contains("offset"), "{error:?}");
+        }
+        for (key, value) in &rows {
+            assert!(client.read_value(&**key).await.unwrap().as_ref() == Some(value));
+        }
+        assert_refused(visit_rows(&client, "", "~", |_, _| ()).await, ErrorCode::DataCorrupted);
+    }
+    let client = node.create_client();
+    commit_operations(&client, vec![put(DAMAGED_KEY, "repaired"), delete("x000000")]).await.unwrap();
+    rows.insert(DAMAGED_KEY.into(), "repaired".into());
+    assert_rows(&client, &rows).await;
+}
+
+#[tokio::test]
+async fn the_cleaner_keeps_and_reports_a_segment_whose_framing_is_damaged() {
+    let mut node = TestNode::start_with(&SMALL_SEGMENTS);
+    let client = node.create_client();
+    let rows = create_rows("row", 200, 1000);
+    commit_operations(&client, create_puts(&rows)).await.unwrap();
+    // The first copy of a key is in the record's metadata, which precedes its values.
+    let (path, offset) = find_in_log(&node, DAMAGED_KEY.as_bytes()).remove(0);
+    flip_bit(&path, offset);
+    run_churn(&node).await;
+    assert_eq!(node.get_metric("damaged_segments").await, 1);
+    assert_names_location(&fs::read_to_string(&node.process.log_path).unwrap(), &path);
+    assert_rows(&node.crash_and_restart(), &rows).await;
+}

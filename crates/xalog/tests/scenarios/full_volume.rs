@@ -1,0 +1,230 @@
+//! A real 1 GiB volume that fills up, under a node with default options.
+
+use std::{
+    cell::{Cell, RefCell},
+    fs,
+    path::PathBuf,
+    process::{Command, Stdio},
+};
+
+use futures::{StreamExt, future::join_all, stream};
+use xalog_client::{Client, operation::*};
+use xalog_proto::ErrorCode;
+
+use crate::{fixture::*, support::*};
+
+const VOLUME_SIZE: usize = 1024 * MIB;
+const IN_DOUBT_COUNT: usize = 6000;
+
+/// Branch `n` inserts the rows `load/n/*`.
+struct Load {
+    rows_per_branch: usize,
+    value_length: usize,
+    writer_count: usize,
+    next_number: Cell<usize>,
+    committed_numbers: RefCell<Vec<usize>>,
+}
+
+impl Load {
+    fn new(rows_per_branch: usize, value_length: usize, writer_count: usize) -> Self {
+        let (next_number, committed_numbers) = Default::default();
+        Self { rows_per_branch, value_length, writer_count, next_number, committed_numbers }
+    }
+
+    fn list_keys(&self, number: usize) -> Vec<String> {
+        create_names(&format!("load/{number:06}/"), self.rows_per_branch)
+    }
+
+    fn get_committed_bytes(&self) -> usize {
+        self.committed_numbers.borrow().len() * self.rows_per_branch * self.value_length
+    }
+
+    async fn run_until_refused(&self, client: &Client) {
+        let run_writer = async |_| {
+            loop {
+                let number = self.next_number.replace(self.next_number.get() + 1);
+                let create_put = |key: String| put(&*key, create_value(&key, self.value_length));
+                let operations = self.list_keys(number).into_iter().map(create_put).collect();
+                let mut branch = create_branch(client, &format!("load-{number}"));
+                match branch.execute_and_prepare(operations, Vec::new()).await {
+                    Ok(_) => {
+                        branch.commit().await.unwrap();
+                        self.committed_numbers.borrow_mut().push(number);
+                    }
+                    Err(error) if error.get_code() == Some(ErrorCode::Overloaded) => {}
+                    result => return assert!(assert_refused(result, ErrorCode::StorageFull).retryable),
+                }
+            }
+        };
+        join_all((0..self.writer_count).map(run_writer)).await;
+    }
+
+    async fn audit_rows(&self, client: &Client) {
+        let audit_branch = async |number: usize| {
+            let is_committed = self.committed_numbers.borrow().contains(&number);
+            let mut expected_keys = self.list_keys(number).into_iter().filter(|_| is_committed);
+            let check_row = |key: String, value| {
+                assert!(value == create_value(&key, self.value_length), "{key} has the wrong value");
+                assert_eq!(Some(key), expected_keys.next());
+            };
+            let [start_key, end_key] = ['/', '0'].map(|suffix| format!("load/{number:06}{suffix}"));
+            visit_rows(client, &start_key, &end_key, check_row).await.unwrap();
+            assert_eq!(expected_keys.next(), None);
+        };
+        stream::iter(0..self.next_number.get()).for_each_concurrent(self.writer_count, audit_branch).await;
+    }
+
+    /// Deletes the rows of every `step`th branch, in two phases. A refusal may only be temporary.
+    async fn delete_rows(&self, client: &Client, step: usize) {
+        let numbers: Vec<_> = self.committed_numbers.borrow().iter().copied().step_by(step).collect();
+        let delete_rows = async |number: &usize| {
+            wait_until("a delete-only branch is admitted", async || {
+                let mut branch = create_branch(client, &format!("{:x}", rand::random::<u128>()));
+                let operations = self.list_keys(*number).into_iter().map(delete).collect();
+                match branch.execute_and_prepare(operations, Vec::new()).await {
+                    Ok(_) => branch.commit().await.map(|_| true).unwrap(),
+                    Err(error) => !error.get_node_error().unwrap().retryable && panic!("{error}"),
+                }
+            })
+            .await;
+        };
+        stream::iter(&numbers).for_each_concurrent(self.writer_count, delete_rows).await;
+        self.committed_numbers.borrow_mut().retain(|number| !numbers.contains(number));
+    }
+}
+
+struct Setup {
+    node: VolumeNode,
+    in_doubt_names: Vec<String>,
+    load: Load,
+}
+
+impl Setup {
+    async fn start(load: Load) -> Self {
+        let (node, in_doubt_names) =
+            (VolumeNode::start(VOLUME_SIZE, &[]), create_names("held", IN_DOUBT_COUNT));
+        prepare_named_branches(&node.create_client(), &in_doubt_names).await;
+        Self { node, in_doubt_names, load }
+    }
+
+    fn get_filler_path(&self) -> PathBuf {
+        self.node.volume.get_directory().join("filler")
+    }
+
+    /// Another process appends to a file until no block is left.
+    async fn fill_volume(&self) {
+        let script = r#"for size in 4M 4k; do dd if=/dev/zero of="$0" bs=$size oflag=append conv=notrunc; sync -f "$0"; done"#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).arg(self.get_filler_path()).env("LC_ALL", "C").stdin(Stdio::null());
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("No space left"), "{output:?}");
+    }
+
+    /// Restarts, reads and decides. Each decision takes a block of the log, because they come singly.
+    async fn check_service_while_full(&mut self) {
+        self.node.process.check_process().unwrap();
+        self.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        let client = self.node.lose_power_and_restart();
+        assert_eq!(list_in_doubt(&client).await, self.in_doubt_names);
+        self.load.audit_rows(&client).await;
+        for names in self.in_doubt_names.chunks(2) {
+            client.commit(create_commit(&names[0])).await.unwrap();
+            assert!(!settle_branch(&client, &names[1]).await);
+        }
+    }
+
+    /// Nothing but time passes between freeing the space and this.
+    async fn check_recovery(&mut self) {
+        let client = self.node.create_client();
+        wait_until("new values are accepted", async || {
+            match try_put(&client, "new", vec![1; 8 * MIB]).await {
+                Ok(()) => true,
+                result => !assert_refused(result, ErrorCode::StorageFull).retryable,
+            }
+        })
+        .await;
+        let client = self.node.lose_power_and_restart();
+        self.load.audit_rows(&client).await;
+        let mut rows = Rows::new();
+        visit_rows(&client, "held", "helf", |key, value| drop(rows.insert(key, value))).await.unwrap();
+        assert!(rows == get_named_rows(self.in_doubt_names.iter().step_by(2)));
+        assert!(client.read_value("new").await.unwrap() == Some(vec![1; 8 * MIB]));
+    }
+}
+
+async fn fill_with_own_load(load: Load, min_usable_percent: usize) {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(load).await;
+    let client = setup.node.create_client();
+    let mut previous_bytes = 0;
+    // The first refusals may come before the node has cleaned and compacted.
+    while {
+        setup.load.run_until_refused(&client).await;
+        setup.node.clean_log().await;
+        setup.load.get_committed_bytes() > previous_bytes + VOLUME_SIZE / 100
+    } {
+        previous_bytes = setup.load.get_committed_bytes();
+    }
+    let usable_percent = 100 * setup.load.get_committed_bytes() / VOLUME_SIZE;
+    println!("values of {} bytes fill {usable_percent}% of the volume", setup.load.value_length);
+    assert!(usable_percent >= min_usable_percent);
+    // What the node has left free is gone too.
+    setup.fill_volume().await;
+    setup.check_service_while_full().await;
+    setup.load.delete_rows(&setup.node.create_client(), 2).await;
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_volume_full_of_small_rows_recovers_through_deletes() {
+    fill_with_own_load(Load::new(200, 500, 16), 60).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_volume_full_of_the_largest_branches_recovers_through_deletes() {
+    fill_with_own_load(Load::new(8, 8 * MIB, 3), 60).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_volume_that_another_process_fills_serves_decisions_until_space_is_freed() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    setup.fill_volume().await;
+    setup.load.run_until_refused(&setup.node.create_client()).await;
+    setup.check_service_while_full().await;
+    assert_refused(
+        try_put(&setup.node.create_client(), "new", vec![1; 8 * MIB]).await,
+        ErrorCode::StorageFull,
+    );
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    setup.check_recovery().await;
+}
+
+async fn fill_during_load(load: Load) {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(load).await;
+    let client = setup.node.create_client();
+    let fill = async {
+        wait_until("the load runs", async || setup.load.get_committed_bytes() >= 256 * MIB).await;
+        setup.fill_volume().await;
+    };
+    tokio::join!(setup.load.run_until_refused(&client), fill);
+    setup.check_service_while_full().await;
+    setup.load.delete_rows(&setup.node.create_client(), 1).await;
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_volume_that_another_process_fills_under_load_recovers_through_deletes() {
+    fill_during_load(Load::new(20, 4000, 32)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_volume_that_another_process_fills_under_the_largest_branches_recovers_through_deletes() {
+    fill_during_load(Load::new(8, 8 * MIB, 3)).await;
+}

@@ -1,0 +1,14 @@
+//! Faults on real processes, sockets and disks. `docs/failure-scenarios.md` lists them.
+
+mod cleaning;
+mod corruption;
+mod decisions;
+mod fixture;
+mod full_volume;
+mod io_faults;
+mod limits;
+mod overload;
+mod restarts;
+#[path = "../support/mod.rs"]
+mod support;
+mod tracer;

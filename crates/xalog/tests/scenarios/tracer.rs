@@ -1,0 +1,47 @@
+//! Delays or fails system calls of a running node, with `strace`.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Child, Command},
+};
+
+use xalog_harness::process::spawn_dependent_child;
+
+use crate::support::*;
+
+/// Dropping it detaches from the node.
+pub struct Tracer {
+    child: Child,
+    trace_path: PathBuf,
+}
+
+impl Tracer {
+    /// `injection` has the syntax of `strace --inject`. Its `when` counts the calls of each thread.
+    pub async fn attach(node: &TestNode, system_calls: &str, injection: &str) -> Self {
+        let [trace_path, message_path] = ["trace", "messages"].map(|name| node.directory.path().join(name));
+        let mut command = Command::new("strace");
+        command.args(["-f", "-s", "0", "-p", &node.get_process_id().to_string(), "-o"]).arg(&trace_path);
+        command.args([format!("--trace={system_calls}"), format!("--inject={system_calls}:{injection}")]);
+        command.stderr(fs::File::create(&message_path).unwrap());
+        let mut tracer = Self { child: spawn_dependent_child(command).unwrap(), trace_path };
+        wait_until("strace has attached", async || {
+            let messages = fs::read_to_string(&message_path).unwrap();
+            assert_eq!(tracer.child.try_wait().unwrap(), None, "strace has exited: {messages}");
+            messages.contains(" attached")
+        })
+        .await;
+        tracer
+    }
+
+    pub fn read_trace(&self) -> String {
+        fs::read_to_string(&self.trace_path).unwrap()
+    }
+}
+
+impl Drop for Tracer {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}

@@ -101,7 +101,11 @@ impl Candidate {
 
     /// Space gained, times how long it is likely to stay gained, over the bytes read and written.
     fn get_score(&self) -> f64 {
-        self.get_dead_share() * (self.age as f64).sqrt() / (2.0 - self.get_dead_share())
+        // Trial: XALOG_TRIAL_AGE_EXPONENT is 0 for greedy, 1 for classic cost-benefit, and large for oldest first.
+        static EXPONENT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var("XALOG_TRIAL_AGE_EXPONENT").map_or(0.5, |exponent| exponent.parse().unwrap())
+        });
+        self.get_dead_share() * (self.age as f64).powf(*EXPONENT) / (2.0 - self.get_dead_share())
     }
 }
 

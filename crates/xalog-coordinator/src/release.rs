@@ -5,6 +5,7 @@
 //! therefore was not committed.
 
 use std::{
+    collections::VecDeque,
     ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -17,6 +18,14 @@ use xalog_proto::{ErrorCode, ReleaseOutcomesRequest};
 use crate::{
     CoordinatorId, FORMAT_ID, StoreKey, coordinator::Shared, id::TransactionId, store::Store, table::Phase,
 };
+
+/// Fewer transactions than this are worth a request only after a wait.
+const MIN_RANGE_LENGTH: u64 = 500;
+const MAX_SKIPPED_INTERVAL_COUNT: u32 = 4;
+/// A transaction that is unfinished for this many intervals counts as stalled.
+const SETTLING_INTERVAL_COUNT: usize = 100;
+/// Up to this many ranges are all sent, however short.
+const MAX_EAGER_RANGE_COUNT: usize = 8;
 
 /// The maximal parts of `range` that contain none of the sorted `excluded_ids`.
 fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> Vec<Range<TransactionId>> {
@@ -79,14 +88,38 @@ pub(crate) async fn release_earlier_epochs(shared: &Shared) {
 
 /// Stays one interval behind the newest ID, so that only slow transactions split a range.
 pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
+    let mut recent_ends = VecDeque::new();
+    let (mut released_sequence, mut skipped_count) = (0, 0);
     loop {
         let end = shared.table.get_next_id();
         tokio::time::sleep(interval).await;
-        for (store, ranges) in list_releasable_ranges(&shared, end) {
+        recent_ends.push_back(end);
+        let has_settled = recent_ends.len() > SETTLING_INTERVAL_COUNT;
+        let settled_end = recent_ends.pop_front_if(|_| has_settled);
+        let is_worthwhile = end.sequence - released_sequence >= MIN_RANGE_LENGTH * shared.nodes.len() as u64;
+        if !is_worthwhile && skipped_count < MAX_SKIPPED_INTERVAL_COUNT {
+            skipped_count += 1;
+            continue;
+        }
+        (released_sequence, skipped_count) = (end.sequence, 0);
+        for (store, mut ranges) in list_releasable_ranges(&shared, end) {
+            omit_short_ranges(&mut ranges, settled_end);
             *store.releasable_ranges.lock() = Some(ranges);
             store.work_signal.notify_one();
         }
     }
+}
+
+/// Under overload thousands of transactions are slow. A request for each gap between them would
+/// make them slower still, so a short gap waits until its neighbours are known to be stalled.
+fn omit_short_ranges(ranges: &mut Vec<Range<TransactionId>>, settled_end: Option<TransactionId>) {
+    let range_count = ranges.len();
+    let is_long = |range: &Range<TransactionId>| {
+        range.start.epoch != range.end.epoch || range.end.sequence - range.start.sequence >= MIN_RANGE_LENGTH
+    };
+    ranges.retain(|range| {
+        range_count <= MAX_EAGER_RANGE_COUNT || is_long(range) || Some(range.end) <= settled_end
+    });
 }
 
 /// The ranges that one store has acknowledged, sorted and disjoint.
@@ -141,6 +174,14 @@ mod tests {
 
     fn create_range(sequences: Range<u64>) -> Range<TransactionId> {
         create_id(sequences.start)..create_id(sequences.end)
+    }
+
+    #[test]
+    fn short_gaps_between_slow_transactions_wait_until_they_have_settled() {
+        let mut ranges =
+            split_range(create_range(0..9000), &(1000..5000).step_by(2).map(create_id).collect::<Vec<_>>());
+        omit_short_ranges(&mut ranges, Some(create_id(1004)));
+        assert_eq!(ranges, [0..1000, 1001..1002, 1003..1004, 4999..9000].map(create_range));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::RwLock;
 use tokio::task::JoinSet;
-use xalog_log::{Environment, Log, LogError, LogOptions};
+use xalog_log::{Environment, Log, LogError, LogOptions, Watermark};
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     decision_log::{LoggedState, Record, open_log, replay_log},
     id::choose_epoch,
     key_queue::KeyQueues,
-    maintenance::{record_deliveries, run_maintenance},
+    maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     node::{Node, run_node},
     release::run_release_timer,
     report::Findings,
@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub id: CoordinatorId,
     pub options: CoordinatorOptions,
     pub log: Log,
+    /// Follows the log's durable position; see [`relay_durable_sequence`].
+    pub durable: Watermark,
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
     pub nodes: Vec<Node>,
@@ -161,8 +163,10 @@ impl Coordinator {
     ) -> Result<Self, OpenError> {
         options.validate()?;
         let nodes = validate_endpoints(endpoints, &options)?;
-        let (directory, log_options) =
-            (directory.to_owned(), LogOptions { segment_size: options.log_segment_size });
+        let (directory, log_options) = (
+            directory.to_owned(),
+            LogOptions { segment_size: options.log_segment_size, ..LogOptions::default() },
+        );
         let (log, mut state) =
             run_blocking(environment, move |environment| open_log(environment, &directory, log_options))
                 .await?;
@@ -178,6 +182,7 @@ impl Coordinator {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
             options,
+            durable: Watermark::new(log.get_durable_sequence()),
             log,
             table,
             nodes,
@@ -190,6 +195,7 @@ impl Coordinator {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
+        tasks.spawn(relay_durable_sequence(shared.clone()));
         if let Some(interval) = shared.options.release_interval {
             tasks.spawn(run_release_timer(shared.clone(), interval));
         }
@@ -282,5 +288,7 @@ impl Coordinator {
         let _compaction_guard = shared.compaction_lock.lock().await;
         record_deliveries(shared);
         shared.log.close().await;
+        shared.durable.advance_to(shared.log.get_durable_sequence());
+        shared.durable.fail_with(LogError::Closed);
     }
 }

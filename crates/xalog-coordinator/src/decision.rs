@@ -155,7 +155,7 @@ impl PreparedTransaction {
         let decided = DecidedTransaction { branch_set, is_undelivered: true };
         let log_sequence = decided.append_commit();
         let shared = decided.branch_set.coordinator.get_shared();
-        if let Err(error) = shared.log.wait_until_durable(log_sequence).await {
+        if let Err(error) = shared.durable.wait_for(log_sequence).await {
             shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }

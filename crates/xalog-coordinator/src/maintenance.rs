@@ -95,3 +95,14 @@ pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
         () = maintain_log => {}
     }
 }
+
+/// Tokio runs the tasks that another thread wakes one at a time, between local ones. Each commit
+/// would then be a write of its own. Woken from here, the commits of one sync share their writes.
+pub(crate) async fn relay_durable_sequence(shared: Arc<Shared>) {
+    loop {
+        match shared.log.wait_until_durable(shared.durable.get_sequence() + 1).await {
+            Ok(()) => shared.durable.advance_to(shared.log.get_durable_sequence()),
+            Err(error) => return shared.durable.fail_with(error),
+        }
+    }
+}

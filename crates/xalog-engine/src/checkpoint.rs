@@ -199,6 +199,8 @@ impl Node {
             index_pin,
         });
         self.counters.add_checkpoint(bytes.len());
+        // Compaction may now drop the outcomes of the newly published ranges.
+        self.checkpointer.compaction_trigger.wake_workers();
         self.cleaner.trigger.wake_workers();
         self.environment.yield_at("checkpoint.after_publish").await;
 
@@ -222,7 +224,7 @@ impl Node {
             };
             match self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry)) {
                 Ok(true) => {}
-                Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake().await,
+                Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await,
                 Err(error) => {
                     self.report_background_error(error.into());
                     sleep(STORAGE_FULL_RETRY_INTERVAL).await;

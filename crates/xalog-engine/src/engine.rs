@@ -208,7 +208,7 @@ impl Engine {
         &self.0.0
     }
 
-    /// Runs one request. Never blocks the thread, and is pending only for lock waits, cold reads
+    /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and throttling. Dropping the future of an `Execute` rolls its branch back.
     pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
         let node = self.get_node();

@@ -53,6 +53,8 @@ pub struct EngineOptions {
     /// Turning this off lets the log grow without bound. It exists to measure the cleaner's cost;
     /// see `journal/cleaner.md`.
     pub is_cleaner_enabled: bool,
+    /// See [`xalog_log::LogOptions::syncs_inline`]. `xalog serve` turns it on.
+    pub syncs_inline: bool,
     /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
     pub incarnation: Option<u64>,
 }
@@ -69,6 +71,7 @@ impl Default for EngineOptions {
             index_table_size: xalog_index::IndexOptions::default().table_size,
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,
+            syncs_inline: false,
             incarnation: None,
         }
     }

@@ -1,10 +1,14 @@
 //! Wakes a background worker, optionally waiting for the result of its next run.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use xalog_log::LogError;
 
 use crate::error::StoreError;
+
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 pub type Responder = oneshot::Sender<Result<(), StoreError>>;
 
@@ -22,6 +26,11 @@ impl Trigger {
 
     pub async fn wait_for_wake(&self) {
         self.notify.notified().await;
+    }
+
+    /// For work that also falls due without any event, as outcomes expire.
+    pub async fn wait_for_wake_or_timeout(&self) {
+        let _ = tokio::time::timeout(MAX_IDLE_TIME, self.wait_for_wake()).await;
     }
 
     /// Asks for a run that starts after this call, and returns its result.

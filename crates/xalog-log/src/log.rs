@@ -6,6 +6,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use crossbeam_utils::CachePadded;
@@ -24,7 +25,7 @@ use crate::{
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
     watermark::Watermark,
-    writer,
+    writer::{self, HeadFile},
 };
 
 pub const MIN_SEGMENT_SIZE: u64 = 4 * BLOCK_SIZE as u64;
@@ -39,18 +40,32 @@ pub struct LogOptions {
     /// The size that segments grow to, from [`MIN_SEGMENT_SIZE`] to [`MAX_SEGMENT_SIZE`]. A small,
     /// quiet log uses smaller ones.
     pub segment_size: u64,
+    /// Lets [`Log::wait_until_durable`] block its thread for one sync, which saves two wake-ups; see
+    /// `journal/threading.md`. Off by default because it stalls the caller's runtime. Turn it on where
+    /// the waiting threads do little but serve this log.
+    pub syncs_inline: bool,
 }
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { segment_size: 64 << 20 }
+        Self { segment_size: 64 << 20, syncs_inline: false }
     }
 }
 
 pub(crate) struct WriterState {
     pub queue: BatchQueue,
     pub pending_bytes: u64,
+    /// The writer thread is waiting for a signal.
     pub is_writer_idle: bool,
+    /// The writer thread or a waiter has taken a batch. Only one may.
+    pub is_writing: bool,
+    /// An inline write failed, so nothing more may be written.
+    pub has_failed: bool,
+    /// The file of the last batch, while nobody is writing.
+    pub head: Option<HeadFile>,
+    /// Its segment and length.
+    pub head_extent: (SegmentId, u64),
+    pub last_sync_latency: Duration,
     /// The last batch has records, so no later header records its sync yet.
     pub needs_marker: bool,
     /// The end of the last synced batch.
@@ -76,7 +91,10 @@ pub(crate) struct Shared {
     /// The writer or the segment allocator is waiting for free space.
     pub is_out_of_space: AtomicBool,
     pub is_closing: AtomicBool,
+    pub syncs_inline: bool,
     pub writer_signal: Notify,
+    /// A batch is left for a waiter to write.
+    pub waiter_signal: Notify,
     pub allocator_signal: Notify,
     /// Each background task holds a receiver, so `closed` reports that all have ended.
     pub running_tasks: watch::Sender<()>,
@@ -127,6 +145,11 @@ impl Log {
                 queue: BatchQueue::new(end.position, end.next_batch, segment_length),
                 pending_bytes: 0,
                 is_writer_idle: false,
+                is_writing: false,
+                has_failed: false,
+                head: None,
+                head_extent: (end.next_batch.segment, 0),
+                last_sync_latency: Duration::ZERO,
                 needs_marker: false,
                 synced_end: end.next_batch,
                 tip: None,
@@ -142,7 +165,9 @@ impl Log {
             max_segment_size,
             is_out_of_space: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
+            syncs_inline: options.syncs_inline,
             writer_signal: Notify::new(),
+            waiter_signal: Notify::new(),
             allocator_signal: Notify::new(),
             running_tasks: watch::Sender::new(()),
         });
@@ -164,9 +189,10 @@ impl Log {
         if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
             shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         }
-        let was_writer_idle = std::mem::take(&mut state.is_writer_idle);
+        let wakes_writer = state.is_writer_idle && !state.is_writing && !shared.is_left_to_waiters(&state);
+        state.is_writer_idle &= !wakes_writer;
         drop(state);
-        if was_writer_idle {
+        if wakes_writer {
             shared.writer_signal.notify_one();
         }
         appended
@@ -183,7 +209,11 @@ impl Log {
 
     /// Fails if the log closes or a write or sync fails first. A failure is final.
     pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), LogError> {
-        self.0.durable.wait_for(sequence).await
+        if self.0.syncs_inline {
+            self.0.sync_until_durable(sequence).await
+        } else {
+            self.0.durable.wait_for(sequence).await
+        }
     }
 
     /// Returns [`LogError::Closed`] after an orderly close.

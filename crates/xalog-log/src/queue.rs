@@ -43,6 +43,11 @@ impl BatchQueue {
         self.open_batch.start.segment
     }
 
+    /// The open batch, unless closed ones precede it.
+    pub fn get_only_batch(&self) -> Option<&BatchBuilder> {
+        self.closed_batches.is_empty().then_some(&self.open_batch)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.closed_batches.is_empty() && self.open_batch.get_body_length() == 0
     }

@@ -16,7 +16,7 @@ struct Waiters {
     error: Option<LogError>,
 }
 
-pub(crate) struct Watermark {
+pub struct Watermark {
     sequence: AtomicU64,
     waiters: Mutex<Waiters>,
 }

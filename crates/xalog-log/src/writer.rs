@@ -6,14 +6,14 @@ use std::{
     time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
     error::{IoContext, LogError},
     file_system::File,
-    log::Shared,
+    log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
 };
@@ -25,7 +25,7 @@ const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A larger buffer is freed after its batch, so that one large record does not hold memory.
 const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
 
-struct HeadFile {
+pub(crate) struct HeadFile {
     segment: SegmentId,
     path: PathBuf,
     file: Arc<dyn File>,
@@ -84,33 +84,54 @@ pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
 /// Always ends with an error: [`LogError::Closed`], or the write or sync that failed. That write is
 /// never retried, because the kernel may already have dropped its pages.
 async fn run_writer(shared: &Shared) -> Result<(), LogError> {
-    let get_segment_length = |segment| shared.get_segment_length(segment);
-    let mut head: Option<HeadFile> = None;
     loop {
-        let is_closing = shared.is_closing();
         let next_batch = {
             let mut state = shared.state.lock();
+            let is_closing = shared.is_closing();
+            if state.has_failed {
+                return Err(LogError::Closed);
+            }
             if is_closing && state.needs_marker && state.queue.is_empty() {
-                state.queue.close_batch(false, get_segment_length);
+                state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
             }
-            let next_batch = state.queue.pop_batch(get_segment_length);
+            let next_batch = if state.is_writing {
+                None
+            } else if shared.is_left_to_waiters(&state) {
+                shared.hand_over(&state);
+                None
+            } else if is_closing && state.queue.is_empty() {
+                return Err(LogError::Closed);
+            } else {
+                state.begin_write(shared)
+            };
             state.is_writer_idle = next_batch.is_none();
-            if let Some((batch, _)) = &next_batch {
-                state.needs_marker = batch.get_body_length() > 0;
-            }
-            next_batch
+            next_batch.map(|next_batch| (next_batch, state.head.take()))
         };
-        match next_batch {
-            Some((batch, last_sequence)) => {
-                let file = match head.take().filter(|head| head.segment == batch.start.segment) {
-                    Some(file) => file,
-                    None => open_next_head(shared, batch.start.segment).await?,
-                };
-                write_batch(shared, head.insert(file), batch, last_sequence).await?;
-            }
-            None if is_closing => return Err(LogError::Closed),
-            None => shared.writer_signal.notified().await,
-        }
+        let Some(((batch, last_sequence), head)) = next_batch else {
+            shared.writer_signal.notified().await;
+            continue;
+        };
+        let mut head = match head.filter(|head| head.segment == batch.start.segment) {
+            Some(head) => head,
+            None => open_next_head(shared, batch.start.segment).await?,
+        };
+        // After an error `is_writing` stays set, so no waiter writes either.
+        write_batch(shared, &mut head, batch, last_sequence, false).await?;
+        shared.state.lock().end_write(head);
+    }
+}
+
+impl WriterState {
+    /// Takes the oldest batch, with the last sequence number that its sync makes durable.
+    pub fn begin_write(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
+        let (batch, last_sequence) = self.queue.pop_batch(|segment| shared.get_segment_length(segment))?;
+        (self.is_writing, self.needs_marker) = (true, batch.get_body_length() > 0);
+        Some((batch, last_sequence))
+    }
+
+    pub fn end_write(&mut self, head: HeadFile) {
+        (self.is_writing, self.head_extent) = (false, (head.segment, head.length));
+        self.head = Some(head);
     }
 }
 
@@ -142,31 +163,35 @@ async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Resul
     }
 }
 
-async fn write_batch(
+/// An inline write is ready at its first poll, so dropping a waiter cannot abandon it.
+pub(crate) async fn write_batch(
     shared: &Shared,
     head: &mut HeadFile,
     batch: BatchBuilder,
     last_sequence: u64,
+    is_inline: bool,
 ) -> Result<(), LogError> {
-    let environment = &shared.directory.environment;
+    let yield_at =
+        |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
     let (offset, body_length, end_offset) =
         (batch.start.offset, batch.get_body_length(), batch.get_end_offset(0) as u64);
     if end_offset > head.length {
         extend_head(shared, head, end_offset).await?;
     }
-    let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
+    let (tip, replication) =
+        (compute_tip(shared, &batch, last_sequence), shared.replication.get().filter(|_| !is_inline));
     let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
     if let Some(replication) = replication {
         replication.send_batch(tip, &bytes);
     }
-    environment.yield_at("log.before_write").await;
+    yield_at("log.before_write").await;
     let start_time = Instant::now();
     head.file.write_at(&bytes, offset.into()).with_path("write", &head.path)?;
-    environment.yield_at("log.before_sync").await;
+    yield_at("log.before_sync").await;
     head.file.sync().with_path("sync", &head.path)?;
     let latency = start_time.elapsed();
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
-    environment.yield_at("log.after_sync").await;
+    yield_at("log.after_sync").await;
     {
         let mut state = shared.state.lock();
         state.pending_bytes -= body_length as u64;
@@ -177,6 +202,7 @@ async fn write_batch(
         }
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
         state.tip = Some(tip);
+        state.last_sync_latency = latency;
     }
     if let Some(replication) = replication {
         replication.wait_for_copy(shared, tip).await?;
@@ -231,8 +257,12 @@ async fn run_timer(shared: Arc<Shared>) {
         }
         let written_bytes = {
             let mut state = shared.state.lock();
-            let is_idle = state.statistics.written_bytes == previous_bytes && state.is_writer_idle;
-            if is_idle && state.needs_marker && state.queue.is_empty() {
+            let is_idle = state.statistics.written_bytes == previous_bytes && !state.is_writing;
+            // Closing a batch also flushes records for which no inline waiter came.
+            if is_idle
+                && state.queue.get_only_batch().is_some()
+                && (state.needs_marker || !state.queue.is_empty())
+            {
                 state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
                 shared.writer_signal.notify_one();
             }

@@ -22,7 +22,7 @@ fn create_disk(seed: u64) -> SimulatedDisk {
 /// Returns the metadata of every record.
 fn open_log(disk: &SimulatedDisk, seed: u64) -> Result<(Log, Vec<Vec<u8>>), LogError> {
     let environment = SimulatedScheduler::new(seed).create_environment(disk);
-    let options = LogOptions { segment_size: MIN_SEGMENT_SIZE };
+    let options = LogOptions { segment_size: MIN_SEGMENT_SIZE, ..LogOptions::default() };
     let mut log = RecoveringLog::open(&environment, Path::new(DIRECTORY), options)?;
     let mut records = Vec::new();
     log.replay(None, |record| {

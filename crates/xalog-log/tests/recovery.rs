@@ -25,7 +25,7 @@ fn open_log(disk: &SimulatedDisk, from: Option<LogPosition>) -> Result<(Log, Vec
     let mut log = RecoveringLog::open(
         &environment,
         Path::new(DIRECTORY),
-        LogOptions { segment_size: 2 * MIN_SEGMENT_SIZE },
+        LogOptions { segment_size: 2 * MIN_SEGMENT_SIZE, ..LogOptions::default() },
     )?;
     let mut numbers = Vec::new();
     let end = log.replay(from, |record| record.decode().map(|number| numbers.push(number)))?;

@@ -258,7 +258,9 @@ impl MultiplexStream {
         self.durable_waiter.take_if(|waiter| waiter.sequence != sequence);
         let waiter = self.durable_waiter.get_or_insert_with(|| {
             let session = self.session.clone();
-            let is_durable = async move { session.engine.wait_until_durable(sequence).await.is_ok() }.boxed();
+            // The wait may sync on this thread, so it is a task that runs after the transport has written.
+            let wait = tokio::spawn(async move { session.engine.wait_until_durable(sequence).await.is_ok() });
+            let is_durable = wait.map(|result| result.unwrap_or(false)).boxed();
             DurableWaiter { sequence, is_durable }
         });
         let Poll::Ready(is_durable) = waiter.is_durable.poll_unpin(context) else { return false };

@@ -36,6 +36,7 @@ pub(crate) fn has_file(disk: &SimulatedDisk, name: &str) -> bool {
 fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) -> EngineOptions {
     EngineOptions {
         outcome_retention,
+        syncs_inline: choose_one(random, &[false, true]),
         segment_size: choose_one(random, &[16 << 10, 16 << 10, 32 << 10, 64 << 10]),
         cache_size: choose_one(random, &[0, 16 << 10, 1 << 20]),
         checkpoint_log_bytes: choose_one(random, &[8 << 10, 32 << 10, 1 << 20]),

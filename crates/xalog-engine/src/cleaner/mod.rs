@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use xalog_log::SegmentId;
 
 pub use self::policy::measure_space;
@@ -35,8 +35,6 @@ use crate::{
 };
 
 const THREAD_COUNT: usize = 2;
-/// Outcomes expire without any event that would wake the cleaner.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Cleaner {
@@ -74,7 +72,7 @@ impl Node {
             };
             match result {
                 Ok(true) => {}
-                Ok(false) => drop(timeout(MAX_IDLE_TIME, self.cleaner.trigger.wait_for_wake()).await),
+                Ok(false) => self.cleaner.trigger.wait_for_wake_or_timeout().await,
                 Err(error) => {
                     self.report_background_error(error);
                     sleep(STORAGE_FULL_RETRY_INTERVAL).await;

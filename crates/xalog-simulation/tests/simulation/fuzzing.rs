@@ -110,7 +110,7 @@ fn mutated_checkpoint_causes_no_panic() {
 
 fn open_log(world: &World) -> RecoveringLog {
     let environment = SimulatedScheduler::new(0).create_environment(&world.disk);
-    let options = LogOptions { segment_size: world.options.segment_size };
+    let options = LogOptions { segment_size: world.options.segment_size, ..LogOptions::default() };
     RecoveringLog::open(&environment, &Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME), options).unwrap()
 }
 

@@ -65,6 +65,7 @@ fn parse_segment_size(text: &str) -> Result<u64, String> {
 
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
     let mut engine = EngineOptions {
+        syncs_inline: std::env::var_os("XALOG_TRIAL_WRITER_THREAD").is_none(),
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
         index_table_size: arguments.index_table_size,

@@ -123,11 +123,13 @@ impl Node {
         mode: ReadMode,
     ) -> Result<Option<Vec<u8>>, ReadFailure> {
         loop {
-            let Value::Location { segment, offset, .. } = entry.value else { return Ok(None) };
+            let Value::Location { segment, offset, length } = entry.value else { return Ok(None) };
             let location = Location { segment: SegmentId(segment), offset };
             let is_unsynced = entry.version > self.log.get_durable_sequence() && location.segment.is_head();
             if is_unsynced && location >= self.log.get_synced_end() {
-                return Err(ReadFailure::NotWritten(entry.version));
+                // Waiting for the sync would limit a key that one-phase commits update to one update per sync.
+                let value = self.log.read_unsynced(location.advance_by(VALUE_CHECKSUM_SIZE), length as usize);
+                return value.map(Some).ok_or(ReadFailure::NotWritten(entry.version));
             }
             match read_stored_value(&self.log, key, entry.value, mode) {
                 Err(ReadFailure::SegmentRemoved) => match self.state.index.get(key, mode)? {

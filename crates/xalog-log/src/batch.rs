@@ -96,6 +96,11 @@ impl BatchBuilder {
         self.start.offset as usize + get_padded_length(self.get_body_length() + extra_length)
     }
 
+    /// The bytes so far. The header is not filled in yet.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn push_record(&mut self, record: &RecordBuffer, sequence: u64) -> Location {
         let location = self.start.advance_by(self.bytes.len() as u32);
         record.write_to(&mut self.bytes, sequence);

@@ -14,6 +14,10 @@ use rustix::{
     io::{Errno, ReadWriteFlags},
 };
 
+/// The page cache makes a folio as large as the write that creates it, and every later sync of one
+/// block in it walks the whole folio.
+const MAX_WRITE_SIZE: usize = 64 << 10;
+
 /// Whether a read may wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMode {
@@ -77,15 +81,8 @@ impl File for fs::File {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        // Trial: XALOG_TRIAL_WRITE_KIB bounds each write call, and so the page cache's folios.
-        static WRITE_SIZE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var("XALOG_TRIAL_WRITE_KIB").map_or(1 << 20, |size| size.parse().unwrap()) << 10
-        });
-        let size = if bytes.len() >= 1 << 20 { *WRITE_SIZE } else { 1 << 20 };
-        (offset..)
-            .step_by(size)
-            .zip(bytes.chunks(size))
-            .try_for_each(|(offset, chunk)| self.write_all_at(chunk, offset))
+        let mut chunks = (offset..).step_by(MAX_WRITE_SIZE).zip(bytes.chunks(MAX_WRITE_SIZE));
+        chunks.try_for_each(|(offset, chunk)| self.write_all_at(chunk, offset))
     }
 
     fn sync(&self) -> io::Result<()> {

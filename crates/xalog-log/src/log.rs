@@ -66,6 +66,10 @@ pub(crate) struct WriterState {
     /// Its segment and length.
     pub head_extent: (SegmentId, u64),
     pub last_sync_latency: Duration,
+    /// The batch that is being written or synced, with its start.
+    pub unsynced_batch: Option<(Location, Arc<Vec<u8>>)>,
+    /// Bytes written per second, lately.
+    pub write_rate: u64,
     /// The last batch has records, so no later header records its sync yet.
     pub needs_marker: bool,
     /// The end of the last synced batch.
@@ -150,6 +154,8 @@ impl Log {
                 head: None,
                 head_extent: (end.next_batch.segment, 0),
                 last_sync_latency: Duration::ZERO,
+                unsynced_batch: None,
+                write_rate: 0,
                 needs_marker: false,
                 synced_end: end.next_batch,
                 tip: None,
@@ -255,6 +261,26 @@ impl Log {
     /// The end of the last synced batch. Bytes of head segments from here on cannot be read yet.
     pub fn get_synced_end(&self) -> Location {
         self.0.state.lock().synced_end
+    }
+
+    /// Copies appended bytes that are not synced yet. Returns `None` if they are synced by now, and
+    /// also for the moment in which the writer is taking their batch.
+    pub fn read_unsynced(&self, location: Location, length: usize) -> Option<Vec<u8>> {
+        let state = self.0.state.lock();
+        let queued = state.queue.list_batches().map(|batch| (batch.start, batch.get_bytes()));
+        let mut batches =
+            queued.chain(state.unsynced_batch.iter().map(|(start, bytes)| (*start, &bytes[..])));
+        batches.find_map(|(start, bytes)| {
+            let index =
+                location.offset.checked_sub(start.offset).filter(|_| start.segment == location.segment)?
+                    as usize;
+            bytes.get(index..index + length).map(<[u8]>::to_vec)
+        })
+    }
+
+    /// Bytes of head segments written per second, over about the last half second.
+    pub fn get_write_rate(&self) -> u64 {
+        self.0.state.lock().write_rate
     }
 
     /// Whether the next head segment cannot be allocated because the volume is full.

@@ -48,6 +48,10 @@ impl BatchQueue {
         self.closed_batches.is_empty().then_some(&self.open_batch)
     }
 
+    pub fn list_batches(&self) -> impl Iterator<Item = &BatchBuilder> {
+        self.closed_batches.iter().chain([&self.open_batch])
+    }
+
     pub fn is_empty(&self) -> bool {
         self.closed_batches.is_empty() && self.open_batch.get_body_length() == 0
     }

@@ -180,7 +180,8 @@ pub(crate) async fn write_batch(
     }
     let (tip, replication) =
         (compute_tip(shared, &batch, last_sequence), shared.replication.get().filter(|_| !is_inline));
-    let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
+    let bytes = Arc::new(batch.finish(shared.directory.identity.salt, shared.incarnation));
+    shared.state.lock().unsynced_batch = Some((tip.last_batch, bytes.clone()));
     if let Some(replication) = replication {
         replication.send_batch(tip, &bytes);
     }
@@ -197,9 +198,10 @@ pub(crate) async fn write_batch(
         state.pending_bytes -= body_length as u64;
         shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         state.statistics.record_batch(bytes.len(), latency);
-        if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
-            state.queue.spare_buffer = bytes;
-        }
+        state.unsynced_batch = None;
+        state.queue.spare_buffer = Arc::into_inner(bytes)
+            .filter(|bytes| bytes.capacity() <= MAX_REUSED_BUFFER_SIZE)
+            .unwrap_or_default();
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
         state.tip = Some(tip);
         state.last_sync_latency = latency;
@@ -266,6 +268,7 @@ async fn run_timer(shared: Arc<Shared>) {
                 state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
                 shared.writer_signal.notify_one();
             }
+            state.write_rate = 2 * recent_bytes;
             state.statistics.written_bytes
         };
         // Decays to the bytes written in about half a second.

@@ -1,8 +1,9 @@
 //! Decides, record by record, what survives a victim.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use tokio::time::{Instant, sleep_until};
 use xalog_index::{Entry, IndexError, Key, Value};
 use xalog_log::{Batch, Location, LogError, Record, SegmentId, file_system::ReadMode};
 
@@ -19,6 +20,8 @@ use crate::{
 
 /// Lookups that need the disk run this many at a time.
 const COLD_LOOKUP_PARALLELISM: usize = 16;
+
+const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub enum CopyError {
     DamagedVictim(SegmentId, LogError),
@@ -47,6 +50,8 @@ pub struct Copier<'a> {
     /// The victims that are copied or being copied. Only they are certain to go with this pass.
     copied_count: usize,
     min_horizon: u64,
+    /// When the bytes read so far are due at the plan's rate.
+    due_time: Instant,
     /// Sorted offsets of values in the current victim that need no lookup.
     dead_offsets: Vec<u32>,
     released_ranges: BTreeSet<KeyRange>,
@@ -61,6 +66,7 @@ impl<'a> Copier<'a> {
             output,
             copied_count: 0,
             min_horizon: 0,
+            due_time: Instant::now(),
             dead_offsets: Vec::new(),
             released_ranges: BTreeSet::new(),
         }
@@ -89,6 +95,10 @@ impl<'a> Copier<'a> {
                 )));
             }
             self.copy_batch(&batch).await?;
+            self.due_time += Duration::from_secs_f64(batch.bytes.len() as f64 / self.plan.read_rate);
+            if self.due_time > Instant::now() + MIN_PAUSE {
+                sleep_until(self.due_time).await;
+            }
         }
     }
 

@@ -23,6 +23,10 @@ const MIN_DEAD_SHARE: f64 = 0.1;
 /// Keeps the offsets of one output within 32 bits, even if every estimate is wrong.
 const MAX_VICTIM_BYTES: u64 = 1 << 30;
 const MAX_VICTIM_COUNT: usize = 8;
+/// Victims are read at a multiple of the log's write rate, which rises as dead data nears the bound.
+const MIN_PACE_FACTOR: f64 = 1.5;
+const MAX_PACE_FACTOR: f64 = 10.0;
+const MIN_PACED_WRITE_RATE: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Effort {
@@ -36,6 +40,8 @@ pub struct Plan {
     /// Oldest first, so that a decision follows its prepare record.
     pub victims: Vec<SegmentId>,
     pub output_size: u64,
+    /// Bytes of victims to read per second. Steady copying delays fewer log syncs than bursts do.
+    pub read_rate: f64,
     /// Every record before this one was applied when the pass started.
     pub horizon: u64,
     pub filter: OutcomeFilter,
@@ -310,9 +316,21 @@ impl Node {
         let is_behind =
             !victims.is_empty() && overhead_bytes > BEHIND_RATIO * space.live_bytes as f64 + BEHIND_SLACK;
         self.cleaner.is_behind.store(is_behind && self.options.is_cleaner_enabled, Ordering::Relaxed);
-        if victims.is_empty() {
+        // From 0 where cleaning starts to 1 where new branches are delayed.
+        let live_bytes = space.live_bytes as f64;
+        let pressure = (overhead_bytes - DEAD_RATIO * live_bytes - 2.0 * output_size as f64)
+            / ((BEHIND_RATIO - DEAD_RATIO) * live_bytes + BEHIND_SLACK / 2.0);
+        let is_paced = effort == Effort::Normal && std::env::var_os("XALOG_TRIAL_UNPACED").is_none();
+        let has_other_pass = table.segments.values().any(|usage| usage.availability == Availability::Busy);
+        if victims.is_empty() || (is_paced && has_other_pass && pressure < 0.5) {
             return None;
         }
+        let pace_factor = MIN_PACE_FACTOR + (MAX_PACE_FACTOR - MIN_PACE_FACTOR) * pressure.clamp(0.0, 1.0);
+        let read_rate = if is_paced {
+            pace_factor * self.log.get_write_rate().max(MIN_PACED_WRITE_RATE) as f64
+        } else {
+            f64::INFINITY
+        };
 
         victims.iter().for_each(|victim| table.set_availability(*victim, Availability::Busy));
         let others = table.segments.iter().filter(|(segment, _)| !victims.contains(segment));
@@ -324,6 +342,7 @@ impl Node {
             prepare_bounds.partition(|bounds| bounds.segment.is_head());
         Some(Plan {
             output_size,
+            read_rate,
             horizon,
             filter,
             other_horizon: others.map(|(_, usage)| usage.summary.horizon).fold(horizon, u64::min),

@@ -19,6 +19,7 @@ mod lazy_order_map;
 mod locks;
 pub mod mirroring;
 mod monitor;
+pub mod offline;
 mod operations;
 mod options;
 mod queries;

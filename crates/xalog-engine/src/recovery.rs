@@ -185,7 +185,7 @@ fn assemble_node(
 }
 
 /// Returns a checkpoint that is consistent with the manifest, or `None` if there is no checkpoint.
-fn read_checkpoint(
+pub(crate) fn read_checkpoint(
     environment: &Environment,
     index_directory: &Path,
     manifest: &Manifest,
@@ -232,7 +232,7 @@ fn read_checkpoint(
     }
 }
 
-fn replay_tail(
+pub(crate) fn replay_tail(
     environment: &Environment,
     index_directory: &Path,
     options: &EngineOptions,

@@ -17,6 +17,7 @@ mod state;
 mod storage;
 mod table;
 mod tree;
+mod verify;
 
 use std::{io, path::PathBuf};
 

@@ -20,6 +20,8 @@ pub enum ExitStatus {
     DamagedStore = 8,
     /// A branch contradicts its transaction's decision.
     NotAtomic = 9,
+    /// `verify` found damage in the index or in dead values only.
+    HarmlessDamage = 10,
 }
 
 impl ExitStatus {

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::Value;
 use tabwriter::TabWriter;
 use xalog_proto::BranchState;
@@ -51,6 +52,13 @@ pub fn format_duration_ms(milliseconds: u64) -> String {
 pub fn format_age(unix_time_ms: i64) -> String {
     let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
     format_duration_ms(now_ms.saturating_sub(unix_time_ms).max(0) as u64)
+}
+
+/// Drawn on standard error, if that is a terminal.
+pub fn create_byte_progress_bar(total_bytes: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}");
+    let bar = ProgressBar::new(total_bytes).with_finish(ProgressFinish::AndClear);
+    bar.with_style(style.expect("the template is valid"))
 }
 
 /// Unlike `println!`, returns an error when standard output is closed.

@@ -5,7 +5,6 @@ use std::{path::PathBuf, pin::pin, time::Duration};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use tokio::time::timeout;
 use xalog_engine::Environment;
@@ -15,7 +14,10 @@ use xalog_mirror::{
 };
 
 use super::mirror::check_store_id;
-use crate::{arguments::ConnectionArguments, output::print_line};
+use crate::{
+    arguments::ConnectionArguments,
+    output::{create_byte_progress_bar, print_line},
+};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -24,8 +26,7 @@ async fn run_copy(
     json: bool,
     copy: impl AsyncFnOnce(&TransferProgress) -> Result<SnapshotSummary, MirrorError>,
 ) -> Result<String> {
-    let style = ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}")?;
-    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let bar = create_byte_progress_bar(0);
     let progress = TransferProgress::default();
     let mut copy = pin!(copy(&progress));
     let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes } = loop {

@@ -10,6 +10,7 @@ mod completions;
 mod daemon;
 mod decisions;
 mod demo;
+mod dump;
 mod init;
 mod local_nodes;
 mod maintenance;
@@ -20,6 +21,8 @@ mod rows;
 mod serve;
 mod status;
 mod storm;
+mod transfer;
+mod verify;
 
 use clap::Subcommand;
 
@@ -58,6 +61,10 @@ pub enum Command {
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     AcceptDataLoss(backup::AcceptArguments),
+    Verify(verify::Arguments),
+    Dump(dump::Arguments),
+    Import(transfer::import::Arguments),
+    Export(transfer::export::Arguments),
     Storm(storm::Arguments),
     Chaos(chaos::Arguments),
     ChaosCoordinator(chaos::CoordinatorArguments),
@@ -94,6 +101,10 @@ impl Command {
             Self::Backup(arguments) => block_on(backup::run_backup(arguments)),
             Self::Restore(arguments) => block_on(backup::run_restore(arguments)),
             Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),
+            Self::Verify(arguments) => block_on(async { verify::run(arguments) }),
+            Self::Dump(arguments) => block_on(async { dump::run(arguments) }),
+            Self::Import(arguments) => transfer::import::run(arguments),
+            Self::Export(arguments) => transfer::export::run(arguments),
             Self::Storm(arguments) => storm::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),

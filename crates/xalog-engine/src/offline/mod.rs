@@ -1,0 +1,171 @@
+//! Reads the directory of a stopped node, a mirror or a backup, and never changes it.
+
+mod dump;
+mod read_only;
+mod verify;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use dump::{DumpedKey, DumpedRecord};
+pub use verify::{Fault, Impact, Verification};
+use xalog_log::{
+    Environment, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog,
+    SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
+};
+
+use self::read_only::ReadOnly;
+use crate::{
+    error::StoreError,
+    options::EngineOptions,
+    records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
+    recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay_tail},
+    state::State,
+};
+
+/// A locked store, with as much of its recovery done in memory as its damage permits.
+pub struct OfflineStore {
+    environment: Environment,
+    directory: Arc<LogDirectory>,
+    index_directory: PathBuf,
+    /// The checkpoint and the log's tail. `None` if the next start rebuilds the index, or fails.
+    state: Option<State>,
+    /// `None` if the replay stopped at damage.
+    end: Option<LogEnd>,
+    recovery_errors: Vec<StoreError>,
+}
+
+/// What a walk through a segment meets.
+enum Item<'a> {
+    Record(&'a Record<'a>, LogRecord),
+    /// The walk continues at the next batch.
+    Damage(LogError),
+    /// Follows the records of a batch. It has the error if the batch's checksum does not match.
+    BatchEnd(Option<LogError>),
+}
+
+impl OfflineStore {
+    /// Fails if a process has the store open, or if its identity or manifest is unusable.
+    pub fn open(environment: &Environment, data_directory: &Path) -> Result<Self, StoreError> {
+        let mut environment = environment.clone();
+        environment.file_system = Arc::new(ReadOnly(environment.file_system));
+        let log_directory = data_directory.join(LOG_DIRECTORY_NAME);
+        let mut log = RecoveringLog::open(&environment, &log_directory, LogOptions::default())?;
+        let directory = log.get_directory().clone();
+        let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
+
+        let mut recovery_errors = Vec::new();
+        let mut position = None;
+        let options = EngineOptions::default();
+        let state = read_checkpoint(&environment, &index_directory, &directory.get_manifest())
+            .and_then(|checkpoint| {
+                let Some(checkpoint) = checkpoint else { return Ok(None) };
+                position = Some(checkpoint.position);
+                Ok(Some(replay_tail(&environment, &index_directory, &options, &mut log, checkpoint)?.state))
+            })
+            .unwrap_or_else(|error| {
+                recovery_errors.push(error);
+                None
+            });
+        let end = log.replay(position, |_| Ok(())).map_err(|error| recovery_errors.push(error)).ok();
+        Ok(Self { environment, directory, index_directory, state, end, recovery_errors })
+    }
+
+    pub fn get_store_id(&self) -> StoreId {
+        self.directory.get_identity().store_id
+    }
+
+    /// Every segment with its length: the sealed ones, then the head segments in log order.
+    pub fn list_segments(&self) -> Vec<(SegmentId, u32)> {
+        let mut segments: Vec<_> = self.directory.get_manifest().segments.clone().into_iter().collect();
+        segments.sort_by_key(|(segment, _)| (segment.is_head(), *segment));
+        segments
+    }
+
+    /// An incomplete last batch, which was never acknowledged and which the next start cuts off.
+    pub fn get_torn_tail(&self) -> Option<TornTail> {
+        self.end?.torn_tail
+    }
+
+    fn is_past_end(&self, location: Location) -> bool {
+        location.segment.is_head() && self.end.is_some_and(|end| location >= end.next_batch)
+    }
+
+    /// Whether a batch must exist at `location`, given that none follows it in its segment.
+    fn is_batch_required(&self, location: Location) -> bool {
+        let is_later_head = |later: &SegmentId| later.is_head() && *later > location.segment;
+        let is_used = |segment| {
+            let header = self.directory.open_reader(segment).and_then(|mut reader| reader.read_header(0));
+            header.is_ok_and(|header| header.is_some())
+        };
+        !location.segment.is_head()
+            || self.end.is_some()
+            || self.directory.get_manifest().segments.keys().copied().filter(is_later_head).any(is_used)
+    }
+
+    /// Visits everything in `segment` that is readable. Fails if the file is unreadable or `visit` fails.
+    fn walk_segment<E: From<LogError>>(
+        &self,
+        segment: SegmentId,
+        mut visit: impl FnMut(Item<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let path = self.directory.get_segment_path(segment);
+        let to_damage =
+            |offset: u32, reason: String| Item::Damage(LogError::from_corruption(&path, offset, reason));
+        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        // Cached pages would hide damage on the device.
+        file.drop_cache().with_path("evict", &path)?;
+        let mut reader = SegmentReader::new(file, path.clone(), segment, self.directory.get_identity().salt)?;
+        let file_length = reader.get_file_length() as u32;
+        let listed_length = self.directory.get_manifest().segments[&segment];
+        if file_length < listed_length {
+            visit(to_damage(
+                file_length,
+                format!("the file ends here, but the manifest lists {listed_length} bytes"),
+            ))?;
+        }
+
+        let mut location = Location { segment, offset: 0 };
+        while !self.is_past_end(location) {
+            let Some(batch) = reader.read_batch(location.offset)? else {
+                let mut next_offset = None;
+                for offset in (location.offset..file_length).step_by(BLOCK_SIZE) {
+                    if reader.read_batch(offset)?.is_some() {
+                        next_offset = Some(offset);
+                        break;
+                    }
+                }
+                if next_offset.is_some() || self.is_batch_required(location) {
+                    let end =
+                        next_offset.map_or("the end of the file".into(), |offset| format!("offset {offset}"));
+                    let reason = format!("batch is damaged or missing; no record is readable up to {end}");
+                    visit(to_damage(location.offset, reason))?;
+                }
+                let Some(offset) = next_offset else { break };
+                location.offset = offset;
+                continue;
+            };
+            for record in batch.parse_records() {
+                match record.and_then(|record| Ok((decode_record(&record)?, record))) {
+                    Ok((content, record)) => visit(Item::Record(&record, content))?,
+                    Err(error) => visit(Item::Damage(error))?,
+                }
+            }
+            let to_error = || LogError::from_corruption(&path, location.offset, "batch checksum mismatch");
+            visit(Item::BatchEnd((!batch.is_intact()).then(to_error)))?;
+            if batch.header.ends_segment {
+                break;
+            }
+            location = location.advance_by(batch.bytes.len() as u32);
+        }
+        Ok(())
+    }
+}
+
+/// The bytes of a value in `record`, starting with its checksum.
+fn get_stored_value<'a>(record: &Record<'a>, offset: u32, length: u32) -> &'a [u8] {
+    let start = offset - get_payload_location(record).offset;
+    &record.payload[start as usize..][..(length + VALUE_CHECKSUM_SIZE) as usize]
+}

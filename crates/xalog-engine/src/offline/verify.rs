@@ -1,0 +1,371 @@
+//! Checks every checksum of a store, and its index against its log.
+//!
+//! The log is read once, in file order, and each value is looked up in the index. If the number of
+//! values that the index points at equals its number of entries for a segment, every entry is right.
+//! Only where the numbers differ are values read at random, to name the wrong entries.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    path::PathBuf,
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+
+use parking_lot::Mutex;
+use xalog_index::{Entry, Index, IndexError, Key, Value};
+use xalog_log::{Location, LogError, Record, SegmentId, file_system::ReadMode};
+
+use super::{Item, OfflineStore, get_stored_value};
+use crate::{
+    checkpoint::CHECKPOINT_FILE_NAME,
+    error::StoreError,
+    keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
+    reads::read_stored_value,
+    records::{
+        Decision, LogRecord, Outcome, get_payload_location, list_row_entries, list_writes, unpack_decisions,
+        verify_value,
+    },
+};
+
+const SCAN_PAGE_SIZE: usize = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Impact {
+    /// The framing or metadata of the log, which cannot be derived from anything else.
+    Log,
+    LiveValue,
+    /// A value that a prepared branch will write if it commits.
+    InDoubtValue,
+    /// A value whose liveness is unknown, because there is no usable index.
+    UnknownValue,
+    /// An overwritten, deleted or rolled back value.
+    DeadValue,
+    /// The checkpoint or a table, which a rebuild replaces.
+    Index,
+}
+
+impl Impact {
+    pub fn may_lose_data(self) -> bool {
+        !matches!(self, Self::DeadValue | Self::Index)
+    }
+}
+
+#[derive(Debug)]
+pub struct Fault {
+    pub impact: Impact,
+    pub path: PathBuf,
+    pub offset: u64,
+    /// The user's key, if the fault is in one row.
+    pub key: Option<Vec<u8>>,
+    pub reason: String,
+}
+
+impl Fault {
+    /// Returns `None` for an error that says nothing about the store, such as a denied permission.
+    pub fn from_corruption(error: &LogError) -> Option<Self> {
+        const EIO: i32 = 5;
+        let (path, offset, reason) = match error {
+            LogError::Corrupted { path, offset, reason } => (path.clone(), *offset, reason.clone()),
+            LogError::Io { path, cause, .. } if cause.raw_os_error() == Some(EIO) => {
+                (path.clone(), 0, format!("the file cannot be read to its end: {cause}"))
+            }
+            _ => return None,
+        };
+        Some(Self { impact: Impact::Log, path, offset, key: None, reason })
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Verification {
+    pub batch_count: u64,
+    pub record_count: u64,
+    pub value_count: u64,
+    pub table_count: usize,
+    /// `None` if the index was not compared with the log, because it is missing or damaged.
+    pub live_value_count: Option<u64>,
+    pub in_doubt_count: Option<usize>,
+}
+
+#[derive(Default)]
+struct SegmentCounts {
+    batch_count: u64,
+    record_count: u64,
+    value_count: u64,
+    live_value_count: u64,
+    fault_count: u64,
+}
+
+struct Verifier<'a> {
+    store: &'a OfflineStore,
+    /// Set only if every table is intact.
+    index: Option<&'a Index>,
+    /// The sequence numbers of the prepare records that are undecided.
+    in_doubt_sequences: HashSet<u64>,
+    on_fault: &'a (dyn Fn(Fault) + Sync),
+    /// Several checks may find the same fault.
+    reported_faults: Mutex<HashSet<(PathBuf, u64)>>,
+}
+
+/// Returns the results of `run_job(0..job_count)`, in any order.
+fn run_in_parallel<T: Send>(
+    thread_count: usize,
+    job_count: usize,
+    run_job: impl Fn(usize) -> Result<T, StoreError> + Sync,
+) -> Result<Vec<T>, StoreError> {
+    let next_job = AtomicUsize::new(0);
+    let take_job = || Some(next_job.fetch_add(1, Ordering::Relaxed)).filter(|job| *job < job_count);
+    let run_jobs = || std::iter::from_fn(take_job).map(&run_job).collect::<Vec<_>>();
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_jobs)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("a job panicked")).collect()
+    })
+}
+
+/// Visits the entries that point into the log.
+fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) -> Result<(), StoreError> {
+    let mut start = Key::from(&[ROW_SPACE][..]);
+    loop {
+        let entries = index.scan(&start, &[OUTCOME_SPACE], SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
+        let Some((last_key, _)) = entries.last() else { return Ok(()) };
+        start = to_successor(last_key);
+        for (key, entry) in &entries {
+            if let Value::Location { segment, offset, .. } = entry.value {
+                visit(key, Location { segment: SegmentId(segment), offset }, entry.value);
+            }
+        }
+    }
+}
+
+impl Verifier<'_> {
+    fn report_fault(&self, fault: Fault) {
+        if self.reported_faults.lock().insert((fault.path.clone(), fault.offset)) {
+            (self.on_fault)(fault);
+        }
+    }
+
+    fn report_row_fault(&self, impact: Impact, location: Location, key: &[u8], reason: &str) {
+        let path = self.store.directory.get_segment_path(location.segment);
+        let (key, reason) = match key[0] {
+            ROW_SPACE => (Some(to_user_key(key).to_vec()), reason.into()),
+            _ => (None, format!("{reason} (the details of a heuristic decision)")),
+        };
+        self.report_fault(Fault { impact, path, offset: location.offset.into(), key, reason });
+    }
+
+    /// Reports `error` if it is damage, and returns it otherwise.
+    fn report_error(&self, error: StoreError) -> Result<(), StoreError> {
+        let fault = match &error {
+            StoreError::Log(cause) => Fault::from_corruption(cause).ok_or_else(|| error.clone())?,
+            StoreError::IndexDamaged(reason) => {
+                let path = self.store.index_directory.join(CHECKPOINT_FILE_NAME);
+                Fault { impact: Impact::Index, path, offset: 0, key: None, reason: reason.clone() }
+            }
+        };
+        self.report_fault(fault);
+        Ok(())
+    }
+
+    /// Returns whether the table is intact.
+    fn verify_table(&self, index: &Index, table_index: usize) -> Result<bool, StoreError> {
+        match index.verify_table(table_index) {
+            Err(IndexError::Damaged { path, offset, reason }) => {
+                self.report_fault(Fault { impact: Impact::Index, path, offset, key: None, reason });
+                Ok(false)
+            }
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
+    /// Checks one write. Returns whether the index holds an entry that is older than `written`.
+    fn verify_write(
+        &self,
+        record: &Record<'_>,
+        key: &[u8],
+        written: Entry,
+        counts: &mut SegmentCounts,
+    ) -> Result<bool, StoreError> {
+        let current = self.index.map(|index| index.peek(key, ReadMode::Blocking)).transpose()?.flatten();
+        if let Value::Location { offset, length, .. } = written.value {
+            let is_live = current.is_some_and(|current| current.value == written.value);
+            counts.value_count += 1;
+            counts.live_value_count += u64::from(is_live);
+            if verify_value(key, get_stored_value(record, offset, length)).is_none() {
+                counts.fault_count += 1;
+                let impact = match self.index {
+                    _ if is_live => Impact::LiveValue,
+                    _ if self.in_doubt_sequences.contains(&record.sequence) => Impact::InDoubtValue,
+                    Some(_) => Impact::DeadValue,
+                    None => Impact::UnknownValue,
+                };
+                let location = Location { offset, ..record.location };
+                self.report_row_fault(impact, location, key, "value checksum mismatch");
+            }
+        }
+        let are_both_deleted =
+            |current: Entry| current.value == Value::Tombstone && written.value == Value::Tombstone;
+        Ok(current.is_some_and(|current| current.version < written.version && !are_both_deleted(current)))
+    }
+
+    /// `unapplied_writes` has the prepared writes of this segment that the index does not reflect.
+    fn verify_record(
+        &self,
+        record: &Record<'_>,
+        content: &LogRecord,
+        unapplied_writes: &mut HashMap<u64, (Location, Key)>,
+        counts: &mut SegmentCounts,
+    ) -> Result<(), StoreError> {
+        let report_outdated = |location, key: &[u8]| {
+            self.report_row_fault(
+                Impact::Index,
+                location,
+                key,
+                "the index has an older version than this commit",
+            )
+        };
+        let mut apply_decision = |decision: &Decision| {
+            let write = decision.prepare_sequence.and_then(|sequence| unapplied_writes.remove(&sequence));
+            if let Some((location, key)) = write.filter(|_| decision.outcome == Outcome::Committed) {
+                report_outdated(location, &key);
+            }
+        };
+        let payload = get_payload_location(record);
+        let list_entries = |keys| {
+            list_writes(keys, payload)
+                .map(|write| (write.key, Entry { version: record.sequence, value: write.value }))
+        };
+        let entries: Vec<_> = match content {
+            LogRecord::Prepare(vote) => list_entries(&vote.keys).collect(),
+            LogRecord::Update { decision, writes } => {
+                decision.iter().for_each(apply_decision);
+                list_entries(writes).collect()
+            }
+            LogRecord::Rows(rows) => list_row_entries(rows, payload).collect(),
+            LogRecord::Decisions(packed) => {
+                unpack_decisions(packed, record)?.iter().for_each(|(_, decision)| apply_decision(decision));
+                Vec::new()
+            }
+            LogRecord::Release(_) | LogRecord::Summary(_) => Vec::new(),
+        };
+        for (key, entry) in entries {
+            match (self.verify_write(record, key, entry, counts)?, content) {
+                (false, _) => {}
+                (true, LogRecord::Prepare(_)) => {
+                    unapplied_writes.insert(record.sequence, (record.location, key.clone()));
+                }
+                (true, _) => report_outdated(record.location, key),
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_segment(&self, segment: SegmentId) -> Result<SegmentCounts, StoreError> {
+        let (mut counts, mut unapplied_writes) = (SegmentCounts::default(), HashMap::new());
+        let mut earlier_fault_count = 0;
+        let result = self.store.walk_segment(segment, |item| {
+            let result = match item {
+                Item::Record(record, content) => {
+                    counts.record_count += 1;
+                    self.verify_record(record, &content, &mut unapplied_writes, &mut counts)
+                }
+                Item::Damage(error) => Err(error.into()),
+                Item::BatchEnd(error) => {
+                    counts.batch_count += 1;
+                    // A damaged record or value in the batch explains the mismatch more precisely.
+                    let is_explained = counts.fault_count > earlier_fault_count;
+                    earlier_fault_count = counts.fault_count;
+                    error.filter(|_| !is_explained).map_or(Ok(()), |error| Err(error.into()))
+                }
+            };
+            counts.fault_count += u64::from(result.is_err());
+            result.or_else(|error| self.report_error(error))
+        });
+        counts.fault_count += u64::from(result.is_err());
+        result.or_else(|error| self.report_error(error)).map(|()| counts)
+    }
+
+    /// Returns the number of entries that point into the log.
+    fn verify_entries(
+        &self,
+        index: &Index,
+        counts: &BTreeMap<SegmentId, SegmentCounts>,
+    ) -> Result<u64, StoreError> {
+        let mut entry_counts: BTreeMap<SegmentId, u64> = BTreeMap::new();
+        visit_locations(index, |_, location, _| *entry_counts.entry(location.segment).or_default() += 1)?;
+        let is_matched = |segment: &SegmentId| {
+            counts.get(segment).is_some_and(|counts| counts.live_value_count == entry_counts[segment])
+        };
+        if !entry_counts.keys().all(is_matched) {
+            visit_locations(index, |key, location, value| {
+                if is_matched(&location.segment)
+                    || read_stored_value(&self.store.directory, key, value, ReadMode::Blocking).is_ok()
+                {
+                    return;
+                }
+                if counts.get(&location.segment).is_some_and(|counts| counts.fault_count > 0) {
+                    self.report_row_fault(
+                        Impact::LiveValue,
+                        location,
+                        key,
+                        "the value is damaged or missing",
+                    );
+                } else {
+                    self.report_row_fault(
+                        Impact::Index,
+                        location,
+                        key,
+                        "the index points here, but the value is not here",
+                    );
+                }
+            })?;
+        }
+        Ok(entry_counts.values().sum())
+    }
+}
+
+impl OfflineStore {
+    /// Calls `on_progress` with the length of each finished segment, and `on_fault` as faults are found.
+    /// Fails only if a check cannot be made.
+    pub fn verify(
+        &self,
+        thread_count: usize,
+        on_progress: &(dyn Fn(u64) + Sync),
+        on_fault: &(dyn Fn(Fault) + Sync),
+    ) -> Result<Verification, StoreError> {
+        let mut verifier = Verifier {
+            store: self,
+            index: None,
+            in_doubt_sequences: HashSet::new(),
+            on_fault,
+            reported_faults: Mutex::default(),
+        };
+        let mut result = Verification::default();
+        if let Some(state) = &self.state {
+            for shard in state.branches.lock_each_shard() {
+                verifier.in_doubt_sequences.extend(shard.prepared.values().map(|branch| branch.sequence));
+            }
+            result.in_doubt_count = Some(verifier.in_doubt_sequences.len());
+            result.table_count = state.index.get_statistics().table_count;
+            let verify_table = |table_index| verifier.verify_table(&state.index, table_index);
+            let is_intact =
+                !run_in_parallel(thread_count, result.table_count, verify_table)?.contains(&false);
+            verifier.index = is_intact.then_some(&state.index);
+        }
+
+        let segments = self.list_segments();
+        let counts = BTreeMap::from_iter(run_in_parallel(thread_count, segments.len(), |job| {
+            let (segment, length) = segments[job];
+            let counts = verifier.verify_segment(segment)?;
+            on_progress(length.into());
+            Ok((segment, counts))
+        })?);
+        for counts in counts.values() {
+            result.batch_count += counts.batch_count;
+            result.record_count += counts.record_count;
+            result.value_count += counts.value_count;
+        }
+        result.live_value_count =
+            verifier.index.map(|index| verifier.verify_entries(index, &counts)).transpose()?;
+        self.recovery_errors.iter().try_for_each(|error| verifier.report_error(error.clone()))?;
+        Ok(result)
+    }
+}

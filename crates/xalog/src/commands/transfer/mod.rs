@@ -1,0 +1,157 @@
+//! `import` and `export`, and what they share: retries, progress files and the summary.
+
+pub mod export;
+pub mod import;
+mod row_file;
+
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::json;
+use xalog_client::{Client, ClientError, ClientOptions};
+use xalog_log::{file_system::OsFileSystem, metadata_file};
+use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
+
+use crate::{
+    arguments::{ConnectionArguments, parse_duration},
+    exit_status::ExitStatus,
+    output::print_line,
+};
+
+/// The most work that a killed command repeats.
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+struct TransferArguments {
+    /// Connections to the node, each with one request in flight
+    #[arg(long, value_name = "COUNT", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=64))]
+    connections: u8,
+    /// Longest time for which to retry while a key is locked or the node is down or full
+    #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
+    retry_timeout: Duration,
+    /// Print the result as a JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl TransferArguments {
+    /// Does not retry, so that a wrong address is reported at once.
+    async fn fetch_point(&self) -> Result<SavedPoint> {
+        let response =
+            self.connection.create_client()?.get_store_info(GetStoreInfoRequest::default()).await?;
+        Ok(response.point.unwrap_or_default().into())
+    }
+
+    fn create_clients(&self, options: ClientOptions, point: &SavedPoint) -> Result<Vec<Client>> {
+        let SavedPoint { store_id, incarnation, synced_position } = point.clone();
+        let options = ClientOptions {
+            known_point: Some(HistoryPoint { store_id, incarnation, synced_position }),
+            ..options
+        };
+        (0..self.connections).map(|_| Ok(Client::new(&self.connection.endpoint, options.clone())?)).collect()
+    }
+}
+
+/// A resumed command presents this point, so it refuses a store that has lost its earlier work.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct SavedPoint {
+    store_id: Vec<u8>,
+    incarnation: u64,
+    synced_position: u64,
+}
+
+impl From<HistoryPoint> for SavedPoint {
+    fn from(HistoryPoint { store_id, incarnation, synced_position }: HistoryPoint) -> Self {
+        Self { store_id, incarnation, synced_position }
+    }
+}
+
+impl SavedPoint {
+    fn advance(&mut self, clients: &[Client]) {
+        let points = clients.iter().filter_map(Client::get_history_point).map(Self::from);
+        *self = points.fold(self.clone(), Ord::max);
+    }
+}
+
+/// The retries of one request.
+struct Retries {
+    timeout: Duration,
+    first_failure_time: Option<Instant>,
+}
+
+impl Retries {
+    fn new(timeout: Duration) -> Self {
+        Self { timeout, first_failure_time: None }
+    }
+
+    /// Returns `error` if it is final or the timeout has passed. Otherwise waits for the next attempt.
+    async fn wait_after(&mut self, error: ClientError) -> Result<(), ClientError> {
+        let is_first = self.first_failure_time.is_none();
+        if !error.is_retryable()
+            || self.first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.timeout
+        {
+            return Err(error);
+        }
+        if is_first {
+            eprintln!("warning: retrying for up to {}: {error}", humantime::format_duration(self.timeout));
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        Ok(())
+    }
+}
+
+fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
+    OsString::from_iter([path.as_os_str(), suffix.as_ref()]).into()
+}
+
+fn read_progress<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    metadata_file::read(&OsFileSystem, path).map_err(|error| {
+        ExitStatus::InvalidArgument
+            .with_message(format!("{error}; delete the file to start from the beginning"))
+    })
+}
+
+fn save_progress(path: &Path, progress: &impl Serialize) -> Result<()> {
+    Ok(metadata_file::replace(&OsFileSystem, &std::path::absolute(path)?, &metadata_file::encode(progress))?)
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Totals {
+    row_count: u64,
+    /// Bytes of the file.
+    byte_count: u64,
+}
+
+/// The rates count only the work of this run.
+fn print_summary(verb: &str, resumed: Totals, totals: Totals, start_time: Instant, json: bool) -> Result<()> {
+    let seconds = start_time.elapsed().as_secs_f64();
+    let rows_per_second = ((totals.row_count - resumed.row_count) as f64 / seconds) as u64;
+    let bytes_per_second = ((totals.byte_count - resumed.byte_count) as f64 / seconds) as u64;
+    Ok(print_line(if json {
+        json!({
+            "row_count": totals.row_count,
+            "byte_count": totals.byte_count,
+            "resumed_row_count": resumed.row_count,
+            "seconds": seconds,
+            "rows_per_second": rows_per_second,
+            "bytes_per_second": bytes_per_second,
+        })
+        .to_string()
+    } else {
+        let (size, rate) = (ByteSize(totals.byte_count), ByteSize(bytes_per_second));
+        format!(
+            "{verb} {} rows ({size}) in {seconds:.1} s: {rows_per_second} rows/s, {rate}/s",
+            totals.row_count
+        )
+    })?)
+}

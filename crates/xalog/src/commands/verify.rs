@@ -1,0 +1,141 @@
+use std::{
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering},
+    thread,
+};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use clap::Args;
+use serde_json::json;
+use xalog_engine::{
+    Environment, StoreError,
+    offline::{Fault, Impact, OfflineStore},
+};
+use xalog_log::LogError;
+
+use crate::{
+    exit_status::ExitStatus,
+    output::{create_byte_progress_bar, escape_bytes, insert_json_bytes, print_line},
+};
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+
+/// Check every checksum of a stopped node, a mirror or a backup, and its index against its log
+///
+/// It changes nothing. It exits with 8 if data is or may be damaged, and with 10 if only the index
+/// or dead values are.
+#[derive(Args)]
+pub struct Arguments {
+    /// A directory that no process has open
+    #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY", alias = "backup-directory")]
+    data_directory: PathBuf,
+    /// Files to read at once [default: one for each core, at most 16]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// Print one JSON object for each fault, then one for the summary
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn open_offline_store(data_directory: &Path) -> Result<OfflineStore> {
+    OfflineStore::open(&Environment::from_os(), data_directory).map_err(|error| match error {
+        StoreError::Log(LogError::InUse(_)) => {
+            anyhow::anyhow!("{error}; stop that process, or run this on a copy from `xalog backup`")
+        }
+        StoreError::Log(LogError::NoStore(_)) => anyhow::anyhow!("{data_directory:?} holds no store"),
+        error => error.into(),
+    })
+}
+
+fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) -> String {
+    let impact = match impact {
+        Impact::Log => "log",
+        Impact::LiveValue => "live_value",
+        Impact::InDoubtValue => "in_doubt_value",
+        Impact::UnknownValue => "unknown_value",
+        Impact::DeadValue => "dead_value",
+        Impact::Index => "index",
+    };
+    let path = path.to_string_lossy();
+    if json {
+        let mut object = json!({ "fault": impact, "file": path, "offset": offset, "reason": reason });
+        key.inspect(|key| insert_json_bytes(&mut object, "key", key));
+        return object.to_string();
+    }
+    let key = key.map(|key| format!(", key {}", escape_bytes(&key))).unwrap_or_default();
+    format!("{impact}: {} at offset {offset}{key}: {reason}", escape_bytes(path.as_bytes()))
+}
+
+pub fn run(Arguments { data_directory, threads, json }: Arguments) -> Result<()> {
+    let store = open_offline_store(&data_directory).inspect_err(|error| {
+        if let Some(StoreError::Log(error)) = error.downcast_ref() {
+            Fault::from_corruption(error).map(|fault| print_line(format_fault(fault, json)));
+        }
+    })?;
+    let segments = store.list_segments();
+    let log_bytes: u64 = segments.iter().map(|(_, length)| u64::from(*length)).sum();
+    let thread_count = match threads {
+        Some(count) => count.get().min(segments.len().max(1)),
+        None => thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT),
+    };
+    let bar = create_byte_progress_bar(log_bytes);
+    let (fault_count, data_fault_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let result = store.verify(thread_count, &|byte_count| bar.inc(byte_count), &|fault| {
+        fault_count.fetch_add(1, Ordering::Relaxed);
+        data_fault_count.fetch_add(fault.impact.may_lose_data().into(), Ordering::Relaxed);
+        // If standard output is closed, printing the summary fails too.
+        let _ = bar.suspend(|| print_line(format_fault(fault, json)));
+    })?;
+    bar.finish_and_clear();
+
+    let (fault_count, data_fault_count) = (fault_count.into_inner(), data_fault_count.into_inner());
+    let torn_tail = store.get_torn_tail();
+    if let Some(tail) = torn_tail {
+        eprintln!(
+            "note: {} ends with an incomplete batch at offset {}, as after a power loss; the next start cuts it off",
+            tail.location.segment, tail.location.offset
+        );
+    }
+    if result.live_value_count.is_none() {
+        eprintln!(
+            "note: no usable index, so it was not compared with the log and no value is known to be dead"
+        );
+    }
+    print_line(if json {
+        json!({
+            "store_id": store.get_store_id().to_string(),
+            "fault_count": fault_count,
+            "data_fault_count": data_fault_count,
+            "segment_count": segments.len(),
+            "log_bytes": log_bytes,
+            "batch_count": result.batch_count,
+            "record_count": result.record_count,
+            "value_count": result.value_count,
+            "live_value_count": result.live_value_count,
+            "in_doubt_count": result.in_doubt_count,
+            "table_count": result.table_count,
+            "has_torn_tail": torn_tail.is_some(),
+        })
+        .to_string()
+    } else {
+        let live_count = result.live_value_count.map(|count| format!(" ({count} live)")).unwrap_or_default();
+        format!(
+            "store {}: {} segments of {} in all, {} records, {} values{live_count}, {} index tables; faults: {fault_count}",
+            store.get_store_id(),
+            segments.len(),
+            ByteSize(log_bytes),
+            result.record_count,
+            result.value_count,
+            result.table_count,
+        )
+    })?;
+    match (fault_count, data_fault_count) {
+        (0, _) => Ok(()),
+        (_, 0) => Err(ExitStatus::HarmlessDamage.with_message(
+            "only the index or dead values are damaged, so no data is lost; see \"Corruption\" in docs/runbook.md",
+        )),
+        _ => Err(ExitStatus::DamagedStore.with_message("the log is damaged; see \"Corruption\" in docs/runbook.md")),
+    }
+}

@@ -206,6 +206,9 @@ pub(crate) fn read_checkpoint(
             checkpoint.store_id
         )));
     }
+    if !checkpoint.position.batch.segment.is_head() {
+        return Err(StoreError::IndexDamaged(format!("{} is cut in a sealed segment", path.display())));
+    }
     let was_listed = |segment: &SegmentId| {
         segment.get_number()
             < if segment.is_head() { manifest.next_head_number } else { manifest.next_sealed_number }

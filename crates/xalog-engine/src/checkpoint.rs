@@ -201,13 +201,13 @@ impl Node {
         self.counters.add_checkpoint(bytes.len());
         // Compaction may now drop the outcomes of the newly published ranges.
         self.checkpointer.compaction_trigger.wake_workers();
-        self.cleaner.trigger.wake_workers();
         self.environment.yield_at("checkpoint.after_publish").await;
 
         state.index.delete_obsolete_tables()?;
         let retired = checkpoint.segments.retired;
         self.log.remove_segments(&retired)?;
         state.segments.lock().retired.retain(|segment| !retired.contains(segment));
+        self.cleaner.trigger.wake_workers();
         Ok(())
     }
 

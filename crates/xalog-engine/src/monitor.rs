@@ -91,7 +91,7 @@ impl Node {
                 _ => available_bytes = get_available_bytes()?,
             }
         }
-        needs.set_floors(&self.log, &self.reserve);
+        needs.set_floor(&self.log, &self.reserve);
         self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
         self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let writable_bytes = available_bytes as i64 - (reserve_size + self.log.get_pending_bytes()) as i64;

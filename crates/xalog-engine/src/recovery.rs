@@ -145,7 +145,7 @@ fn assemble_node(
         .and_then(|file| file.get_length())
         .unwrap_or(0);
     SpaceNeeds::new(&log.get_directory().get_manifest(), &state.index, checkpoint_length, options)
-        .set_floors(log.get_directory(), &reserve);
+        .set_floor(log.get_directory(), &reserve);
     let log = match options.incarnation {
         Some(incarnation) => log.start_incarnation(incarnation)?,
         None => log.start()?,

@@ -38,21 +38,20 @@ impl SpaceNeeds {
         }
     }
 
-    /// Enough to checkpoint, compact and clean, and to allocate two more head segments.
+    /// Enough to checkpoint, compact and clean, and to allocate at least three more head segments.
     pub fn get_reserve_size(&self, target_segment_size: u64) -> u64 {
-        self.get_spare_segment_floor() + self.compaction_bytes + 2 * target_segment_size
+        let head_bytes = self.largest_segment_bytes + 2 * target_segment_size;
+        self.get_spare_segment_floor() + self.compaction_bytes + head_bytes
     }
 
-    /// One segment is for the cleaner's output, and one for a writer that has used up its spares.
+    /// Enough to clean any one segment and then remove it.
     fn get_spare_segment_floor(&self) -> u64 {
-        self.checkpoint_bytes + 2 * self.largest_segment_bytes
+        self.checkpoint_bytes + self.largest_segment_bytes
     }
 
-    /// Ranks the uses of the last free bytes: a checkpoint, then cleaning, then spare segments.
-    pub fn set_floors(&self, directory: &LogDirectory, reserve: &Reserve) {
-        let [sealed_floor, spare_floor] = [self.checkpoint_bytes, self.get_spare_segment_floor()]
-            .map(|floor| floor.saturating_sub(reserve.get_length()));
-        directory.set_free_space_floors(sealed_floor, spare_floor);
+    /// Checkpoints and cleaning get the last free bytes before spare segments do.
+    pub fn set_floor(&self, directory: &LogDirectory, reserve: &Reserve) {
+        directory.set_free_space_floor(self.get_spare_segment_floor().saturating_sub(reserve.get_length()));
     }
 
     /// Only a checkpoint frees the tables that a compaction replaces.

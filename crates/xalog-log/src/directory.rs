@@ -20,7 +20,6 @@ use quick_cache::sync::Cache;
 use crate::{
     error::{IoContext, LogError},
     file_system::{File, FileSystem, ReadMode},
-    free_space::FreeSpaceFloors,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
     pin::Pins,
@@ -92,7 +91,7 @@ pub struct LogDirectory {
     pub(crate) identity: Identity,
     /// The highest sequence number that is synced in this directory.
     pub(crate) synced_sequence: AtomicU64,
-    pub(crate) floors: FreeSpaceFloors,
+    pub(crate) free_space_floor: AtomicU64,
     path: PathBuf,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
@@ -142,7 +141,7 @@ impl LogDirectory {
             environment: environment.clone(),
             identity,
             synced_sequence: AtomicU64::new(manifest.synced_sequence),
-            floors: FreeSpaceFloors::default(),
+            free_space_floor: AtomicU64::new(0),
             path: path.into(),
             lock: Mutex::new(Some(lock)),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),

@@ -51,7 +51,6 @@ impl SealedWriter {
         // A number can be reused after a restart, so copies are compared by incarnation as well.
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
         let bytes = batch.finish(self.directory.identity.salt, incarnation);
-        self.directory.check_free_space(bytes.len() as u64, &self.directory.floors.sealed_segment)?;
         self.file.write_at(&bytes, start.offset.into()).with_path("write", &self.path)?;
         self.batch = BatchBuilder::new(end, 0, bytes);
         self.file.sync().with_path("sync", &self.path)

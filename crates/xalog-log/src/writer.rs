@@ -231,11 +231,7 @@ async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         };
         shared.directory.environment.yield_at("log.before_allocating_head").await;
         let directory = &shared.directory;
-        let space = if next_number > open_number {
-            directory.check_free_space(length, &directory.floors.spare_segment)
-        } else {
-            Ok(())
-        };
+        let space = if next_number > open_number { directory.check_free_space(length) } else { Ok(()) };
         match space.and_then(|()| directory.add_head_segment(length as u32, &shared.is_closing)) {
             Err(error) if error.is_storage_full() => {
                 shared.is_out_of_space.store(true, Ordering::Relaxed);

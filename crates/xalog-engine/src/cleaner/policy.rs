@@ -267,6 +267,15 @@ impl Node {
         let first_replayed = self.checkpointer.get_published().position?.batch.segment;
         let shards = self.state.branches.lock_all_shards();
         let mut table = self.state.segments.lock();
+        // A pass takes space, and only the checkpoint after it frees any. So on a full volume they
+        // alternate; otherwise outputs could take the space that the checkpoint needs.
+        let is_busy = |usage: &SegmentUsage| usage.availability == Availability::Busy;
+        if self.admission.is_storage_full.load(Ordering::Relaxed)
+            && (!table.retired.is_empty() || table.segments.values().any(is_busy))
+        {
+            self.checkpointer.trigger.wake_workers();
+            return None;
+        }
 
         let horizon = self.log.get_end_position().sequence + 1;
         let filter = OutcomeFilter {

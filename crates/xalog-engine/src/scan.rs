@@ -1,6 +1,6 @@
 //! The scan operation. It locks exactly the range that its rows cover.
 
-use std::ops::Bound;
+use std::{ops::Bound, sync::Arc};
 
 use itertools::{EitherOrBoth, Itertools};
 use xalog_index::{Entry, Key, Value};
@@ -13,6 +13,8 @@ use crate::{
 };
 
 const MAX_PAGE_ROW_COUNT: usize = 1024;
+/// Values that miss the cache are read this many to one hand-off to a blocking thread.
+const READ_ROW_COUNT: usize = 128;
 /// Framing bytes of one row in a response.
 const ROW_OVERHEAD: usize = 16;
 
@@ -52,15 +54,22 @@ impl Runner<'_> {
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
         let mut rows = Vec::with_capacity(plan.rows.len());
-        for (key, entry) in plan.rows {
-            let user_key = to_user_key(&key).to_vec();
-            let value = match entry {
-                Some(entry) => {
-                    self.node.run_read(move |node, mode| node.read_value(&key, entry, mode)).await?
+        let planned_rows = Arc::new(plan.rows);
+        for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {
+            let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
+            let shared_rows = planned_rows.clone();
+            let read = self.node.run_read(move |node, mode| {
+                let read_value = |(key, entry): &(Key, Option<Entry>)| {
+                    entry.map_or(Ok(None), |entry| node.read_value(key, entry, mode))
+                };
+                shared_rows[indexes.clone()].iter().map(read_value).collect::<Result<Vec<_>, _>>()
+            });
+            for ((key, entry), mut value) in planned_rows[start..].iter().zip(read.await?) {
+                if entry.is_none() {
+                    value = self.lock_workspace()?.keys[key].write.clone().flatten();
                 }
-                None => self.lock_workspace()?.keys[&key].write.clone().flatten(),
-            };
-            rows.extend(value.map(|value| KeyValue { key: user_key, value }));
+                rows.extend(value.map(|value| KeyValue { key: to_user_key(key).to_vec(), value }));
+            }
         }
         Ok(OperationResult {
             value: None,

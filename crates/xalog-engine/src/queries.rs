@@ -110,8 +110,11 @@ impl Node {
                 point.synced_position, point.incarnation
             );
             if point.incarnation < self.log.get_manifest().get_accepted_loss_bound() {
-                let message =
-                    format!("store {store_id} was restored, and its operator accepted that {reason}");
+                let message = format!(
+                    "store {store_id} serves after an accepted loss of data, and this client saw lost data \
+                     (position {} of incarnation {}); restart the client, or see docs/runbook.md",
+                    point.synced_position, point.incarnation
+                );
                 return Err(Refusal::new(ErrorCode::StaleStore, message));
             }
             return Err(self.mark_stale(reason).await);

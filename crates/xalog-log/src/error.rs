@@ -6,7 +6,7 @@ use std::{
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LogError {
-    #[error("{} holds no store; `xalog init` creates one", .0.display())]
+    #[error("{} holds no store; check that its volume is mounted, or create a new store with `xalog init`", .0.display())]
     NoStore(PathBuf),
     #[error("{} already holds a store or other files", .0.display())]
     NotEmpty(PathBuf),

@@ -17,7 +17,7 @@ pub enum MirrorError {
     #[error("{0}")]
     Incomplete(String),
     /// The source of a copy holds a damaged file of this name.
-    #[error("the source's {0} is damaged")]
+    #[error("the source's {0} is damaged; see \"Corruption\" in docs/runbook.md")]
     DamagedFile(String),
     /// An error of this process. It reaches another as `Refused`.
     #[serde(skip)]

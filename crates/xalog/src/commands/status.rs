@@ -64,6 +64,10 @@ fn list_notes(status: &NodeStatus) -> String {
         ("rebuilding", format!("{rebuilt_percent:.0}% of the log read")),
         ("stale", escape_bytes(status.stale_reason.as_bytes())),
         ("storage_full", "storage is full".into()),
+        (
+            "failing_mirrors",
+            format!("failing mirrors: {} (see `xalog mirrors`)", get_value("failing_mirrors")),
+        ),
         ("throttled", "throttled".into()),
         ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),
         ("damaged_segments", format!("damaged segments: {}", get_value("damaged_segments"))),

@@ -7,6 +7,7 @@ mod row_file;
 use std::{
     ffi::OsString,
     path::{Path, PathBuf},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -27,6 +28,7 @@ use crate::{
 
 /// The most work that a killed command repeats.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
@@ -102,7 +104,14 @@ impl Retries {
         {
             return Err(error);
         }
-        if is_first {
+        // Every connection meets the same outage.
+        static LAST_WARNING_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+        let claim_warning = || {
+            let mut last_time = LAST_WARNING_TIME.lock().expect("no holder panics");
+            let is_due = last_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL);
+            is_due.then(|| *last_time = Some(Instant::now())).is_some()
+        };
+        if is_first && claim_warning() {
             eprintln!("warning: retrying for up to {}: {error}", humantime::format_duration(self.timeout));
         }
         tokio::time::sleep(RETRY_INTERVAL).await;

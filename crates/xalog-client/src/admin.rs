@@ -49,7 +49,14 @@ impl AdminClient {
 
     /// Has no timeout, but fails if the node stops answering pings.
     pub async fn clean_log(&self) -> Result<NodeStatus, ClientError> {
-        self.convert_result(self.stub.clone().clean_log(self.create_call(CleanLogRequest {}, None)).await)
+        self.clean_segments(Vec::new()).await
+    }
+
+    /// [`Self::clean_log`], which also rewrites the segments with these file names.
+    pub async fn clean_segments(&self, segments: Vec<String>) -> Result<NodeStatus, ClientError> {
+        self.convert_result(
+            self.stub.clone().clean_log(self.create_call(CleanLogRequest { segments }, None)).await,
+        )
     }
 
     fn create_call<T>(&self, message: T, timeout: Option<Duration>) -> tonic::Request<T> {

@@ -289,6 +289,20 @@ impl Engine {
         self.write_checkpoint().await
     }
 
+    /// [`Self::clean_log`], which also rewrites `segments`. Returns those of them that remain.
+    pub async fn clean_segments(
+        &self,
+        mut segments: Vec<xalog_log::SegmentId>,
+    ) -> Result<Vec<xalog_log::SegmentId>, StoreError> {
+        let node = self.get_node();
+        node.cleaner.requested_segments.lock().extend(&segments);
+        let result = self.clean_log().await;
+        node.cleaner.requested_segments.lock().retain(|segment| !segments.contains(segment));
+        let manifest = node.log.get_manifest();
+        segments.retain(|segment| manifest.segments.contains_key(segment));
+        result.map(|()| segments)
+    }
+
     /// Returns [`Failure::Closed`] after [`Self::close`].
     pub async fn wait_for_failure(&self) -> Failure {
         self.get_node().wait_until_stopped().await

@@ -103,7 +103,22 @@ impl Admin for AdminService {
     }
 
     async fn clean_log(&self, call: Request<CleanLogRequest>) -> Result<Response<NodeStatus>, Status> {
-        self.0.wait_for_engine(call.metadata()).await?.clean_log().await.map_err(convert_store_error)?;
+        let engine = self.0.wait_for_engine(call.metadata()).await?;
+        let manifest = engine.get_log().get_manifest();
+        let parse_segment = |name: &String| {
+            let segment = xalog_log::SegmentId::from_file_name(name);
+            segment.filter(|segment| manifest.segments.contains_key(segment)).ok_or_else(|| {
+                let message = format!("the log has no segment named {name:?}");
+                convert_to_status(create_error(ErrorCode::InvalidArgument, message))
+            })
+        };
+        let segments = call.get_ref().segments.iter().map(parse_segment).collect::<Result<_, _>>()?;
+        if let Some(segment) = engine.clean_segments(segments).await.map_err(convert_store_error)?.first() {
+            let message = format!(
+                "{segment} remains: the node is still appending to it, or has logged damage that it cannot copy"
+            );
+            return Err(convert_to_status(create_error(ErrorCode::InvalidState, message)));
+        }
         Ok(self.collect_status().await)
     }
 }

@@ -1,11 +1,16 @@
 //! Flags and value parsers that several subcommands share.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::Args;
 use xalog_client::{AdminClient, Client, ClientOptions, TlsOptions};
+use xalog_log::SegmentId;
 
 pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
 
@@ -17,6 +22,12 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
 /// Parses a duration such as `30s`, `250ms` or `1h 30m`.
 pub fn parse_duration(text: &str) -> Result<Duration, humantime::DurationError> {
     humantime::parse_duration(text)
+}
+
+/// Parses the name or the path of a segment file.
+pub fn parse_segment(text: &str) -> Result<SegmentId, &'static str> {
+    let name = Path::new(text).file_name().and_then(|name| name.to_str());
+    name.and_then(SegmentId::from_file_name).ok_or("expected a name such as head-000000000007.segment")
 }
 
 fn parse_store_id(text: &str) -> Result<[u8; 16], String> {

@@ -203,3 +203,31 @@ async fn running_node_is_refused_and_its_cleaned_backup_passes() {
     assert_eq!(run_json("verify", &backup, &[], 0)[0]["live_value_count"], 21);
     assert_eq!(run_json("dump", &backup, &["--key", "kept/0"], 0)[0]["kind"], "rows");
 }
+
+#[tokio::test]
+async fn cleaning_a_named_segment_removes_its_dead_damaged_value() {
+    let mut node = TestNode::start_with(&["--segment-size", "1MiB"]);
+    let client = node.create_client();
+    try_put(&client, "slot", "damaged-value").await.unwrap();
+    for index in 0..15 {
+        try_put(&client, &format!("kept/{index}"), vec![b'v'; 200_000]).await.unwrap();
+    }
+    try_put(&client, "slot", "repaired").await.unwrap();
+    node.process.stop().unwrap();
+    let directory = node.process.data_directory.clone();
+    let (path, offset) = find_bytes(&directory, "segment", "damaged-value");
+    flip_byte(&path, offset);
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let backup = node.directory.path().join("backup");
+    let backup_arguments = ["backup", "--backup-directory", backup.to_str().unwrap()];
+    node.run_command(&["clean"]).assert_success();
+    node.run_command(&backup_arguments).assert_failure(8, "is damaged");
+
+    node.run_command(&["clean", "--segment", path.to_str().unwrap()]).assert_success();
+    node.run_command(&backup_arguments).assert_success();
+    assert_eq!(run_json("verify", &backup, &[], 0)[0]["live_value_count"], 16);
+    node.run_command(&["clean", "--segment", path.to_str().unwrap()]).assert_failure(2, "no segment");
+    let (newest_path, _) = find_bytes(&directory, "segment", "repaired");
+    node.run_command(&["clean", "--segment", newest_path.to_str().unwrap()])
+        .assert_failure(4, "still appending");
+}

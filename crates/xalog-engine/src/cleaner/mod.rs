@@ -11,6 +11,7 @@ mod policy;
 mod swap;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -18,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use xalog_log::SegmentId;
 
@@ -39,6 +41,8 @@ const THREAD_COUNT: usize = 2;
 #[derive(Default)]
 pub struct Cleaner {
     pub trigger: Trigger,
+    /// A thorough pass takes each of these once, however little of it is dead.
+    pub requested_segments: Mutex<BTreeSet<SegmentId>>,
     is_behind: AtomicBool,
 }
 

@@ -313,14 +313,21 @@ impl Node {
             }
         });
         let output_size = self.log.get_target_segment_size();
-        let victims = choose_victims(
-            &mut candidates,
-            &space,
-            effort,
-            get_min_horizon(&table),
-            output_size,
-            2 * output_size,
-        );
+        let requested_victim = (effort == Effort::Thorough).then(|| {
+            let mut requested = self.cleaner.requested_segments.lock();
+            candidates.iter().find_map(|candidate| requested.take(&candidate.segment))
+        });
+        let victims = match requested_victim.flatten() {
+            Some(victim) => vec![victim],
+            None => choose_victims(
+                &mut candidates,
+                &space,
+                effort,
+                get_min_horizon(&table),
+                output_size,
+                2 * output_size,
+            ),
+        };
         let overhead_bytes = (space.dead_bytes + space.pinned_bytes + busy_dead_bytes) as f64;
         let is_behind =
             !victims.is_empty() && overhead_bytes > BEHIND_RATIO * space.live_bytes as f64 + BEHIND_SLACK;

@@ -3,7 +3,7 @@ use std::{
     ffi::OsString,
     io::{self, IsTerminal, Write},
     os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -17,6 +17,7 @@ use xalog_proto::Xid;
 
 use super::verify::open_offline_store;
 use crate::{
+    arguments::parse_segment,
     exit_status::ExitStatus,
     output::{create_byte_progress_bar, escape_bytes, format_state, insert_json_bytes},
 };
@@ -49,11 +50,6 @@ pub struct Arguments {
     /// Print one JSON object for each record, with whole values
     #[arg(long)]
     json: bool,
-}
-
-fn parse_segment(text: &str) -> Result<SegmentId, &'static str> {
-    let name = Path::new(text).file_name().and_then(|name| name.to_str());
-    name.and_then(SegmentId::from_file_name).ok_or("expected a name such as head-000000000007.segment")
 }
 
 fn covers_key(dumped: &DumpedKey<'_>, key: &[u8]) -> bool {

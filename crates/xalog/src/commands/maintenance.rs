@@ -6,10 +6,14 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::timeout;
 use xalog_client::{AdminClient, ClientError};
+use xalog_log::SegmentId;
 use xalog_proto::NodeStatus;
 
 use super::status::{format_bytes, format_json, get_metric};
-use crate::{arguments::ConnectionArguments, output::print_line};
+use crate::{
+    arguments::{ConnectionArguments, parse_segment},
+    output::print_line,
+};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -64,7 +68,16 @@ pub async fn run_checkpoint(arguments: Arguments) -> anyhow::Result<()> {
     arguments.run_work(AdminClient::write_checkpoint, describe).await
 }
 
-pub async fn run_clean(arguments: Arguments) -> anyhow::Result<()> {
+#[derive(Args)]
+pub struct CleanArguments {
+    /// Also rewrite this segment, however little of it is dead; may be repeated
+    #[arg(long = "segment", value_name = "FILE", value_parser = parse_segment)]
+    segments: Vec<SegmentId>,
+    #[command(flatten)]
+    arguments: Arguments,
+}
+
+pub async fn run_clean(CleanArguments { segments, arguments }: CleanArguments) -> anyhow::Result<()> {
     let describe = |before: &_, after: &_| {
         let count =
             get_metric(after, "cleaned_segments_total") - get_metric(before, "cleaned_segments_total");
@@ -74,5 +87,6 @@ pub async fn run_clean(arguments: Arguments) -> anyhow::Result<()> {
             describe_change(before, after, "log_bytes")
         )
     };
-    arguments.run_work(AdminClient::clean_log, describe).await
+    let names = segments.iter().map(SegmentId::to_string).collect();
+    arguments.run_work(async |client| client.clean_segments(names).await, describe).await
 }

@@ -51,7 +51,7 @@ pub enum Command {
     /// Write a checkpoint now, which shortens the next restart
     Checkpoint(maintenance::Arguments),
     /// Clean the log now, which frees the space of overwritten and deleted rows
-    Clean(maintenance::Arguments),
+    Clean(maintenance::CleanArguments),
     Resolve(resolve::Arguments),
     Mirror(mirror::Arguments),
     Mirrors(mirror::ListArguments),

@@ -89,7 +89,7 @@ async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(move || job(&environment)).await.unwrap_or(Err(LogError::Closed))
 }
 
-/// Makes the new epoch and the newly retired stores durable, and applies them to `state`.
+/// Makes the new epoch and the operator's decisions about stores durable, and applies them to `state`.
 async fn start_epoch(
     log: &Log,
     state: &mut LoggedState,
@@ -104,11 +104,15 @@ async fn start_epoch(
             logged_id.or(expected_id).unwrap_or_else(|| CoordinatorId(rand::random()))
         }
     };
+    if let Some(key) = options.accepted_loss_stores.iter().find(|key| !state.stores.contains_key(key)) {
+        return Err(OpenError::InvalidArgument(format!("the decision log has no store {key}")));
+    }
     let unix_time_ns =
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_nanos() as u64);
     let epoch = choose_epoch(state.epoch, unix_time_ns, rand::random());
     let retirements = options.retired_stores.iter().copied().map(Record::Retired);
-    for record in [Record::Epoch { coordinator_id, epoch }].into_iter().chain(retirements) {
+    let losses = options.accepted_loss_stores.iter().copied().map(Record::AcceptedLoss);
+    for record in [Record::Epoch { coordinator_id, epoch }].into_iter().chain(retirements).chain(losses) {
         log.append(&record.encode());
         state.apply_record(record);
     }

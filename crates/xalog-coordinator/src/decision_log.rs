@@ -49,6 +49,8 @@ pub(crate) enum Record {
         ids: Vec<TransactionId>,
         points: Vec<(StoreKey, Point)>,
     },
+    /// The store's earlier points may be in a history whose loss the operator accepted.
+    AcceptedLoss(StoreKey),
 }
 
 impl Record {
@@ -88,6 +90,7 @@ impl LoggedState {
                     self.retired_keys.push(key);
                 }
             }
+            Record::AcceptedLoss(key) => drop(self.points.remove(&key)),
             Record::Commit { id, participants } => {
                 self.undelivered_commits.insert(id, participants.iter().map(|&(key, _)| key).collect());
                 self.advance_points(&participants);

@@ -35,6 +35,9 @@ pub struct CoordinatorOptions {
     /// Stores that are gone for good. The log records them: their undelivered decisions are
     /// dropped, nothing waits for their answers, and they are refused if they return.
     pub retired_stores: Vec<StoreKey>,
+    /// Stores that serve again after `xalog accept-data-loss`. The log forgets how far their history
+    /// had come, so an old disk goes unnoticed: set this for one `open` only.
+    pub accepted_loss_stores: Vec<StoreKey>,
     /// Accepts an endpoint that serves another store than the one logged for it. Off by default,
     /// because that is also what a wrong or reinitialized disk looks like.
     pub repin_endpoints: bool,
@@ -56,6 +59,7 @@ impl Default for CoordinatorOptions {
             key_queues: None,
             coordinator_id: None,
             retired_stores: Vec::new(),
+            accepted_loss_stores: Vec::new(),
             repin_endpoints: false,
         }
     }

@@ -112,7 +112,8 @@ impl Node {
             if point.incarnation < self.log.get_manifest().get_accepted_loss_bound() {
                 let message = format!(
                     "store {store_id} serves after an accepted loss of data, and this client saw lost data \
-                     (position {} of incarnation {}); restart the client, or see docs/runbook.md",
+                     (position {} of incarnation {}); restart the client, after `xalog resolve --accept-data-loss` \
+                     if it is a coordinator",
                     point.synced_position, point.incarnation
                 );
                 return Err(Refusal::new(ErrorCode::StaleStore, message));

@@ -162,3 +162,32 @@ async fn damage_in_the_store_fails_the_backup_and_keeps_the_previous_one() {
     let value = try_get(&fixture.node.crash_and_restart(), "key").await.unwrap();
     assert_eq!(value.as_deref(), Some("a recognizable value"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_uses_a_restored_store_only_after_its_loss_is_accepted() {
+    let mut fixture = Fixture::start();
+    fixture.node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let store_id = fixture.back_up().parse_json()["store_id"].as_str().unwrap().to_owned();
+    let (directory, endpoints) =
+        (fixture.node.directory.path().join("coordinator"), [fixture.node.process.get_endpoint()]);
+    let commit_put = async || {
+        let coordinator =
+            xalog_coordinator::Coordinator::open(&directory, &endpoints, Default::default()).await.unwrap();
+        let branch =
+            xalog_coordinator::Branch { node_index: 0, operations: vec![operation::put("key", "value")] };
+        let result = coordinator.begin().execute_and_commit(vec![branch]).await;
+        coordinator.close().await;
+        result.map(drop)
+    };
+    commit_put().await.unwrap();
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    fixture.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    assert!(commit_put().await.unwrap_err().to_string().contains("xalog resolve --accept-data-loss"));
+
+    let resolve = |store_id| {
+        run_xalog(&["resolve", "--directory", directory.to_str().unwrap(), "--accept-data-loss", store_id])
+    };
+    resolve("0123456789abcdef0123456789abcdef").assert_failure(2, "has no store");
+    resolve(&store_id).assert_success();
+    commit_put().await.unwrap();
+}

@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Record that this store is gone for good, and stop waiting for it. Cannot be undone
     #[arg(long, value_name = "HEX")]
     retire_store: Vec<StoreKey>,
+    /// Work with this store again after `xalog accept-data-loss`. Transactions that it lost stay split
+    #[arg(long, value_name = "HEX")]
+    accept_data_loss: Vec<StoreKey>,
     /// Accept endpoints that serve other stores than the log has for them
     #[arg(long)]
     repin_endpoints: bool,
@@ -153,6 +156,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,
+        accepted_loss_stores: arguments.accept_data_loss,
         repin_endpoints: arguments.repin_endpoints,
         ..CoordinatorOptions::default()
     };

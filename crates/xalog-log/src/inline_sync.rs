@@ -1,0 +1,82 @@
+//! Lets a task that waits for durability write and sync a small batch on its own thread.
+//!
+//! That saves two wake-ups for each sync. Requests that arrive meanwhile wake nobody either, and they
+//! would have had to wait for the next sync anyway. Large batches, slow disks and anything unusual
+//! are left to the writer thread, so that requests run while it syncs. See `journal/threading.md`.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+
+use crate::{
+    error::LogError,
+    log::{Shared, WriterState},
+    writer::write_batch,
+};
+
+const MAX_BODY_LENGTH: usize = 64 << 10;
+/// The longest that reads on the syncing thread should normally have to wait.
+const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
+
+impl Shared {
+    /// Whether the queue is left to a waiter, rather than to the writer thread.
+    pub fn is_left_to_waiters(&self, state: &WriterState) -> bool {
+        let Some(batch) = state.queue.get_only_batch().filter(|_| self.syncs_inline) else { return false };
+        let (segment, file_length) = state.head_extent;
+        batch.get_body_length() <= MAX_BODY_LENGTH
+            && batch.start.segment == segment
+            && batch.get_end_offset(0) as u64 <= file_length
+            && state.last_sync_latency <= MAX_SYNC_LATENCY
+            && self.replication.get().is_none()
+            && !self.is_closing()
+    }
+
+    /// Has whoever is responsible write what is queued. The caller has just stopped writing.
+    pub fn hand_over(&self, state: &WriterState) {
+        if self.is_closing() || !(state.queue.is_empty() || self.is_left_to_waiters(state)) {
+            self.writer_signal.notify_one();
+        } else if !state.queue.is_empty() {
+            self.waiter_signal.notify_waiters();
+        }
+    }
+
+    pub async fn sync_until_durable(&self, sequence: u64) -> Result<(), LogError> {
+        while self.durable.get_sequence() < sequence {
+            // The thread first sends its finished responses, and runs the requests that have arrived.
+            tokio::task::yield_now().await;
+            let handed_over = self.waiter_signal.notified();
+            if self.durable.get_sequence() < sequence {
+                self.try_sync_inline();
+            }
+            tokio::select! {
+                biased;
+                result = self.durable.wait_for(sequence) => return result,
+                () = handed_over => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn try_sync_inline(&self) {
+        let mut state = self.state.lock();
+        if state.is_writing || state.queue.is_empty() {
+            return;
+        }
+        if !self.is_left_to_waiters(&state) {
+            return self.writer_signal.notify_one();
+        }
+        let (batch, last_sequence) = state.begin_write(self).expect("the queue is not empty");
+        let mut head = state.head.take().expect("head_extent describes an open file");
+        drop(state);
+        let write = write_batch(self, &mut head, batch, last_sequence, true);
+        let result = write.now_or_never().expect("an inline write has nothing to wait for");
+        let mut state = self.state.lock();
+        state.end_write(head);
+        if let Err(error) = result {
+            state.has_failed = true;
+            self.durable.fail_with(error);
+            self.begin_closing();
+        }
+        self.hand_over(&state);
+    }
+}

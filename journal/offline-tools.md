@@ -33,7 +33,8 @@ Single runs on a busy machine with the development profile, 600,000 rows of 424 
 connection, 690,000 with eight; import 500,000.
 
 The first export, from tmpfs, ran at 13,500 rows/s. tmpfs refuses non-blocking reads, so every value counted as a cache
-miss, and a scan made one hand-off to a blocking thread for each. It now makes one for 128 values.
+miss, and a scan made one hand-off to a blocking thread for each. It now makes one for 128 values, and a
+smaller export from tmpfs ran at 145,000 rows/s.
 
 ## What walking through the runbook found
 

@@ -4,10 +4,12 @@ use std::{
     cell::{Cell, RefCell},
     fs,
     path::PathBuf,
-    process::{Command, Stdio},
+    process::Command,
 };
 
 use futures::{StreamExt, future::join_all, stream};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rustix::fs::FallocateFlags;
 use xalog_client::{Client, operation::*};
 use xalog_proto::ErrorCode;
 
@@ -23,12 +25,13 @@ struct Load {
     writer_count: usize,
     next_number: Cell<usize>,
     committed_numbers: RefCell<Vec<usize>>,
+    deleted_step: Cell<Option<usize>>,
 }
 
 impl Load {
     fn new(rows_per_branch: usize, value_length: usize, writer_count: usize) -> Self {
-        let (next_number, committed_numbers) = Default::default();
-        Self { rows_per_branch, value_length, writer_count, next_number, committed_numbers }
+        let (next_number, committed_numbers, deleted_step) = Default::default();
+        Self { rows_per_branch, value_length, writer_count, next_number, committed_numbers, deleted_step }
     }
 
     fn list_keys(&self, number: usize) -> Vec<String> {
@@ -62,7 +65,10 @@ impl Load {
     async fn audit_rows(&self, client: &Client) {
         let audit_branch = async |number: usize| {
             let is_committed = self.committed_numbers.borrow().contains(&number);
-            let mut expected_keys = self.list_keys(number).into_iter().filter(|_| is_committed);
+            let is_present =
+                |index| is_committed && self.deleted_step.get().is_none_or(|step| index % step != 0);
+            let keys = self.list_keys(number).into_iter().enumerate();
+            let mut expected_keys = keys.filter(|(index, _)| is_present(*index)).map(|(_, key)| key);
             let check_row = |key: String, value| {
                 assert!(value == create_value(&key, self.value_length), "{key} has the wrong value");
                 assert_eq!(Some(key), expected_keys.next());
@@ -74,13 +80,15 @@ impl Load {
         stream::iter(0..self.next_number.get()).for_each_concurrent(self.writer_count, audit_branch).await;
     }
 
-    /// Deletes the rows of every `step`th branch, in two phases. A refusal may only be temporary.
+    /// Deletes every `step`th row of each branch, in two phases. A refusal may only be temporary.
     async fn delete_rows(&self, client: &Client, step: usize) {
-        let numbers: Vec<_> = self.committed_numbers.borrow().iter().copied().step_by(step).collect();
+        let mut numbers = self.committed_numbers.borrow().clone();
+        // In this order no segment has much dead data until all have.
+        numbers.shuffle(&mut StdRng::seed_from_u64(20));
         let delete_rows = async |number: &usize| {
             wait_until("a delete-only branch is admitted", async || {
                 let mut branch = create_branch(client, &format!("{:x}", rand::random::<u128>()));
-                let operations = self.list_keys(*number).into_iter().map(delete).collect();
+                let operations = self.list_keys(*number).into_iter().step_by(step).map(delete).collect();
                 match branch.execute_and_prepare(operations, Vec::new()).await {
                     Ok(_) => branch.commit().await.map(|_| true).unwrap(),
                     Err(error) => !error.get_node_error().unwrap().retryable && panic!("{error}"),
@@ -89,7 +97,7 @@ impl Load {
             .await;
         };
         stream::iter(&numbers).for_each_concurrent(self.writer_count, delete_rows).await;
-        self.committed_numbers.borrow_mut().retain(|number| !numbers.contains(number));
+        self.deleted_step.set(Some(step));
     }
 }
 
@@ -113,23 +121,41 @@ impl Setup {
 
     /// Another process appends to a file until no block is left.
     async fn fill_volume(&self) {
-        let script = r#"for size in 4M 4k; do dd if=/dev/zero of="$0" bs=$size oflag=append conv=notrunc; sync -f "$0"; done"#;
-        let mut command = Command::new("sh");
-        command.args(["-c", script]).arg(self.get_filler_path()).env("LC_ALL", "C").stdin(Stdio::null());
+        let mut command = Command::new("dd");
+        command.args(["if=/dev/zero", "bs=1M", "oflag=append", "conv=notrunc"]).env("LC_ALL", "C");
+        command.arg(format!("of={}", self.get_filler_path().display()));
         let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
         assert!(String::from_utf8_lossy(&output.stderr).contains("No space left"), "{output:?}");
     }
 
-    /// Restarts, reads and decides. Each decision takes a block of the log, because they come singly.
+    /// Takes every free block at once. `dd` leaves some, which were set aside for its delayed writes.
+    fn allocate_free_space(&self) {
+        let file = fs::File::options().create(true).append(true).open(self.get_filler_path()).unwrap();
+        file.sync_all().unwrap();
+        let result = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, VOLUME_SIZE as u64);
+        assert_eq!(result, Err(rustix::io::Errno::NOSPC));
+    }
+
     async fn check_service_while_full(&mut self) {
         self.node.process.check_process().unwrap();
+        self.node.process.kill().unwrap();
+        // Unless the node has already begun to use its reserve.
+        if self.node.process.data_directory.join("reserve").exists() {
+            self.allocate_free_space();
+        }
         self.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
         let client = self.node.lose_power_and_restart();
         assert_eq!(list_in_doubt(&client).await, self.in_doubt_names);
         self.load.audit_rows(&client).await;
+        self.decide_branches(&client, &Cell::new(0)).await;
+    }
+
+    /// Each decision takes a block of the log, because they come singly.
+    async fn decide_branches(&self, client: &Client, decided_count: &Cell<usize>) {
         for names in self.in_doubt_names.chunks(2) {
             client.commit(create_commit(&names[0])).await.unwrap();
-            assert!(!settle_branch(&client, &names[1]).await);
+            assert!(!settle_branch(client, &names[1]).await);
+            decided_count.update(|count| count + 2);
         }
     }
 
@@ -184,7 +210,7 @@ async fn a_volume_full_of_small_rows_recovers_through_deletes() {
 #[tokio::test]
 #[ignore = "needs root"]
 async fn a_volume_full_of_the_largest_branches_recovers_through_deletes() {
-    fill_with_own_load(Load::new(8, 8 * MIB, 3), 60).await;
+    fill_with_own_load(Load::new(8, 8 * MIB, 3), 50).await;
 }
 
 #[tokio::test]
@@ -227,4 +253,47 @@ async fn a_volume_that_another_process_fills_under_load_recovers_through_deletes
 #[ignore = "needs root"]
 async fn a_volume_that_another_process_fills_under_the_largest_branches_recovers_through_deletes() {
     fill_during_load(Load::new(8, 8 * MIB, 3)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    setup.node.process.kill().unwrap();
+    fs::remove_file(setup.node.process.data_directory.join("reserve")).unwrap();
+    setup.allocate_free_space();
+    let client = setup.node.crash_and_restart();
+    assert_eq!(list_in_doubt(&client).await, setup.in_doubt_names);
+    let decided_count = Cell::new(0);
+    let free_space_after_stall = async {
+        wait_until("the spare segments are used up", async || {
+            let previous_count = decided_count.get();
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            (1000..IN_DOUBT_COUNT).contains(&previous_count) && decided_count.get() == previous_count
+        })
+        .await;
+        fs::remove_file(setup.get_filler_path()).unwrap();
+    };
+    tokio::join!(setup.decide_branches(&client, &decided_count), free_space_after_stall);
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    let client = setup.node.create_client();
+    let mut branch = create_branch(&client, "large");
+    branch.execute(create_puts(&create_rows("large", 8, 8 * MIB))).await.unwrap();
+    // The node samples the free space periodically, so it usually has not noticed this.
+    setup.allocate_free_space();
+    match branch.prepare(Vec::new()).await {
+        Ok(_) => drop(branch.rollback().await.unwrap()),
+        result => drop(assert_refused(result, ErrorCode::StorageFull)),
+    }
+    setup.check_service_while_full().await;
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    setup.check_recovery().await;
 }

@@ -95,7 +95,7 @@ pub struct LogDirectory {
     path: PathBuf,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
-    /// Serializes manifest writes. True while `manifest` has incarnations that the file lacks.
+    /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
     is_manifest_dirty: Mutex<bool>,
     next_sealed_number: AtomicU64,
     open_segments: Cache<SegmentId, Arc<dyn File>>,
@@ -196,6 +196,20 @@ impl LogDirectory {
         let mut is_dirty = self.is_manifest_dirty.lock();
         Arc::make_mut(&mut self.manifest.write()).incarnations.push(incarnation);
         *is_dirty = true;
+    }
+
+    /// Records, in memory, that a synced batch ends at `end_offset`. One that is larger than its
+    /// segment has extended the file, and all accounting of space goes by the listed length.
+    pub(crate) fn extend_listed_length(&self, segment: SegmentId, end_offset: u32) {
+        let is_shorter = |length: &u32| *length < end_offset;
+        if self.manifest.read().segments.get(&segment).is_some_and(is_shorter) {
+            let mut is_dirty = self.is_manifest_dirty.lock();
+            Arc::make_mut(&mut self.manifest.write())
+                .segments
+                .entry(segment)
+                .and_modify(|length| *length = end_offset);
+            *is_dirty = true;
+        }
     }
 
     /// Must precede the publication of a position from which a replay will skip earlier batches.

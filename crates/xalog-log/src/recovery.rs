@@ -211,6 +211,7 @@ impl Replay<'_> {
                 .read_batch(offset)?
                 .ok_or_else(|| self.to_error("synced batch is damaged or missing"))?;
             self.replay_batch(&batch, visitor)?;
+            self.directory.extend_listed_length(segment, offset + batch.bytes.len() as u32);
             if batch.header.ends_segment {
                 self.end.next_batch = Location { segment: segment.get_successor(), offset: 0 };
                 return Ok(true);

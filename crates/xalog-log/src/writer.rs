@@ -192,6 +192,7 @@ pub(crate) async fn write_batch(
     head.file.sync().with_path("sync", &head.path)?;
     let latency = start_time.elapsed();
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
+    shared.directory.extend_listed_length(head.segment, end_offset as u32);
     yield_at("log.after_sync").await;
     {
         let mut state = shared.state.lock();

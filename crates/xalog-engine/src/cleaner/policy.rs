@@ -162,7 +162,7 @@ fn measure_segments(
     let min_horizon = get_min_horizon(table);
     for (segment, usage) in &table.segments {
         if let Some(length) = manifest.segments.get(segment) {
-            // A record that is larger than a head segment extends it beyond its listed length.
+            // The listed length includes a record that extends its segment only once that is synced.
             let length = u64::from(*length).max(usage.live_bytes.clamp(1, u32::MAX.into()) as u64);
             visitor(*segment, usage, length, measure_segment(*segment, usage, length, min_horizon, filter));
         }

@@ -157,3 +157,24 @@ async fn old_in_doubt_branches_pin_neither_disk_space_nor_replay() {
     assert!(node.get_metric("live_bytes").await < live_bytes - MIB);
     assert_rows(&node.crash_and_rebuild(), &build_rows(&[("a", "1")])).await;
 }
+
+#[tokio::test]
+async fn dead_data_in_a_branch_that_exceeds_its_segment_is_counted_and_cleaned() {
+    for crashes in [false, true] {
+        let mut node = TestNode::start_with(&["--segment-size", "16MiB"]);
+        let mut rows = create_rows("row", 40, MIB);
+        commit_operations(&node.create_client(), create_puts(&rows)).await.unwrap();
+        if crashes {
+            node.crash_and_restart();
+        }
+        assert!(node.get_metric("log_bytes").await >= 40 * MIB);
+        node.clean_log().await;
+        let deleted_keys = rows.split_off("row000010").into_keys();
+        commit_operations(&node.crash_and_restart(), deleted_keys.map(delete).collect()).await.unwrap();
+        node.clean_log().await;
+        assert_rows(&node.crash_and_restart(), &rows).await;
+        let lengths =
+            node.list_files("log", "").into_iter().filter_map(|path| Some(path.metadata().ok()?.len()));
+        assert!(lengths.max().unwrap() < 40 * MIB as u64);
+    }
+}

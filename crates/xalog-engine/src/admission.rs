@@ -2,7 +2,10 @@
 //! work is behind. Nothing here applies to the decision of a prepared branch.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -10,7 +13,7 @@ use crossbeam_utils::CachePadded;
 use tokio::{sync::Notify, time::timeout};
 use xalog_proto::ErrorCode;
 
-use crate::{engine::Node, options::Limits, records::Vote, refusal::Refusal};
+use crate::{branches::ActiveBranch, engine::Node, options::Limits, records::Vote, refusal::Refusal};
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
 pub const BRANCH_OVERHEAD: usize = 512;
@@ -18,6 +21,8 @@ pub const LOCK_OVERHEAD: usize = 256;
 /// The shared counter is updated in steps of at least this size.
 const RESERVATION_STEP: usize = 4096;
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// Smaller records rely on the spare segments and on the usual size of the reserve.
+pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
 const MAX_THROTTLE_WAIT: Duration = Duration::from_secs(10);
 
 /// One workspace's share of the memory limit.
@@ -144,6 +149,41 @@ impl Node {
             return Err(refuse_storage_full());
         }
         Ok(())
+    }
+
+    /// Returns when the reserve can take the branch's record. The log is written in order, so a record
+    /// that found no space after its admission would block every later decision.
+    pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), Refusal> {
+        let (record_bytes, stores_values) = {
+            let workspace = branch.workspace.lock();
+            (workspace.byte_count as u64, workspace.has_puts())
+        };
+        let mut admitted_bytes = 0;
+        loop {
+            self.check_storage(stores_values)?;
+            let pending_bytes = self.log.get_pending_bytes();
+            let is_covered = self.reserve.get_covered_write_bytes() >= pending_bytes + record_bytes;
+            if pending_bytes > MAX_UNSYNCED_BYTES {
+                let sequence = self.log.get_end_position().sequence;
+                self.log.wait_until_durable(sequence).await.map_err(|_| self.refuse_stopped())?;
+            } else if is_covered || admitted_bytes >= pending_bytes + record_bytes {
+                return Ok(());
+            } else {
+                // Rounded up, so that the reserve is extended only a few times.
+                admitted_bytes = record_bytes + pending_bytes.next_power_of_two();
+                let node = self.clone();
+                let job = move || node.extend_reserve(record_bytes, admitted_bytes, stores_values);
+                match self.environment.run_blocking(job).await {
+                    Some(Ok(true)) => {}
+                    Some(Ok(false)) => return Err(refuse_storage_full()),
+                    Some(Err(error)) => {
+                        self.report_background_error(error.into());
+                        return Err(self.refuse_stopped());
+                    }
+                    None => return Err(self.refuse_stopped()),
+                }
+            }
+        }
     }
 
     pub fn is_throttled(&self) -> bool {

@@ -13,7 +13,7 @@ use xalog_proto::{
 };
 
 use crate::{
-    admission::MemoryCharge,
+    admission::{MIN_LARGE_RECORD_SIZE, MemoryCharge},
     branch_id::BranchId,
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
     engine::{Node, Reply},
@@ -46,6 +46,10 @@ fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), Refusal> {
     })
 }
 
+fn has_large_record(branch: &ActiveBranch) -> bool {
+    branch.workspace.lock().byte_count >= MIN_LARGE_RECORD_SIZE
+}
+
 impl Node {
     pub async fn execute(
         self: &Arc<Self>,
@@ -72,7 +76,10 @@ impl Node {
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
         let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms);
-        let results = runner.run_operations(request.operations).await;
+        let mut results = runner.run_operations(request.operations).await;
+        if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
+            results = Box::pin(self.admit_large_record(&branch)).await.and(results);
+        }
         self.environment.yield_at("execute.before_completion").await;
         guard.0 = None;
 
@@ -151,6 +158,18 @@ impl Node {
 
     pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
+        let large_branch = self
+            .state
+            .branches
+            .lock_shard(&id)
+            .active
+            .get(&id)
+            .filter(|branch| has_large_record(branch))
+            .cloned();
+        let admission = match large_branch {
+            Some(branch) => Box::pin(self.admit_large_record(&branch)).await,
+            None => Ok(()),
+        };
         let vote = self.with_branch(&id, |shard, known| match self.apply_timeout(shard, known) {
             Known::Active(branch) => {
                 take_token(&branch, &request.branch_token)?;
@@ -160,7 +179,7 @@ impl Node {
                         self.finish_active(shard, &branch, Outcome::ReadOnly),
                     ));
                 }
-                match self.log_prepare(shard, &branch, request.coordinator_context) {
+                match admission.and_then(|()| self.log_prepare(shard, &branch, request.coordinator_context)) {
                     Ok(sequence) => Ok((BranchState::Prepared, sequence)),
                     Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
                 }

@@ -74,6 +74,29 @@ impl Node {
         SpaceNeeds::new(&self.log.get_manifest(), &self.state.index, checkpoint_length, &self.options)
     }
 
+    /// Makes the reserve large enough to write a record of `record_bytes`, which is the last of
+    /// `write_bytes` unwritten ones, and to clean it later. Returns whether the record is admitted.
+    pub fn extend_reserve(
+        &self,
+        record_bytes: u64,
+        write_bytes: u64,
+        stores_values: bool,
+    ) -> Result<bool, LogError> {
+        let (file_system, path) = (&*self.environment.file_system, self.log.get_path());
+        let available_bytes = file_system.get_available_bytes(path).with_path("inspect", path)?;
+        let needs = self.compute_space_needs().with_record(record_bytes);
+        let reserve_size = needs.get_reserve_size(self.log.get_target_segment_size());
+        let length = reserve_size + needs.get_write_extension(write_bytes);
+        if available_bytes >= length.saturating_sub(self.reserve.get_length()) + reserve_size {
+            match self.reserve.grow_to(file_system, length, write_bytes) {
+                Err(error) if error.is_storage_full() => {}
+                result => return result.map(|()| true),
+            }
+        }
+        let usable_bytes = available_bytes + self.reserve.get_length();
+        Ok(!stores_values && self.compute_space_needs().permits_write(write_bytes, usable_bytes))
+    }
+
     /// New values are admitted while the reserve file exists and as much again is free.
     fn update_storage(&self, needs: SpaceNeeds) -> Result<(), LogError> {
         let reserve_size = needs.get_reserve_size(self.log.get_target_segment_size());
@@ -86,7 +109,7 @@ impl Node {
             self.log.delete_unused_files()?;
             self.reserve.release(file_system)?;
         } else if missing_bytes > reserve_size / 8 && available_bytes >= missing_bytes + reserve_size {
-            match self.reserve.grow_to(file_system, reserve_size) {
+            match self.reserve.grow_to(file_system, reserve_size, 0) {
                 Err(error) if !error.is_storage_full() => return Err(error),
                 _ => available_bytes = get_available_bytes()?,
             }

@@ -9,6 +9,7 @@ use std::{
     sync::atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
+use parking_lot::Mutex;
 use xalog_index::Index;
 use xalog_log::{IoContext, LogDirectory, LogError, Manifest, file_system::FileSystem};
 
@@ -44,6 +45,21 @@ impl SpaceNeeds {
         self.get_spare_segment_floor() + self.compaction_bytes + head_bytes
     }
 
+    /// The needs once a record of `record_bytes` is in the log. It extends its segment to fit.
+    pub fn with_record(self, record_bytes: u64) -> Self {
+        Self { largest_segment_bytes: self.largest_segment_bytes.max(record_bytes), ..self }
+    }
+
+    /// What the reserve needs beyond its size to take `write_bytes` of unwritten records as well.
+    pub fn get_write_extension(&self, write_bytes: u64) -> u64 {
+        write_bytes.saturating_sub(self.largest_segment_bytes)
+    }
+
+    /// Whether `write_bytes` can be written and still leave room to checkpoint and clean.
+    pub fn permits_write(&self, write_bytes: u64, available_bytes: u64) -> bool {
+        available_bytes >= write_bytes + self.get_spare_segment_floor()
+    }
+
     /// Enough to clean any one segment and then remove it.
     fn get_spare_segment_floor(&self) -> u64 {
         self.checkpoint_bytes + self.largest_segment_bytes
@@ -62,7 +78,11 @@ impl SpaceNeeds {
 
 pub struct Reserve {
     path: PathBuf,
+    /// Held while the file changes.
+    change_lock: Mutex<()>,
     length: AtomicU64,
+    /// The unwritten log bytes for which the file has been extended.
+    covered_write_bytes: AtomicU64,
     is_release_requested: AtomicBool,
 }
 
@@ -73,11 +93,21 @@ impl Reserve {
             Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
             result => result.with_path("open", &path)?,
         };
-        Ok(Self { path, length: AtomicU64::new(length), is_release_requested: AtomicBool::new(false) })
+        Ok(Self {
+            path,
+            change_lock: Mutex::new(()),
+            length: AtomicU64::new(length),
+            covered_write_bytes: AtomicU64::new(0),
+            is_release_requested: AtomicBool::new(false),
+        })
     }
 
     pub fn get_length(&self) -> u64 {
         self.length.load(Ordering::Relaxed)
+    }
+
+    pub fn get_covered_write_bytes(&self) -> u64 {
+        self.covered_write_bytes.load(Ordering::Relaxed)
     }
 
     pub fn request_release(&self) {
@@ -89,6 +119,8 @@ impl Reserve {
     }
 
     pub fn release(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
+        let _guard = self.change_lock.lock();
+        self.covered_write_bytes.store(0, Ordering::Relaxed);
         if self.length.swap(0, Ordering::Relaxed) == 0 {
             return Ok(());
         }
@@ -99,7 +131,14 @@ impl Reserve {
         file_system.sync_directory(directory).with_path("sync", directory)
     }
 
-    pub fn grow_to(&self, file_system: &dyn FileSystem, length: u64) -> Result<(), LogError> {
+    /// `length` includes the extension for `write_bytes`.
+    pub fn grow_to(
+        &self,
+        file_system: &dyn FileSystem,
+        length: u64,
+        write_bytes: u64,
+    ) -> Result<(), LogError> {
+        let _guard = self.change_lock.lock();
         let file = if self.get_length() == 0 {
             file_system.create_file(&self.path)
         } else {
@@ -109,6 +148,8 @@ impl Reserve {
         let result = file.allocate(length).with_path("allocate", &self.path);
         // A failed allocation may still have extended the file.
         self.length.store(file.get_length().with_path("read", &self.path)?, Ordering::Relaxed);
-        result
+        result?;
+        self.covered_write_bytes.fetch_max(write_bytes, Ordering::Relaxed);
+        Ok(())
     }
 }

@@ -65,7 +65,7 @@ pub(crate) fn needs_fence(request: &Request) -> bool {
 impl Node {
     /// The cleaner starts before the replicator is set.
     pub(crate) fn may_have_mirrors(&self) -> bool {
-        self.options.incarnation.is_some() || self.log.get_replicator().is_some()
+        self.options.has_mirrors || self.log.get_replicator().is_some()
     }
 
     /// Makes `reply` wait for a batch that is sent after its request arrived, when `sent_sequence`

@@ -57,6 +57,8 @@ pub struct EngineOptions {
     pub syncs_inline: bool,
     /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
     pub incarnation: Option<u64>,
+    /// A mirror can repair damage, so the engine reports it even where it could go on.
+    pub has_mirrors: bool,
 }
 
 impl Default for EngineOptions {
@@ -73,6 +75,7 @@ impl Default for EngineOptions {
             is_cleaner_enabled: true,
             syncs_inline: false,
             incarnation: None,
+            has_mirrors: false,
         }
     }
 }

@@ -138,7 +138,7 @@ fn assemble_node(
     };
     // Every step that can fail precedes the start of the log's threads.
     let (locks, admission) = restore_locks(&state)?;
-    restore_heuristics(&state, log.get_directory())?;
+    restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
@@ -319,7 +319,11 @@ fn restore_locks(state: &State) -> Result<(LockTable, Admission), StoreError> {
     Ok((locks, admission))
 }
 
-fn restore_heuristics(state: &State, directory: &LogDirectory) -> Result<(), StoreError> {
+fn restore_heuristics(
+    state: &State,
+    directory: &LogDirectory,
+    options: &EngineOptions,
+) -> Result<(), StoreError> {
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {
@@ -327,6 +331,7 @@ fn restore_heuristics(state: &State, directory: &LogDirectory) -> Result<(), Sto
             .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
         let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {
             Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
+            Err(ReadFailure::DamagedValue(error)) if options.has_mirrors => return Err(error.into()),
             Err(ReadFailure::DamagedValue(error)) => {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }

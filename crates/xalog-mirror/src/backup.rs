@@ -46,7 +46,7 @@ pub async fn back_up_store(
     let summary = snapshot.summarize();
     let result = async {
         check_history(&replica, &snapshot)?;
-        let connect = || Ok((Link::new(transport.connect(address)?, lease), replica.connect()));
+        let connect = || Ok((Link::new(transport.connect_for_files(address)?, lease), replica.connect()));
         Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot, progress).await
     }
     .await;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Status, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
@@ -29,19 +29,16 @@ mod generated {
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
 const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
 const MAX_FRAME_SIZE: u32 = 1 << 20;
-const THREAD_COUNT: usize = 4;
 
-/// Apart from the node's request threads, so that a batch never queues behind requests. A process
-/// that has no mirror never starts it.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+/// The sessions and their connections share one thread, so a batch wakes no other, and never queues
+/// behind the node's requests. A process that has no mirror starts neither runtime.
+static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
+static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
+
+fn start_runtime(name: &str, thread_count: usize) -> Runtime {
     let mut builder = Builder::new_multi_thread();
-    builder
-        .worker_threads(THREAD_COUNT)
-        .thread_name("mirror")
-        .enable_all()
-        .build()
-        .expect("cannot start threads")
-});
+    builder.worker_threads(thread_count).thread_name(name).enable_all().build().expect("cannot start threads")
+}
 
 fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xalog_log::LogError> {
     metadata_file::decode(&frame.header, Path::new("the message"))
@@ -50,17 +47,28 @@ fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xal
 #[derive(Clone)]
 pub struct GrpcTransport(pub ClientOptions);
 
-impl Transport for GrpcTransport {
-    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>> {
+impl GrpcTransport {
+    fn connect_on(&self, runtime: &Runtime, address: &str) -> Result<Arc<dyn Peer>> {
         let endpoint =
             self.0.build_transport(address).map_err(|error| MirrorError::Refused(error.to_string()))?;
-        let _context = RUNTIME.enter();
+        let _context = runtime.enter();
         let client = ReplicationClient::new(endpoint.max_frame_size(MAX_FRAME_SIZE).connect_lazy());
         Ok(Arc::new(GrpcPeer(client.max_decoding_message_size(MAX_MESSAGE_SIZE))))
     }
+}
+
+impl Transport for GrpcTransport {
+    fn connect(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.connect_on(&LOG_RUNTIME, address)
+    }
+
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        let peer = self.connect_on(&FILE_RUNTIME, address)?;
+        Ok(Arc::new(SpawningPeer(peer)))
+    }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        RUNTIME.spawn(task);
+        LOG_RUNTIME.spawn(task);
     }
 }
 
@@ -76,6 +84,17 @@ impl Peer for GrpcPeer {
                 result.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?.into_inner();
             Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
         })
+    }
+}
+
+/// Decoding a response copies its data, in the task that awaits it.
+struct SpawningPeer(Arc<dyn Peer>);
+
+impl Peer for SpawningPeer {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let (task, reply) = self.0.call(call).remote_handle();
+        FILE_RUNTIME.spawn(task);
+        Box::pin(reply)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 use xalog_engine::StoreError;
@@ -10,9 +11,9 @@ use xalog_log::{Environment, LogError};
 
 use crate::{
     error::{MirrorError, Result, fail},
-    protocol::{Call, LocalPeer, Peer, ReplicaStatus, Reply, Request, Response},
+    protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
-    scrub::{list_full_segments, scrub_segments},
+    scrub::{list_used_segments, scrub_segments},
     state::{ReplicaState, Role},
 };
 
@@ -35,8 +36,7 @@ impl Mirror {
     }
 
     pub fn connect(self: &Arc<Self>) -> Arc<dyn Peer> {
-        let mirror = self.clone();
-        LocalPeer::create(&self.replica.files.environment, move |call| mirror.handle(call))
+        Arc::new(MirrorPeer(self.clone()))
     }
 
     /// Looks for damage in the background. Returns after a failed write or sync, which is never
@@ -46,7 +46,7 @@ impl Mirror {
         let list_segments = || {
             let replica = self.replica.clone();
             let job = move || {
-                replica.require_log().ok().map(|(directory, tip)| list_full_segments(&directory, tip))
+                replica.require_log().ok().map(|(directory, tip)| list_used_segments(&directory, tip))
             };
             async { environment.run_blocking(job).await.flatten().unwrap_or_default() }
         };
@@ -150,6 +150,22 @@ impl Mirror {
             *state = new_state;
         }
         Ok(describe_replica(&self.replica, &state))
+    }
+}
+
+struct MirrorPeer(Arc<Mirror>);
+
+impl Peer for MirrorPeer {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let (mirror, environment) = (self.0.clone(), self.0.replica.files.environment.clone());
+        Box::pin(async move {
+            // An append blocks the thread of its connection, which has nothing else to do until
+            // the reply is sent. That saves two thread wake-ups in every commit.
+            if matches!(call.request, Request::Append { .. }) {
+                return mirror.handle(call);
+            }
+            run_blocking(&environment, move || mirror.handle(call)).await
+        })
     }
 }
 

@@ -184,6 +184,7 @@ impl MirroredNode {
             let agreement = self.prepare_directory(&progress, damage.clone()).await?;
             let options = EngineOptions {
                 incarnation: agreement.as_ref().map(|agreement| agreement.epoch),
+                has_mirrors: agreement.as_ref().is_some_and(|agreement| !agreement.statuses.is_empty()),
                 ..options.clone()
             };
             let (environment, directory, progress) =

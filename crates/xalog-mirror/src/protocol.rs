@@ -136,6 +136,10 @@ pub trait Peer: Send + Sync {
 pub trait Transport: Send + Sync {
     /// Each peer has a connection of its own, made on demand. Fails only for a malformed address.
     fn connect(&self, address: &str) -> Result<Arc<dyn Peer>>;
+    /// The same for the files of a snapshot, which must not delay the calls of other peers.
+    fn connect_for_files(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.connect(address)
+    }
     /// Runs a task that makes calls and never blocks.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 }

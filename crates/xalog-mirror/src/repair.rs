@@ -11,7 +11,7 @@ use crate::{
     error::{Result, fail},
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
-    scrub::{list_full_segments, scrub_segments},
+    scrub::{get_end_offset, list_used_segments, scrub_segments},
 };
 
 /// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
@@ -41,7 +41,7 @@ impl MirrorSet {
     pub async fn scrub_log(self: Arc<Self>) {
         let log = self.engine.get_log();
         let replicator = log.get_replicator().expect("the set has installed its hook");
-        let list_segments = || std::future::ready(list_full_segments(log, log.get_tip()));
+        let list_segments = || std::future::ready(list_used_segments(log, log.get_tip()));
         scrub_segments(list_segments, |segment| replicator.repair_segment(segment)).await;
     }
 
@@ -65,12 +65,13 @@ impl MirrorSet {
         let log = self.engine.get_log();
         // Keeps the file from being recycled, which would turn a repair into damage.
         let pin = SegmentPin::new(log.get_directory());
-        let end = log.get_tip().next_batch;
-        if !pin.get_manifest().segments.contains_key(&segment) || (segment.is_head() && segment > end.segment)
+        let tip = log.get_tip();
+        if !pin.get_manifest().segments.contains_key(&segment)
+            || (segment.is_head() && segment > tip.last_batch.segment)
         {
             return Ok(0);
         }
-        let end_offset = if segment == end.segment { end.offset } else { u32::MAX };
+        let end_offset = get_end_offset(segment, tip);
         let (mut offset, mut batch_count) = (0, 0);
         loop {
             let directory = log.get_directory().clone();

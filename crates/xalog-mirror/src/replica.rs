@@ -18,6 +18,7 @@ use xalog_log::{
 use crate::{
     error::{Result, fail},
     protocol::{Link, LocalPeer, Reply, Request, Response},
+    scrub::get_end_offset,
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles},
     staging::{Installation, Staging},
 };
@@ -133,11 +134,17 @@ impl Replica {
         *self.content.lock() = Content::Damaged(error);
     }
 
-    /// Marks the copy as damaged if the full segment is, so that the node sends it again.
+    /// Marks the copy as damaged if the segment is, so that the node sends it again.
     pub fn check_segment(&self, segment: SegmentId) {
-        let Some((directory, _)) = self.get_log() else { return };
-        let find_damage =
-            || directory.open_reader(segment).map_or(Some(0), |mut reader| reader.find_damage(0, u32::MAX));
+        let Some((directory, Some(tip))) = self.get_log() else { return };
+        if segment.is_head() && segment > tip.last_batch.segment {
+            return;
+        }
+        let find_damage = || {
+            directory
+                .open_reader(segment)
+                .map_or(Some(0), |mut reader| reader.find_damage(0, get_end_offset(segment, tip)))
+        };
         if find_damage().is_none() {
             return;
         }

@@ -1,4 +1,4 @@
-//! Reads every full segment now and then, so that damage is found while the other copy is intact.
+//! Reads every segment now and then, so that damage is found while the other copy is intact.
 
 use std::time::Duration;
 
@@ -10,10 +10,15 @@ const PASS_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// One pass over 2 TB takes a day and a half.
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
-/// The segments that no longer change, with their lengths.
-pub fn list_full_segments(directory: &LogDirectory, tip: LogTip) -> Vec<(SegmentId, u32)> {
+/// The segments that have batches, with their lengths.
+pub fn list_used_segments(directory: &LogDirectory, tip: LogTip) -> Vec<(SegmentId, u32)> {
     let segments = directory.get_manifest().segments.clone().into_iter();
-    segments.filter(|(segment, _)| !segment.is_head() || *segment < tip.next_batch.segment).collect()
+    segments.filter(|(segment, _)| !segment.is_head() || *segment <= tip.last_batch.segment).collect()
+}
+
+/// The offset up to which a segment is synced, or `u32::MAX` if it is full.
+pub fn get_end_offset(segment: SegmentId, tip: LogTip) -> u32 {
+    if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX }
 }
 
 /// Never returns.

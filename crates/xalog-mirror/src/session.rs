@@ -133,7 +133,10 @@ impl Session<'_> {
     }
 
     fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
-        Transfer::new(pace, || Ok((self.set.store.connect(), self.set.connect(self.address)?)))
+        let (transport, epoch) = (&self.set.node.transport, self.set.engine.get_log().get_incarnation());
+        Transfer::new(pace, || {
+            Ok((self.set.store.connect(), Link::new(transport.connect_for_files(self.address)?, epoch)))
+        })
     }
 
     fn check_status(&self, status: &ReplicaStatus, epoch: u64) -> Result<()> {

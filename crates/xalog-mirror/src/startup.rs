@@ -341,7 +341,9 @@ impl Startup<'_> {
         }
         if self.replica.get_tip() < Some(best_tip) {
             let (snapshot, _) = source.open_snapshot().await?;
-            let connect = || Ok::<(Link, Link), _>((self.node.connect(address, epoch)?, destination.clone()));
+            let connect = || {
+                Ok((Link::new(self.node.transport.connect_for_files(address)?, epoch), destination.clone()))
+            };
             Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot, &self.node.progress).await?;
         }
         if self.replica.get_tip() < Some(best_tip) {

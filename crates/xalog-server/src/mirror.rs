@@ -1,18 +1,23 @@
 //! A mirror's process, and the figures of a node's mirrors.
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
-use tonic::transport::{Certificate, Identity, server::TcpIncoming};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::{Certificate, Identity};
 use xalog_engine::Environment;
 use xalog_mirror::{Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 
 use crate::{
+    admission::Pools,
     metrics::{Metric, list_metrics},
     prometheus::{MetricList, encode_collector},
     server::{ServerError, bind_listener, configure_server},
+    transport::start_transport,
 };
 
+/// One for each connection of a node: its log's, and those of a transfer.
+const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Each holds a whole chunk of a file, or the largest usual batch.
 const WINDOW_SIZE: u32 = 16 << 20;
 
@@ -43,7 +48,9 @@ pub async fn run_mirror(
         .initial_stream_window_size(WINDOW_SIZE)
         .initial_connection_window_size(WINDOW_SIZE)
         .add_service(create_service(mirror.connect()));
-    tokio::spawn(router.serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true))));
+    let transport =
+        start_transport(&router, listener, THREAD_COUNT, &Pools::default().replies, CancellationToken::new());
+    tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
     on_listening(address);
     tokio::select! {
         () = shutdown => Ok(()),

@@ -24,8 +24,6 @@ use crate::{
     output::{print_line, print_table},
 };
 
-/// For the network. Each write has a thread of its own.
-const THREAD_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Keeps the host's name, which the store records and a TLS certificate must match.
@@ -52,9 +50,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(THREAD_COUNT);
-    daemon.run(runtime, async |announce, shutdown| {
+    daemon.run(tokio::runtime::Builder::new_current_thread(), async |announce, shutdown| {
         let (metrics_address, tls) = (daemon.metrics_listen, daemon.read_server_tls(listen)?);
         let options = MirrorOptions { data_directory, listen_address: listen, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)

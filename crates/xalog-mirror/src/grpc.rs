@@ -1,4 +1,5 @@
-//! The transport between processes: one unary gRPC call for each request.
+//! The transport between processes. Calls reuse gRPC streams, because a unary call takes three
+//! packets where a message on a stream takes one.
 
 use std::{
     path::Path,
@@ -6,9 +7,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-use tonic::{Status, transport::Channel};
+use tonic::{Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
 use xalog_log::metadata_file;
 
@@ -53,7 +55,10 @@ impl GrpcTransport {
             self.0.build_transport(address).map_err(|error| MirrorError::Refused(error.to_string()))?;
         let _context = runtime.enter();
         let client = ReplicationClient::new(endpoint.max_frame_size(MAX_FRAME_SIZE).connect_lazy());
-        Ok(Arc::new(GrpcPeer(client.max_decoding_message_size(MAX_MESSAGE_SIZE))))
+        Ok(Arc::new(GrpcPeer {
+            client: client.max_decoding_message_size(MAX_MESSAGE_SIZE),
+            idle_streams: Arc::default(),
+        }))
     }
 }
 
@@ -72,16 +77,44 @@ impl Transport for GrpcTransport {
     }
 }
 
-struct GrpcPeer(ReplicationClient<Channel>);
+type Stream = (mpsc::UnboundedSender<Frame>, Streaming<Frame>);
+
+#[derive(Clone)]
+struct GrpcPeer {
+    client: ReplicationClient<Channel>,
+    /// A call that fails or is dropped takes its stream with it, so none has a response pending.
+    idle_streams: Arc<Mutex<Vec<Stream>>>,
+}
+
+impl GrpcPeer {
+    async fn exchange_frames(mut self, request: Frame) -> Result<Frame, Status> {
+        let idle_stream = self.idle_streams.lock().pop();
+        // If sending fails, reading the response reports why.
+        let (sender, mut responses) = match idle_stream {
+            Some((sender, responses)) => {
+                let _ = sender.unbounded_send(request);
+                (sender, responses)
+            }
+            None => {
+                let (sender, requests) = mpsc::unbounded();
+                let _ = sender.unbounded_send(request);
+                (sender, self.client.call(requests).await?.into_inner())
+            }
+        };
+        let response =
+            responses.message().await?.ok_or_else(|| Status::unavailable("the stream has ended"))?;
+        self.idle_streams.lock().push((sender, responses));
+        Ok(response)
+    }
+}
 
 impl Peer for GrpcPeer {
     fn call(&self, Call { epoch, request, data }: Call) -> BoxFuture<'static, Reply> {
-        let mut client = self.0.clone();
+        let request = Frame { header: metadata_file::encode(&(epoch, request)).into(), data };
+        let exchange = self.clone().exchange_frames(request);
         Box::pin(async move {
-            let result =
-                client.call(Frame { header: metadata_file::encode(&(epoch, request)).into(), data }).await;
             let frame =
-                result.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?.into_inner();
+                exchange.await.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?;
             Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
         })
     }
@@ -104,16 +137,27 @@ pub fn create_service(peer: Arc<dyn Peer>) -> ReplicationServer<GrpcService> {
     ReplicationServer::new(GrpcService(peer)).max_decoding_message_size(MAX_MESSAGE_SIZE)
 }
 
+async fn answer_frame(peer: Arc<dyn Peer>, frame: Frame) -> Result<Frame, Status> {
+    let (epoch, request): (u64, Request) =
+        decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    let (result, data) = match peer.call(Call { epoch, request, data: frame.data }).await {
+        Ok((response, data)) => (Ok(response), data),
+        Err(error) => (Err(error.into_remote()), Bytes::new()),
+    };
+    Ok(Frame { header: metadata_file::encode(&result).into(), data })
+}
+
 #[tonic::async_trait]
 impl Replication for GrpcService {
-    async fn call(&self, call: tonic::Request<Frame>) -> Result<tonic::Response<Frame>, Status> {
-        let frame = call.into_inner();
-        let (epoch, request): (u64, Request) =
-            decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let (result, data) = match self.0.call(Call { epoch, request, data: frame.data }).await {
-            Ok((response, data)) => (Ok(response), data),
-            Err(error) => (Err(error.into_remote()), Bytes::new()),
-        };
-        Ok(tonic::Response::new(Frame { header: metadata_file::encode(&result).into(), data }))
+    type CallStream = BoxStream<'static, Result<Frame, Status>>;
+
+    async fn call(
+        &self,
+        call: tonic::Request<Streaming<Frame>>,
+    ) -> Result<tonic::Response<Self::CallStream>, Status> {
+        let peer = self.0.clone();
+        Ok(tonic::Response::new(
+            call.into_inner().and_then(move |frame| answer_frame(peer.clone(), frame)).boxed(),
+        ))
     }
 }

@@ -158,7 +158,9 @@ impl Session<'_> {
         let status = link.call_for_status(Request::GetStatus).await?;
         self.check_status(&status, link.epoch)?;
         let has_lost_data = self.inspect(|mirror| {
-            mirror.is_ready && (status.promised_epoch != link.epoch || status.tip < mirror.highest_tip)
+            mirror.is_ready
+                && ((status.id, status.promised_epoch) != (mirror.id, link.epoch)
+                    || status.tip < mirror.highest_tip)
         });
         if has_lost_data {
             self.update(|mirror| mirror.is_admitted = false);

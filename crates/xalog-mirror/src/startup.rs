@@ -191,7 +191,14 @@ impl Startup<'_> {
                 ),
             }
         }
-        if !has_own_copy || self.state.role == Role::Promoted {
+        // A mirror is at most one batch ahead of the disk of the latest node, and never an epoch.
+        let own_tip = self.replica.get_tip();
+        let is_old = statuses.values().filter_map(|status| status.tip).any(|tip| {
+            own_tip.is_none_or(|own| {
+                tip > own && (tip.incarnation != own.incarnation || tip.last_batch > own.next_batch)
+            })
+        });
+        if !has_own_copy || is_old || self.state.role == Role::Promoted {
             let was_this_copy = |address: &str| {
                 base.members.iter().any(|member| member.address == address && member.id == self.state.id)
             };

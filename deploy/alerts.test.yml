@@ -36,6 +36,13 @@ tests:
       - {series: 'xalog_throttled{instance="throttled"}', values: 1x40}
       - {series: 'xalog_request_errors_total{instance="healthy",code="OVERLOADED"}', values: 0x40}
       - {series: 'xalog_request_errors_total{instance="overloaded",code="OVERLOADED"}', values: 0+10x40}
+      - {series: 'xalog_serving{instance="unconfirmed"}', values: 1x40}
+      - {series: 'xalog_counting_mirrors{instance="unconfirmed"}', values: 0x40}
+      - {series: 'xalog_mirrors{instance="healthy"}', values: 2x40}
+      - {series: 'xalog_counting_mirrors{instance="healthy"}', values: 2x40}
+      - {series: 'xalog_failing_mirrors{instance="healthy"}', values: 0x40}
+      - {series: 'xalog_mirrors{instance="degraded"}', values: 2x40}
+      - {series: 'xalog_counting_mirrors{instance="degraded"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -43,6 +50,8 @@ tests:
           - {labels: '{alertname="XalogNodeDown",instance="down"}', value: 1}
           - {labels: '{alertname="XalogNodeNotServing",instance="recovering"}', value: 1}
           - {labels: '{alertname="XalogStoreStale",instance="stale"}', value: 1}
+          - {labels: '{alertname="XalogNoMirrorCounts",instance="unconfirmed"}', value: 1}
+          - {labels: '{alertname="XalogMirrorDegraded",instance="degraded"}', value: 1}
           - {labels: '{alertname="XalogBranchInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogBranchStuckInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogHeuristicDecision",instance="heuristic"}', value: 1}

@@ -22,6 +22,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks records that it acknowledged"
           description: It runs on an old copy of its disk and refuses every request.
+      - alert: XalogNoMirrorCounts
+        expr: xalog_counting_mirrors == 0 and xalog_serving == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no mirror that can confirm records"
+          description: Unless its first mirror is still being added, it answers nothing. xalog mirrors shows why.
+      - alert: XalogMirrorDegraded
+        expr: xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a mirror that is failing or catching up"
+          description: The node cannot restart without hearing from it. Repair it, or run xalog drop-mirror.
       - alert: XalogBranchInDoubt
         expr: xalog_oldest_in_doubt_age_seconds > 60
         labels: {severity: warning}

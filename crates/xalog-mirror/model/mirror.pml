@@ -35,7 +35,6 @@ byte start_count;
 short mirror_log[2];
 byte promised[2];
 bit is_admitted[2];
-byte mirror_id[2];
 
 short acknowledged;
 /* The failure model: what has lost data since both mirrors last caught up with the latest start. */
@@ -47,9 +46,6 @@ inline fence_mirror(m) {
   atomic {
     counter[self] > counter[promised[m]];
     promised[m] = self;
-#ifndef WITHOUT_MIRROR_IDS
-    if :: polled_id[m] == mirror_id[m] -> polled_id[m] = 0 :: else -> false fi;
-#endif
     is_counting[m] = is_admitted[m];
     if :: IS_BETTER(mirror_log[m], sent) -> sent = mirror_log[m]; source = m + 1 :: else fi
   }
@@ -92,21 +88,23 @@ inline fence_mirror(m) {
 
 proctype node(byte self) {
   short sent = disk[self];
-  byte source, durable_length, confirmed[2], polled_id[2];
+  byte source, durable_length, confirmed[2];
   bit is_counting[2];
   /* Of a read that began when an acknowledged batch was missing here: the batches sent by then. */
   byte stale_read_length;
 
   d_step {
-    counter[self] = MAX(counter[sent & 3], MAX(counter[promised[0]], counter[promised[1]])) + 1;
-    polled_id[0] = mirror_id[0];
-    polled_id[1] = mirror_id[1]
+    counter[self] = MAX(counter[sent & 3], MAX(counter[promised[0]], counter[promised[1]])) + 1
   }
   fence_mirror(0);
 #ifdef WITHOUT_HEARING_FROM_ALL
   if :: fence_mirror(1) :: skip fi;
 #else
   fence_mirror(1);
+#endif
+#ifndef WITHOUT_CONFIRMING_PROMISES
+  /* All promises were in force at one time. */
+  promised[0] == self;
 #endif
 #ifndef WITHOUT_ADMISSION
   /* A lost or visibly old disk needs every mirror to be complete. */
@@ -156,7 +154,7 @@ proctype node(byte self) {
 #define IS_ONLY_NODE (IS_HARMLESS(1) && IS_HARMLESS(2) && IS_HARMLESS(3))
 
 #define LOSE_MIRROR(m) \
-  :: d_step { MAY_LOSE_DATA -> mirror_log[m] = 0; promised[m] = 0; is_admitted[m] = 0; mirror_id[m]++; RECORD_LOSS(0) } \
+  :: d_step { MAY_LOSE_DATA -> mirror_log[m] = 0; promised[m] = 0; is_admitted[m] = 0; RECORD_LOSS(0) } \
   :: d_step { MAY_LOSE_DATA && IS_ONLY_NODE && mirror_log[m] > 3 -> \
        mirror_log[m] = mirror_log[m] >> 2; promised[m] = mirror_log[m] & 3; RECORD_LOSS(1) }
 

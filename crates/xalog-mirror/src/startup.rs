@@ -273,6 +273,13 @@ impl Startup<'_> {
                 _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
             }
         }
+        // A mirror that lost its disk before the last one was fenced may follow the old node again.
+        for address in statuses.keys().rev().skip(1) {
+            let status = self.node.connect(address, 0)?.call_for_status(Request::GetStatus).await;
+            if !status.is_ok_and(|status| status.promised_epoch == epoch) {
+                fail!(Unreachable, "mirror {address} did not confirm its promise");
+            }
+        }
         self.check_completeness(&base, &statuses)?;
         self.progress.report_locked();
         if self.replica.is_empty() {

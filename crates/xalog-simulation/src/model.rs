@@ -22,12 +22,12 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::Instant;
 use xalog_proto::{ErrorCode, HistoryPoint, Operation, Request, Response, Xid};
 
-pub use self::branch::Phase;
 use self::{
     branch::Branch,
     locks::{Lock, has_conflict},
     rows::Rows,
 };
+pub use self::{branch::Phase, rows::SCAN_RESPONSE_BYTES};
 
 /// How long after its timeout an active branch may still hold locks.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(3);

@@ -5,7 +5,7 @@ use std::{future::pending, time::Duration};
 use anyhow::{Result, bail};
 use rand::{Rng, rngs::SmallRng};
 use tokio::time::sleep;
-use xalog_engine::{EngineOptions, Failure, Limits, StoreError};
+use xalog_engine::{Failure, Limits, StoreError};
 use xalog_log::{
     LogError,
     simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind, SimulatedDisk},
@@ -173,9 +173,10 @@ impl World {
         let can_start_when_full = has_file(&disk, "reserve") && has_file(&disk, "checkpoint");
         self.model.tolerated_codes = plan.list_tolerated_codes();
         self.is_index_damaged = plan.has_read_error();
+        let limits = self.options.limits.clone();
         if plan.has_low_limits {
             self.options.limits =
-                Limits { max_prepared_count: 3, max_branch_memory_bytes: 40 << 10, ..Limits::default() };
+                Limits { max_prepared_count: 3, max_branch_memory_bytes: 40 << 10, ..limits };
         }
         plan.fault.iter().for_each(|fault| disk.schedule_fault(fault.clone()));
         if let Some(full_disk) = plan.full_disk {
@@ -217,7 +218,7 @@ impl World {
         disk.set_capacity(UNLIMITED_CAPACITY);
         self.model.tolerated_codes.clear();
         self.is_index_damaged = false;
-        self.options.limits = EngineOptions::default().limits;
+        self.options.limits = limits;
 
         let faults = disk.take_injected_faults();
         self.print_trace(format_args!("injected faults: {faults:?}, stop: {:?}", result.as_ref().err()));

@@ -206,6 +206,14 @@ impl Process<'_> {
             .map(|index| build_decision(self.model.borrow().get_xid(index), choose_commit(), None))
             .collect();
         try_join_all(decisions.into_iter().map(|request| self.send_request(request))).await?;
-        self.send_request(build_read(vec![build_scan(&[], &[], 0)])).await.map(drop)
+        let mut next_key = Some(Vec::new());
+        while let Some(start_key) = next_key.take() {
+            if let Response::Read(mut response) =
+                self.send_request(build_read(vec![build_scan(&start_key, &[], 0)])).await?
+            {
+                next_key = response.results.remove(0).resume_key;
+            }
+        }
+        Ok(())
     }
 }

@@ -104,7 +104,7 @@ pub struct Workload {
     action_weights: Rc<[(ActionKind, u32)]>,
     operation_weights: Rc<[(OperationKind, u32)]>,
     completion_weights: Rc<[(Completion, u32)]>,
-    max_value_length: usize,
+    pub max_value_length: usize,
     max_operation_count: usize,
     drop_probability: f64,
     stall_probability: f64,

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::FutureExt;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, timeout};
-use xalog_engine::{Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, RecoveryProgress, create_store};
+use xalog_engine::{
+    Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, Limits, RecoveryProgress, create_store,
+};
 use xalog_log::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
@@ -15,7 +17,7 @@ use xalog_log::{
 use crate::{
     coverage::Coverage,
     inspection::LogContents,
-    model::Model,
+    model::{Model, SCAN_RESPONSE_BYTES},
     panics::catch_task_panics,
     process::{Process, ProcessStopped},
     workload::{Workload, choose_one},
@@ -36,6 +38,7 @@ pub(crate) fn has_file(disk: &SimulatedDisk, name: &str) -> bool {
 fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) -> EngineOptions {
     EngineOptions {
         outcome_retention,
+        limits: Limits { scan_response_bytes: SCAN_RESPONSE_BYTES, ..Limits::default() },
         syncs_inline: choose_one(random, &[false, true]),
         segment_size: choose_one(random, &[16 << 10, 16 << 10, 32 << 10, 64 << 10]),
         cache_size: choose_one(random, &[0, 16 << 10, 1 << 20]),

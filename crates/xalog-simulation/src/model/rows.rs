@@ -7,6 +7,10 @@ use xalog_proto::{KeyValue, Operation, OperationResult, Scan, operation::Kind};
 
 use super::{Fact, Step, locks::Lock};
 
+/// The response size limit with which the simulation runs the engine.
+pub const SCAN_RESPONSE_BYTES: usize = 4 << 10;
+const MAX_ROW_FRAMING_BYTES: usize = 32;
+
 pub type Value = Option<Rc<[u8]>>;
 pub type Writes = BTreeMap<Vec<u8>, Value>;
 
@@ -119,11 +123,15 @@ impl<'a> Evaluation<'a> {
 
     pub fn check_results(&mut self, operations: &[Operation], results: &[OperationResult]) -> Result<()> {
         ensure!(results.len() == operations.len(), "expected {} results", operations.len());
+        let mut response_bytes = 0;
         for (index, (operation, result)) in operations.iter().zip(results).enumerate() {
+            let row_bytes =
+                result.rows.iter().map(|row| row.key.len() + row.value.len() + MAX_ROW_FRAMING_BYTES);
+            response_bytes += result.value.as_ref().map_or(0, Vec::len) + row_bytes.sum::<usize>();
             let expected = self.run_operation(operation, result.resume_key.as_ref());
             ensure!(expected.as_ref() == Some(result), "operation {index} must return {expected:?}");
             if let Some(Kind::Scan(scan)) = &operation.kind {
-                check_scan_limit(scan, result)?;
+                check_scan_limit(scan, result, response_bytes)?;
             }
         }
         Ok(())
@@ -138,12 +146,13 @@ impl<'a> Evaluation<'a> {
     }
 }
 
-/// The workload's rows never reach the response size limit, so only the row limit ends a scan.
-fn check_scan_limit(scan: &Scan, result: &OperationResult) -> Result<()> {
+/// `response_bytes` is an upper bound for the response's size up to the end of this result.
+fn check_scan_limit(scan: &Scan, result: &OperationResult, response_bytes: usize) -> Result<()> {
     let (row_count, limit) = (result.rows.len(), scan.limit as usize);
     ensure!(limit == 0 || row_count <= limit, "{row_count} rows exceed limit {limit}");
     if let Some(resume_key) = &result.resume_key {
-        ensure!(limit > 0 && row_count == limit, "resume_key is set after {row_count} rows of {limit}");
+        let is_limit_reached = row_count == limit || response_bytes >= SCAN_RESPONSE_BYTES;
+        ensure!(row_count > 0 && is_limit_reached, "resume_key is set after {row_count} rows of {limit}");
         ensure!(scan.end_key.is_empty() || resume_key <= &scan.end_key, "resume_key is above end_key");
     }
     Ok(())

@@ -2,6 +2,8 @@
 
 use xalog_simulation::{Campaign, DATA_DIRECTORY, World};
 
+use crate::script::get_seed_count;
+
 #[test]
 fn promises_hold_in_crash_schedules_that_reach_every_path() {
     let campaign = Campaign {
@@ -42,6 +44,17 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
                 report.coverage
             );
         }
+    }
+}
+
+/// Reaches batches, records and cleaner outputs that are split because of their size.
+#[test]
+fn promises_hold_with_values_of_megabytes() {
+    for seed in 0..get_seed_count(2) {
+        let mut world = World::new(seed);
+        world.workload.max_value_length = 3 << 20;
+        world.options.segment_size = 4 << 20;
+        world.run_random_schedules().unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 

@@ -202,6 +202,7 @@ fn parallel_clients_keep_their_rows_through_continuous_cleaning_and_power_losses
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_time().build().unwrap();
     for seed in 0..get_seed_count(3) {
         let mut world = World::new(seed);
+        world.options.limits = Default::default();
         world.options.outcome_retention = None;
         world.create_store().unwrap();
         let create_client = |index| Client {

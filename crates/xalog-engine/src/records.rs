@@ -148,8 +148,7 @@ pub struct RelocatedRow {
 pub struct SegmentSummary {
     /// No record with a lower sequence number overwrote, deleted or decided anything in the segment.
     pub horizon: u64,
-    /// The highest sequence number of its contents, which gives their age.
-    pub newest_sequence: u64,
+
     /// Bounds, inclusive, for the sequence numbers of its prepare records.
     pub prepare_sequences: Option<(u64, u64)>,
     /// Sealed segments only: the live bytes when it was written.

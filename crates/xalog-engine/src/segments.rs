@@ -90,8 +90,7 @@ impl SegmentTable {
     pub fn add_head_record(&mut self, head: SegmentId, sequence: u64) {
         let summary = &mut self.segments.entry(head).or_default().summary;
         extend_bounds(&mut summary.prepare_sequences, sequence);
-        (summary.horizon, summary.newest_sequence) =
-            summary.prepare_sequences.expect("the bounds were just set");
+        (summary.horizon, _) = summary.prepare_sequences.expect("the bounds were just set");
     }
 
     pub fn add_live_bytes(&mut self, mut segment: SegmentId, byte_count: i64) {

@@ -144,6 +144,8 @@ pub struct LocalNode {
     subcommand: &'static str,
     address: SocketAddr,
     cpu_list: Option<CpuList>,
+    /// Where nodes share the machine: this one's share of half the cores. Clients need the rest.
+    thread_count: Option<usize>,
     memory_limit: Option<MemoryLimit>,
     child: Option<Child>,
     /// Bound but never listening: it keeps the kernel from assigning the port while the node is down.
@@ -176,6 +178,8 @@ impl LocalNode {
         let port = options.first_port.map_or(0, |first_port| usize::from(first_port) + index);
         let port =
             u16::try_from(port).with_context(|| format!("port {port} of node {index} exceeds 65535"))?;
+        let (node_count, core_count) =
+            (options.data_directories.len(), thread::available_parallelism()?.get());
         let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         net::sockopt::set_socket_reuseaddr(&socket, true)?;
         net::bind(&socket, &SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
@@ -189,6 +193,7 @@ impl LocalNode {
             subcommand: "serve",
             address: net::getsockname(&socket)?.try_into()?,
             cpu_list: options.cpu_list,
+            thread_count: (node_count > 1).then(|| (core_count / (2 * node_count)).max(1)),
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
             child: None,
             _port_reservation: socket,
@@ -215,6 +220,8 @@ impl LocalNode {
         let log = File::options().create(true).append(true).open(&self.log_path)?;
         let mut command = self.build_command(self.subcommand);
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
+        // A variable, so that a `--threads` among the arguments overrides it.
+        command.envs(self.thread_count.map(|count| ("XALOG_THREADS", count.to_string())));
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         // Ctrl-C then reaches only this process, which can still use its nodes while it shuts down.
         command.process_group(0);

@@ -85,17 +85,14 @@ impl<'a> Output<'a> {
         writer.append(record, sequence)
     }
 
-    fn add_sequence(&mut self, sequence: u64, is_pinned: bool) {
-        self.summary.newest_sequence = self.summary.newest_sequence.max(sequence);
-        if is_pinned {
-            self.summary.pinned_sequence = self.summary.pinned_sequence.max(sequence);
-        }
+    fn add_pinned_sequence(&mut self, sequence: u64) {
+        self.summary.pinned_sequence = self.summary.pinned_sequence.max(sequence);
     }
 
     pub fn add_prepare(&mut self, vote: Arc<Vote>, record: &Record<'_>) -> Result<(), LogError> {
         let destination = self.append_record(&record.to_buffer(), record.sequence)?;
         let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
-        self.add_sequence(record.sequence, false);
+
         extend_bounds(&mut self.summary.prepare_sequences, record.sequence);
         self.summary.copied_bytes += u64::from(record_length);
         self.relocations.push(Relocation::Prepare {
@@ -124,11 +121,11 @@ impl<'a> Output<'a> {
 
     pub fn add_tombstone(&mut self, key: Key, version: u64) -> Result<(), LogError> {
         self.summary.pinned_bytes += (get_row_size(&key, 0) - i64::from(VALUE_CHECKSUM_SIZE)) as u64;
+        self.add_pinned_sequence(version);
         self.add_row(RelocatedRow { key, version, length: None })
     }
 
     fn add_row(&mut self, row: RelocatedRow) -> Result<(), LogError> {
-        self.add_sequence(row.version, row.length.is_none());
         self.pending_rows.byte_count += get_row_size(&row.key, row.length.unwrap_or(0)) as usize;
         self.pending_rows.rows.push(row);
         if self.pending_rows.byte_count >= ROWS_RECORD_SIZE { self.flush_rows() } else { Ok(()) }
@@ -155,8 +152,10 @@ impl<'a> Output<'a> {
         decision: Decision,
         is_obsolete: bool,
     ) -> Result<(), LogError> {
-        self.add_sequence(sequence, is_obsolete);
-        self.pending_obsolete_count += usize::from(is_obsolete);
+        if is_obsolete {
+            self.add_pinned_sequence(sequence);
+            self.pending_obsolete_count += 1;
+        }
         let hash = crc32c::crc32c_append(self.summary.horizon as u32, decision.id.as_key());
         if !is_obsolete && hash <= self.sample_hash {
             (self.sample_hash, self.summary.outcome_sample) = (hash, Some(decision.clone()));

@@ -23,9 +23,8 @@ const MIN_DEAD_SHARE: f64 = 0.1;
 /// Keeps the offsets of one output within 32 bits, even if every estimate is wrong.
 const MAX_VICTIM_BYTES: u64 = 1 << 30;
 const MAX_VICTIM_COUNT: usize = 8;
-/// Victims are read at a multiple of the log's write rate, which rises as dead data nears the bound.
-const MIN_PACE_FACTOR: f64 = 1.5;
-const MAX_PACE_FACTOR: f64 = 10.0;
+/// One pass at a time reads its victims at this multiple of the log's write rate, or faster.
+const MIN_PACE_FACTOR: f64 = 3.0;
 const MIN_PACED_WRITE_RATE: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,7 +92,6 @@ struct Candidate {
     length: u64,
     dead_bytes: u64,
     horizon: u64,
-    age: u64,
 }
 
 impl Candidate {
@@ -103,15 +101,6 @@ impl Candidate {
 
     fn get_kept_bytes(&self) -> u64 {
         self.length - self.dead_bytes
-    }
-
-    /// Space gained, times how long it is likely to stay gained, over the bytes read and written.
-    fn get_score(&self) -> f64 {
-        // Trial: XALOG_TRIAL_AGE_EXPONENT is 0 for greedy, 1 for classic cost-benefit, and large for oldest first.
-        static EXPONENT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var("XALOG_TRIAL_AGE_EXPONENT").map_or(0.5, |exponent| exponent.parse().unwrap())
-        });
-        self.get_dead_share() * (self.age as f64).powf(*EXPONENT) / (2.0 - self.get_dead_share())
     }
 }
 
@@ -225,7 +214,7 @@ fn choose_victims(
         candidates.sort_by_key(|candidate| candidate.horizon);
         take_victims(candidates.iter(), &mut victims, output_size);
     } else if has_excess_dead {
-        candidates.sort_by(|left, right| right.get_score().total_cmp(&left.get_score()));
+        candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
         let mut excess_bytes = if effort == Effort::Normal {
             space.dead_bytes.saturating_sub((DEAD_RATIO * space.live_bytes as f64) as u64)
         } else {
@@ -297,13 +286,11 @@ impl Node {
             if usage.availability == Availability::Cleanable
                 && (!segment.is_head() || segment < first_replayed)
             {
-                let age = horizon.saturating_sub(usage.summary.newest_sequence);
                 candidates.push(Candidate {
                     segment,
                     length,
                     dead_bytes: segment_space.dead_bytes,
                     horizon: usage.summary.horizon,
-                    age,
                 });
                 space.add(&segment_space);
             } else {
@@ -332,21 +319,17 @@ impl Node {
         let is_behind =
             !victims.is_empty() && overhead_bytes > BEHIND_RATIO * space.live_bytes as f64 + BEHIND_SLACK;
         self.cleaner.is_behind.store(is_behind && self.options.is_cleaner_enabled, Ordering::Relaxed);
-        // From 0 where cleaning starts to 1 where new branches are delayed.
-        let live_bytes = space.live_bytes as f64;
-        let pressure = (overhead_bytes - DEAD_RATIO * live_bytes - 2.0 * output_size as f64)
-            / ((BEHIND_RATIO - DEAD_RATIO) * live_bytes + BEHIND_SLACK / 2.0);
-        let is_paced = effort == Effort::Normal && std::env::var_os("XALOG_TRIAL_UNPACED").is_none();
+        // From 0 where cleaning starts to 1, and no pacing, well before new branches are delayed.
+        let excess_bytes = overhead_bytes - DEAD_RATIO * space.live_bytes as f64 - 2.0 * output_size as f64;
+        let margin_bytes = (BEHIND_RATIO - DEAD_RATIO) * space.live_bytes as f64 + BEHIND_SLACK;
+        let pressure =
+            if effort == Effort::Normal { (4.0 * excess_bytes / margin_bytes).clamp(0.0, 1.0) } else { 1.0 };
         let has_other_pass = table.segments.values().any(|usage| usage.availability == Availability::Busy);
-        if victims.is_empty() || (is_paced && has_other_pass && pressure < 0.5) {
+        if victims.is_empty() || (has_other_pass && pressure < 1.0) {
             return None;
         }
-        let pace_factor = MIN_PACE_FACTOR + (MAX_PACE_FACTOR - MIN_PACE_FACTOR) * pressure.clamp(0.0, 1.0);
-        let read_rate = if is_paced {
-            pace_factor * self.log.get_write_rate().max(MIN_PACED_WRITE_RATE) as f64
-        } else {
-            f64::INFINITY
-        };
+        let read_rate =
+            MIN_PACE_FACTOR * self.log.get_write_rate().max(MIN_PACED_WRITE_RATE) as f64 / (1.0 - pressure);
 
         victims.iter().for_each(|victim| table.set_availability(*victim, Availability::Busy));
         let others = table.segments.iter().filter(|(segment, _)| !victims.contains(segment));

@@ -65,7 +65,7 @@ fn parse_segment_size(text: &str) -> Result<u64, String> {
 
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
     let mut engine = EngineOptions {
-        syncs_inline: std::env::var_os("XALOG_TRIAL_WRITER_THREAD").is_none(),
+        syncs_inline: true,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
         index_table_size: arguments.index_table_size,
@@ -90,15 +90,8 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let mut options = build_server_options(&arguments);
-    // Trial: XALOG_TRIAL_WORK_STEALING selects one work-stealing runtime for all connections.
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    if let Ok(options) = &mut options
-        && std::env::var_os("XALOG_TRIAL_WORK_STEALING").is_some()
-    {
-        builder = tokio::runtime::Builder::new_multi_thread();
-        builder.worker_threads(std::mem::replace(&mut options.thread_count, NonZeroUsize::MIN).get());
-    }
+    let options = build_server_options(&arguments);
+    let builder = tokio::runtime::Builder::new_current_thread();
     arguments
         .daemon
         .run(builder, async |announce, shutdown| Ok(run_server(options?, announce, shutdown).await?))

@@ -14,7 +14,7 @@ use crate::{
     writer::write_batch,
 };
 
-const MAX_BODY_LENGTH: usize = 64 << 10;
+const MAX_BODY_LENGTH: usize = 32 << 10;
 /// The longest that reads on the syncing thread should normally have to wait.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
 

@@ -65,6 +65,15 @@ pub trait FileSystem: Send + Sync {
 /// The operating system's file system.
 pub struct OsFileSystem;
 
+struct DirectoryLock(fs::File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough: a child that another thread has forked shares the lock until it executes.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl File for fs::File {
     fn read_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
         if mode == ReadMode::Blocking {
@@ -144,11 +153,26 @@ impl FileSystem for OsFileSystem {
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         let directory = fs::File::open(path)?;
         directory.try_lock()?;
-        Ok(Box::new(directory))
+        Ok(Box::new(DirectoryLock(directory)))
     }
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(path)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_lock_is_free_although_its_descriptor_has_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = OsFileSystem.lock_directory(directory.path()).unwrap();
+        let _copy = lock.downcast_ref::<DirectoryLock>().unwrap().0.try_clone().unwrap();
+        assert!(OsFileSystem.lock_directory(directory.path()).is_err());
+        drop(lock);
+        OsFileSystem.lock_directory(directory.path()).unwrap();
     }
 }

@@ -18,7 +18,7 @@ use rustix::{
 
 use crate::{
     memory_limit::MemoryLimit,
-    process::{CpuList, run_command, spawn_dependent_child},
+    process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread},
 };
 
 const REPORTED_LOG_LINE_COUNT: usize = 10;
@@ -139,6 +139,10 @@ pub struct LocalNode {
     pub data_directory: PathBuf,
     pub serve_arguments: Vec<String>,
     pub log_path: PathBuf,
+    /// Starts the node through `setpriv`, so that this process need not fork, which stalls a load
+    /// generator in it for about 20 ms. Off by default because it needs util-linux; a CPU list or a
+    /// memory limit forks anyway. See journal/history-checker.md.
+    pub should_avoid_fork: bool,
     /// Its `xalog mirror` processes, which are controlled in the same way. They have no mirrors.
     pub mirrors: Vec<LocalNode>,
     subcommand: &'static str,
@@ -195,6 +199,7 @@ impl LocalNode {
             cpu_list: options.cpu_list,
             thread_count: (node_count > 1).then(|| (core_count / (2 * node_count)).max(1)),
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
+            should_avoid_fork: false,
             child: None,
             _port_reservation: socket,
         })
@@ -236,7 +241,9 @@ impl LocalNode {
             Some(_) => "cannot start a node on the given CPU list",
             None => "cannot start a node",
         };
-        let child = self.child.insert(spawn_dependent_child(command).with_context(describe_failure)?);
+        let spawn_child =
+            if self.should_avoid_fork { spawn_from_permanent_thread } else { spawn_dependent_child };
+        let child = self.child.insert(spawn_child(command).with_context(describe_failure)?);
         let mut line = String::new();
         BufReader::new(child.stdout.as_mut().expect("standard output is piped")).read_line(&mut line)?;
         if !line.starts_with("listening on ") {
@@ -322,6 +329,10 @@ impl LocalNode {
     /// `xalog SUBCOMMAND` for the data directory.
     pub fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.executable);
+        if self.should_avoid_fork {
+            command = Command::new("setpriv");
+            command.args(["--pdeathsig", "KILL", "--"]).arg(&self.executable);
+        }
         command.args([subcommand, "--data-directory"]).arg(&self.data_directory);
         command
     }

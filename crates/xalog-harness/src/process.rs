@@ -44,6 +44,11 @@ pub fn spawn_dependent_child(mut command: Command) -> Result<Child> {
             if getppid() == Some(parent_id) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
         });
     }
+    spawn_from_permanent_thread(command)
+}
+
+/// For a command that asks for the parent-death signal by itself.
+pub fn spawn_from_permanent_thread(command: Command) -> Result<Child> {
     let program = command.get_program().to_owned();
     let (reply, result) = mpsc::channel();
     SPAWNER.send((command, reply)).expect("the spawner thread never exits");

@@ -48,7 +48,9 @@ impl Rack {
             volumes.push(PowerLossVolume::create(directory, VOLUME_SIZE)?);
             directory.push("data");
         }
-        Ok(Self { cluster: LocalCluster::start(&options)?, volumes, first_node })
+        let mut cluster = LocalCluster::start(&options)?;
+        cluster.nodes.iter_mut().for_each(|node| node.should_avoid_fork = true);
+        Ok(Self { cluster, volumes, first_node })
     }
 
     pub fn get_size(&self) -> usize {

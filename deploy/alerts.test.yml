@@ -38,6 +38,10 @@ tests:
       - {series: 'xalog_request_errors_total{instance="overloaded",code="OVERLOADED"}', values: 0+10x40}
       - {series: 'xalog_serving{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_counting_mirrors{instance="unconfirmed"}', values: 0x40}
+      - {series: 'xalog_mirrors{instance="unconfirmed"}', values: 1x40}
+      - {series: 'xalog_serving{instance="unmirrored"}', values: 1x40}
+      - {series: 'xalog_mirrors{instance="unmirrored"}', values: 0x40}
+      - {series: 'xalog_counting_mirrors{instance="unmirrored"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="healthy"}', values: 2x40}
       - {series: 'xalog_counting_mirrors{instance="healthy"}', values: 2x40}
       - {series: 'xalog_failing_mirrors{instance="healthy"}', values: 0x40}
@@ -51,6 +55,7 @@ tests:
           - {labels: '{alertname="XalogNodeNotServing",instance="recovering"}', value: 1}
           - {labels: '{alertname="XalogStoreStale",instance="stale"}', value: 1}
           - {labels: '{alertname="XalogNoMirrorCounts",instance="unconfirmed"}', value: 1}
+          - {labels: '{alertname="XalogMirrorDegraded",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogMirrorDegraded",instance="degraded"}', value: 1}
           - {labels: '{alertname="XalogBranchInDoubt",instance="in-doubt"}', value: 1}
           - {labels: '{alertname="XalogBranchStuckInDoubt",instance="in-doubt"}', value: 1}

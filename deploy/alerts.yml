@@ -23,7 +23,7 @@ groups:
           summary: "{{ $labels.instance }} lacks records that it acknowledged"
           description: It runs on an old copy of its disk and refuses every request.
       - alert: XalogNoMirrorCounts
-        expr: xalog_counting_mirrors == 0 and xalog_serving == 1
+        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and xalog_serving == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -18,6 +18,7 @@ pub enum LogError {
     Corrupted { path: PathBuf, offset: u64, reason: String },
     #[error("cannot {action} {}: {cause}", .path.display())]
     Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    /// Another node has taken over, or the directory may not serve without its mirrors.
     #[error("{0}")]
     Fenced(String),
     #[error("the log is closed")]

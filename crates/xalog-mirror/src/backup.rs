@@ -1,7 +1,8 @@
 //! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
+use tokio::time::timeout;
 use xalog_log::Environment;
 
 use crate::{
@@ -37,12 +38,16 @@ pub async fn back_up_store(
     environment: &Environment,
     transport: &dyn Transport,
     address: &str,
+    snapshot_timeout: Duration,
     backup_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<SnapshotSummary> {
     let node = transport.connect(address)?;
     let (replica, _) = open_in_role(environment, backup_directory, Role::Backup)?;
-    let (snapshot, lease) = Link::new(node.clone(), 0).open_snapshot().await?;
+    let Ok(opened) = timeout(snapshot_timeout, Link::new(node.clone(), 0).open_snapshot()).await else {
+        fail!(Unreachable, "no snapshot within {snapshot_timeout:?}; the node may be waiting for a mirror")
+    };
+    let (snapshot, lease) = opened?;
     let summary = snapshot.summarize();
     let result = async {
         check_history(&replica, &snapshot)?;

@@ -31,6 +31,8 @@ use crate::{
 
 /// A backup that reads nothing for this long loses its snapshot.
 const LEASE_DURATION: Duration = Duration::from_secs(60);
+/// How long a backup or a new mirror waits for a node that is starting.
+const STARTUP_WAIT: Duration = Duration::from_secs(5);
 const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// One incarnation of the store.
@@ -330,6 +332,11 @@ impl MirroredNode {
     }
 
     async fn handle(self: Arc<Self>, call: Call) -> Reply {
+        let deadline = Instant::now() + STARTUP_WAIT;
+        let needs_store = matches!(call.request, Request::OpenSnapshot | Request::AddMirror { .. });
+        while needs_store && self.store.lock().is_none() && Instant::now() < deadline {
+            sleep(Duration::from_millis(20)).await;
+        }
         let store = self.store.lock().clone();
         let require_store =
             || store.as_ref().ok_or_else(|| MirrorError::Unreachable("the node is starting".into()));

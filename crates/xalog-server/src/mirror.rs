@@ -68,19 +68,11 @@ async fn get_metrics(State(mirror): State<Arc<Mirror>>) -> impl IntoResponse {
     }))
 }
 
-/// Empty for a store without mirrors.
 pub(crate) fn list_node_metrics(node: &MirroredNode) -> Vec<Metric> {
     let mirrors = node.list_mirrors();
     let counting_count = mirrors.iter().filter(|mirror| mirror.phase == MirrorPhase::Counting).count();
     let progress = &node.progress;
-    let Some(max_lag) = mirrors
-        .iter()
-        .map(|mirror| mirror.lag_record_count)
-        .max()
-        .or((progress.get_total_bytes() > 0).then_some(0))
-    else {
-        return Vec::new();
-    };
+    let max_lag = mirrors.iter().map(|mirror| mirror.lag_record_count).max().unwrap_or(0);
     list_metrics! {
         mirrors = mirrors.len(), "Mirrors that the store has, or waits for at startup";
         counting_mirrors = counting_count, "Mirrors that are connected and can confirm records";

@@ -47,6 +47,8 @@ const MAX_FRAME_SIZE: u32 = 256 << 10;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Replication requests to a node carry no data.
+const MAX_CONTROL_SIZE: usize = 64 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// At shutdown, the time for sending finished responses, and then for closing the engine.
@@ -129,7 +131,7 @@ fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Resul
     Ok(builder
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
-        .add_service(create_service(node.mirroring.create_peer()))
+        .add_service(create_service(node.mirroring.create_peer()).max_decoding_message_size(MAX_CONTROL_SIZE))
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in")))

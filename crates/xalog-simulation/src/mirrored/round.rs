@@ -321,9 +321,15 @@ impl<'a> Round<'a> {
         }
         process.model.borrow_mut().acknowledge_replies(process.engine.get_durable_sequence());
         let (transport, progress) = (self.network.create_transport(&host), TransferProgress::default());
-        let result =
-            back_up_store(&host.environment, &*transport, address, Path::new(BACKUP_DIRECTORY), &progress)
-                .await;
+        let result = back_up_store(
+            &host.environment,
+            &*transport,
+            address,
+            LIVENESS_TIMEOUT,
+            Path::new(BACKUP_DIRECTORY),
+            &progress,
+        )
+        .await;
         let is_disturbed = !disk.take_injected_faults().is_empty()
             || self.plan.fault_probability > 0.0
             || self.plan.has_node_fault;

@@ -76,7 +76,8 @@ pub async fn run_backup(
         (Environment::from_os(), GrpcTransport(connection.build_client_options()?));
     let endpoint = &connection.endpoint;
     let copy = async |progress: &_| {
-        back_up_store(&environment, &transport, endpoint, &backup_directory, progress).await
+        back_up_store(&environment, &transport, endpoint, connection.timeout, &backup_directory, progress)
+            .await
     };
     Ok(print_line(run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?)?)
 }

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Simulated time after which an operation is considered deadlocked.
-const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Ends the work in a process that has crashed or failed. It is not a violation by itself.
 #[derive(Debug)]

@@ -19,7 +19,7 @@ use crate::{
     inspection::LogContents,
     model::{Model, SCAN_RESPONSE_BYTES},
     panics::catch_task_panics,
-    process::{Process, ProcessStopped},
+    process::{DEADLOCK_TIMEOUT, Process, ProcessStopped},
     workload::{Workload, choose_one},
 };
 
@@ -215,7 +215,7 @@ impl World {
             start_time: Instant::now(),
             is_traced: self.is_traced,
         };
-        let mut work = std::pin::pin!(async {
+        let mut work = Box::pin(async {
             process.check_recovery().await.context("wrong state after a restart")?;
             work(&process, &mut self.workload).await
         });
@@ -248,7 +248,10 @@ impl World {
         let result = match process.engine.wait_for_failure().now_or_never() {
             // As the server does. The next start rebuilds the index.
             Some(failure @ Failure::IndexDamaged(_)) if self.disk.get_crash_count() == crash_count => {
-                process.engine.close().await;
+                // A stall ends with the work that injected it.
+                drop(work);
+                let closing = timeout(DEADLOCK_TIMEOUT, process.engine.close()).await;
+                closing.context("closing after index damage deadlocked")?;
                 Err(Stop::Failed(failure))
             }
             _ => result,

@@ -38,6 +38,8 @@ pub trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Evicts the file's clean pages, so that later reads come from the device.
     fn drop_cache(&self) -> io::Result<()>;
+    /// Hints that `length` bytes at `offset` will be read soon. Does not wait for the device.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
 }
 
 /// Creations, renames and removals are volatile until their directory is synced.
@@ -108,6 +110,11 @@ impl File for fs::File {
 
     fn drop_cache(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // The read itself reports any error.
+        let _ = rustix::fs::fadvise(self, offset, length.try_into().ok(), Advice::WillNeed);
     }
 }
 

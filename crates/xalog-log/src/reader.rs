@@ -14,6 +14,10 @@ use crate::{
 };
 
 const READ_SIZE: usize = 1 << 20;
+/// The device reads this far ahead while the caller parses; see `journal/restart.md`.
+const PREFETCH_DISTANCE: usize = 4 << 20;
+/// The kernel truncates a hint to the device's largest request, so each hint is small.
+const PREFETCH_SIZE: usize = 256 << 10;
 
 pub struct Batch<'a> {
     pub header: BatchHeader,
@@ -75,6 +79,7 @@ pub struct SegmentReader {
     buffer: Vec<u8>,
     buffer_offset: usize,
     buffered_length: usize,
+    prefetched_end: usize,
     /// For [`Self::read_next_batch`]; `None` after the last batch.
     next_offset: Option<u32>,
 }
@@ -91,6 +96,7 @@ impl SegmentReader {
             buffer: Vec::new(),
             buffer_offset: 0,
             buffered_length: 0,
+            prefetched_end: 0,
             next_offset: Some(0),
         })
     }
@@ -120,6 +126,9 @@ impl SegmentReader {
             let new_length = length.max(kept_length + read_size).min(self.file_length - offset);
             self.buffer.resize(new_length.max(self.buffer.len()), 0);
             (self.buffer_offset, self.buffered_length) = (offset, 0);
+            if read_size == READ_SIZE {
+                self.prefetch_range(offset + kept_length, offset + new_length + PREFETCH_DISTANCE);
+            }
             self.file
                 .read_at(
                     &mut self.buffer[kept_length..new_length],
@@ -130,6 +139,14 @@ impl SegmentReader {
             self.buffered_length = new_length;
         }
         Ok(Some(offset - self.buffer_offset))
+    }
+
+    fn prefetch_range(&mut self, start_offset: usize, end_offset: usize) {
+        self.prefetched_end = self.prefetched_end.max(start_offset);
+        while self.prefetched_end < end_offset.min(self.file_length) {
+            self.file.prefetch_range(self.prefetched_end as u64, PREFETCH_SIZE as u64);
+            self.prefetched_end += PREFETCH_SIZE;
+        }
     }
 
     fn load_header(&mut self, offset: u32, read_size: usize) -> Result<Option<BatchHeader>, LogError> {

@@ -35,6 +35,10 @@ impl File for ReadOnly<dyn File> {
     fn drop_cache(&self) -> io::Result<()> {
         self.0.drop_cache()
     }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        self.0.prefetch_range(offset, length);
+    }
 }
 
 impl FileSystem for ReadOnly<dyn FileSystem> {

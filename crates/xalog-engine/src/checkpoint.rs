@@ -131,6 +131,7 @@ impl Node {
         };
         self.get_backlog_factor() >= 1
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
+            || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
                 && self.log.get_end_position().batch.segment != position.batch.segment)
     }

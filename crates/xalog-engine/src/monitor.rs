@@ -52,7 +52,7 @@ impl Node {
     fn update_throttle(&self) -> bool {
         let is_behind = self.is_checkpoint_behind()
             || self.state.index.is_compaction_behind()
-            || self.cleaner.is_behind();
+            || self.is_cleaner_behind();
         // On a full volume, background work may be waiting for the deletes that this would delay.
         let is_throttled = is_behind && !self.admission.is_storage_full.load(Ordering::Relaxed);
         match (self.admission.is_throttled.swap(is_throttled, Ordering::Relaxed), is_throttled) {

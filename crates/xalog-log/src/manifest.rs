@@ -66,6 +66,10 @@ impl Incarnation {
 }
 
 impl Manifest {
+    pub fn sum_segment_lengths(&self) -> u64 {
+        self.segments.values().map(|length| u64::from(*length)).sum()
+    }
+
     /// Incarnations below this ID may belong to a history whose loss the operator accepted.
     pub fn get_accepted_loss_bound(&self) -> u64 {
         let counter = self.properties.get(ACCEPTED_LOSS_PROPERTY).and_then(|value| value.parse::<u32>().ok());

@@ -20,6 +20,8 @@ use crate::{
 
 /// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
 const SPARE_SEGMENT_COUNT: u64 = 2;
+/// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
+const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A larger buffer is freed after its batch, so that one large record does not hold memory.
@@ -272,11 +274,10 @@ async fn run_timer(shared: Arc<Shared>) {
         recent_bytes = recent_bytes * 4 / 5 + (written_bytes - previous_bytes);
         previous_bytes = written_bytes;
         if tick % SIZING_TICK_COUNT == 0 {
-            listed_bytes =
-                shared.directory.get_manifest().segments.values().map(|length| u64::from(*length)).sum();
+            listed_bytes = shared.directory.get_manifest().sum_segment_lengths();
         }
         let size = (listed_bytes / 64)
-            .max(recent_bytes / 4)
+            .max((recent_bytes / 4).min(MAX_RATE_BASED_SEGMENT_SIZE))
             .min(shared.segment_size_limit.load(Ordering::Relaxed))
             .clamp(shared.min_segment_size, shared.max_segment_size);
         shared.target_segment_size.store(size - size % BLOCK_SIZE as u64, Ordering::Relaxed);

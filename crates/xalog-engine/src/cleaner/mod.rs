@@ -14,7 +14,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -43,17 +43,24 @@ pub struct Cleaner {
     pub trigger: Trigger,
     /// A thorough pass takes each of these once, however little of it is dead.
     pub requested_segments: Mutex<BTreeSet<SegmentId>>,
-    is_behind: AtomicBool,
-}
-
-impl Cleaner {
-    /// Whether dead data is about to exceed the bound on log space.
-    pub fn is_behind(&self) -> bool {
-        self.is_behind.load(Ordering::Relaxed)
-    }
+    /// As of the latest plan: the limit on the log's files, and whether a pass is running or due.
+    max_log_bytes: AtomicU64,
+    has_victims: AtomicBool,
 }
 
 impl Node {
+    /// Whether the log's files are about to exceed the bound on log space. It is false unless a pass
+    /// or a checkpoint is going to remove some, so throttling always ends.
+    pub fn is_cleaner_behind(&self) -> bool {
+        // The limit is zero before the first plan.
+        let max_log_bytes = self.cleaner.max_log_bytes.load(Ordering::Relaxed);
+        self.options.is_cleaner_enabled
+            && max_log_bytes > 0
+            && (self.cleaner.has_victims.load(Ordering::Relaxed)
+                || !self.state.segments.lock().retired.is_empty())
+            && self.log.get_manifest().sum_segment_lengths() + self.log.get_recyclable_bytes() > max_log_bytes
+    }
+
     pub fn start_cleaner(self: &Arc<Self>) {
         for _ in 0..THREAD_COUNT {
             self.spawn_worker("cleaner", |node| Box::pin(node.run_cleaner()));

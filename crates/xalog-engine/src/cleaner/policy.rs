@@ -15,9 +15,15 @@ const DEAD_RATIO: f64 = 0.39;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
 const PINNED_RATIO: f64 = 0.05;
 const THOROUGH_PINNED_RATIO: f64 = 0.005;
-/// New branches are throttled above this share of live data plus [`BEHIND_SLACK`].
+/// New branches are throttled once the log's files exceed live data by this share plus [`BEHIND_SLACK`].
 const BEHIND_RATIO: f64 = 0.46;
-const BEHIND_SLACK: f64 = (256 << 20) as f64;
+/// Leaves 96 MiB of the documented 512 MiB for files that are being written.
+const BEHIND_SLACK: f64 = (416 << 20) as f64;
+/// Spare, recyclable, retired and unreplayed segments, and the slack before cleaning starts.
+const OVERHEAD_SEGMENT_COUNT: f64 = 11.0;
+/// Cleaning is not paced once its backlog reaches this share of live data plus [`UNPACED_SLACK`].
+const UNPACED_RATIO: f64 = 0.0175;
+const UNPACED_SLACK: f64 = (64 << 20) as f64;
 /// A segment with a smaller share of dead data is not worth copying.
 const MIN_DEAD_SHARE: f64 = 0.1;
 /// Keeps the offsets of one output within 32 bits, even if every estimate is wrong.
@@ -249,6 +255,13 @@ fn choose_victims(
     victims.iter().map(|victim| victim.segment).collect()
 }
 
+/// The size of the log's files above which new branches wait for the cleaner.
+fn compute_max_log_bytes(live_bytes: u64, segment_size: u64) -> u64 {
+    let overhead_bytes = (BEHIND_RATIO * live_bytes as f64 + BEHIND_SLACK)
+        .max(DEAD_RATIO * live_bytes as f64 + OVERHEAD_SEGMENT_COUNT * segment_size as f64);
+    live_bytes + overhead_bytes as u64
+}
+
 impl Node {
     /// Chooses victims and marks them busy. Returns `None` if there is nothing to do.
     pub(super) fn plan_pass(&self, effort: Effort) -> Option<Plan> {
@@ -316,15 +329,15 @@ impl Node {
             ),
         };
         let overhead_bytes = (space.dead_bytes + space.pinned_bytes + busy_dead_bytes) as f64;
-        let is_behind =
-            !victims.is_empty() && overhead_bytes > BEHIND_RATIO * space.live_bytes as f64 + BEHIND_SLACK;
-        self.cleaner.is_behind.store(is_behind && self.options.is_cleaner_enabled, Ordering::Relaxed);
+        let has_other_pass = table.segments.values().any(is_busy);
+        let max_log_bytes = compute_max_log_bytes(space.live_bytes, output_size);
+        self.cleaner.max_log_bytes.store(max_log_bytes, Ordering::Relaxed);
+        self.cleaner.has_victims.store(!victims.is_empty() || has_other_pass, Ordering::Relaxed);
         // From 0 where cleaning starts to 1, and no pacing, well before new branches are delayed.
         let excess_bytes = overhead_bytes - DEAD_RATIO * space.live_bytes as f64 - 2.0 * output_size as f64;
-        let margin_bytes = (BEHIND_RATIO - DEAD_RATIO) * space.live_bytes as f64 + BEHIND_SLACK;
+        let margin_bytes = UNPACED_RATIO * space.live_bytes as f64 + UNPACED_SLACK;
         let pressure =
-            if effort == Effort::Normal { (4.0 * excess_bytes / margin_bytes).clamp(0.0, 1.0) } else { 1.0 };
-        let has_other_pass = table.segments.values().any(|usage| usage.availability == Availability::Busy);
+            if effort == Effort::Normal { (excess_bytes / margin_bytes).clamp(0.0, 1.0) } else { 1.0 };
         if victims.is_empty() || (has_other_pass && pressure < 1.0) {
             return None;
         }

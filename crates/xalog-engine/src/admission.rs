@@ -13,7 +13,10 @@ use crossbeam_utils::CachePadded;
 use tokio::{sync::Notify, time::timeout};
 use xalog_proto::ErrorCode;
 
-use crate::{branches::ActiveBranch, engine::Node, options::Limits, records::Vote, refusal::Refusal};
+use crate::{
+    branches::ActiveBranch, engine::Node, options::Limits, reads::ColdReadAdmission, records::Vote,
+    refusal::Refusal,
+};
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
 pub const BRANCH_OVERHEAD: usize = 512;
@@ -90,6 +93,7 @@ pub struct Admission {
     /// Checkpoints, index compaction or the cleaner are behind.
     pub is_throttled: AtomicBool,
     pub throttle_ended: Notify,
+    pub cold_reads: ColdReadAdmission,
 }
 
 impl Admission {

@@ -14,6 +14,7 @@ use crate::{
     branches::{BranchShard, Heuristic, Known, PreparedBranch},
     engine::{Node, Reply},
     keys::KeyRange,
+    reads::ReadPriority,
     records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, compute_value_checksum},
     refusal::Refusal,
 };
@@ -116,7 +117,7 @@ impl Node {
     pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let decided = self.with_branch(&id, |shard, known| match known {
+        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
             Known::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
@@ -139,7 +140,7 @@ impl Node {
     pub async fn roll_back(self: &Arc<Self>, request: RollbackRequest) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let decided = self.with_branch(&id, |shard, known| match known {
+        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
             Known::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
                 Ok((self.decide_prepared(shard, decision, request.heuristic_reason), false))

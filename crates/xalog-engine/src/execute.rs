@@ -18,6 +18,7 @@ use crate::{
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
     engine::{Node, Reply},
     operations::{Runner, estimate_request_memory, stores_values},
+    reads::ReadPriority,
     records::{Access, LogRecord, Outcome, Vote},
     refusal::Refusal,
     workspace::Workspace,
@@ -60,22 +61,29 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
-        let branch = if request.branch_token.is_empty() {
+        let is_new_branch = request.branch_token.is_empty();
+        let read_priority = if is_new_branch { ReadPriority::Unadmitted } else { ReadPriority::Admitted };
+        let branch = if is_new_branch {
             if self.is_throttled() {
                 Box::pin(self.delay_new_branch(estimate_request_memory(&request.operations))).await?;
             }
-            self.with_branch(&id, |shard, known| self.start_branch(shard, known, &id, &request, client))
-                .await?
+            self.with_branch(&id, read_priority, |shard, known| {
+                self.start_branch(shard, known, &id, &request, client)
+            })
+            .await?
         } else {
-            self.with_branch(&id, |shard, known| match self.apply_timeout(shard, known) {
-                Known::Active(branch) => take_token(&branch, &request.branch_token).map(|()| branch),
-                known => Err(Refusal::from_state("continue", &id, &known)),
+            self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
+                match self.apply_timeout(shard, known) {
+                    Known::Active(branch) => take_token(&branch, &request.branch_token).map(|()| branch),
+                    known => Err(Refusal::from_state("continue", &id, &known)),
+                }
             })
             .await?
         };
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
         let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms);
+        runner.read_priority = read_priority;
         let mut results = runner.run_operations(request.operations).await;
         if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
             results = Box::pin(self.admit_large_record(&branch)).await.and(results);
@@ -170,25 +178,29 @@ impl Node {
             Some(branch) => Box::pin(self.admit_large_record(&branch)).await,
             None => Ok(()),
         };
-        let vote = self.with_branch(&id, |shard, known| match self.apply_timeout(shard, known) {
-            Known::Active(branch) => {
-                take_token(&branch, &request.branch_token)?;
-                if !branch.workspace.lock().has_writes() {
-                    return Ok((
-                        BranchState::ReadOnly,
-                        self.finish_active(shard, &branch, Outcome::ReadOnly),
-                    ));
+        let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
+            match self.apply_timeout(shard, known) {
+                Known::Active(branch) => {
+                    take_token(&branch, &request.branch_token)?;
+                    if !branch.workspace.lock().has_writes() {
+                        return Ok((
+                            BranchState::ReadOnly,
+                            self.finish_active(shard, &branch, Outcome::ReadOnly),
+                        ));
+                    }
+                    match admission
+                        .and_then(|()| self.log_prepare(shard, &branch, request.coordinator_context))
+                    {
+                        Ok(sequence) => Ok((BranchState::Prepared, sequence)),
+                        Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
+                    }
                 }
-                match admission.and_then(|()| self.log_prepare(shard, &branch, request.coordinator_context)) {
-                    Ok(sequence) => Ok((BranchState::Prepared, sequence)),
-                    Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
+                Known::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
+                Known::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
+                    Ok((BranchState::ReadOnly, sequence))
                 }
+                known => Err(Refusal::from_state("prepare", &id, &known)),
             }
-            Known::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
-            Known::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
-                Ok((BranchState::ReadOnly, sequence))
-            }
-            known => Err(Refusal::from_state("prepare", &id, &known)),
         });
         let (state, durable_at) = vote.await?;
         Ok(Reply { response: Response::Prepare(PrepareResponse { state: state.into() }), durable_at })

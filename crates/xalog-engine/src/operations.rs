@@ -14,6 +14,7 @@ use crate::{
     engine::Node,
     keys::{KeyRange, describe_key, to_row_key},
     locks::{Acquisition, LockMode},
+    reads::ReadPriority,
     records::ReplacedValue,
     refusal::Refusal,
     workspace::Workspace,
@@ -52,6 +53,7 @@ pub struct Runner<'a> {
     /// The newest record whose effect the results reveal.
     pub durable_at: u64,
     pub response_bytes: usize,
+    pub read_priority: ReadPriority,
     /// Memory that is charged to the workspace until the request ends.
     request_memory: usize,
 }
@@ -72,6 +74,7 @@ impl<'a> Runner<'a> {
             lock_deadline: None,
             durable_at: 0,
             response_bytes: 0,
+            read_priority: ReadPriority::Unadmitted,
             request_memory: 0,
         }
     }
@@ -238,9 +241,11 @@ impl<'a> Runner<'a> {
             }
         }
         let owned_key = key.clone();
-        let read = self.node.run_read(move |node, mode| match node.state.index.get(&owned_key, mode)? {
-            Some(entry) if needs_value => Ok((Some(entry), node.read_value(&owned_key, entry, mode)?)),
-            entry => Ok((entry, None)),
+        let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
+            match node.state.index.get(&owned_key, mode)? {
+                Some(entry) if needs_value => Ok((Some(entry), node.read_value(&owned_key, entry, mode)?)),
+                entry => Ok((entry, None)),
+            }
         });
         let (entry, value) = read.await?;
         self.durable_at = self.durable_at.max(entry.map_or(0, |entry| entry.version));

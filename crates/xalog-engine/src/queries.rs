@@ -15,6 +15,7 @@ use crate::{
     branch_id::BranchId,
     branches::Known,
     engine::{Node, Reply},
+    reads::ReadPriority,
     refusal::Refusal,
 };
 
@@ -77,7 +78,7 @@ impl Node {
 
     pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
-        let response = self.with_branch(&id, |shard, known| match known {
+        let response = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
             Known::Released => Err(Refusal::from_state("report", &id, &known)),
             known => Ok(GetBranchResponse {
                 state: known.get_state().into(),

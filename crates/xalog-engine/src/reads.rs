@@ -1,8 +1,15 @@
 //! Reads of the index and of values. Each runs on the calling thread if its data is in memory, and
 //! otherwise on a blocking thread, so a cold read never delays a cached one.
+//!
+//! A request's first cold read waits for admission, and its later ones do not. In a single queue, an
+//! overloaded disk would advance every request a little and finish none before its client's timeout.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
 use xalog_index::{Entry, Generation, IndexError, Key, Value};
 use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId, file_system::ReadMode};
 use xalog_proto::ErrorCode;
@@ -16,6 +23,37 @@ use crate::{
     records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
     refusal::Refusal,
 };
+
+/// Enough to keep every blocking thread busy.
+const MAX_FIRST_COLD_READ_COUNT: usize = 128;
+/// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
+const COLD_READ_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ReadPriority {
+    /// New work, which is refused if the disk is overloaded.
+    Unadmitted,
+    /// A decision, or work that has already started.
+    Admitted,
+}
+
+pub struct ColdReadAdmission(Semaphore);
+
+impl Default for ColdReadAdmission {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_FIRST_COLD_READ_COUNT))
+    }
+}
+
+impl ColdReadAdmission {
+    async fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, Refusal> {
+        let permit = timeout(COLD_READ_ADMISSION_TIMEOUT, self.0.acquire()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
+            let message = format!("the queue of disk reads is longer than {COLD_READ_ADMISSION_TIMEOUT:?}");
+            Refusal::new(ErrorCode::Overloaded, message)
+        })
+    }
+}
 
 pub enum ReadFailure {
     WouldBlock,
@@ -66,26 +104,32 @@ pub fn read_stored_value(
 }
 
 impl Node {
-    /// Runs `read`, first in [`ReadMode::CachedOnly`].
+    /// Runs `read`, first in [`ReadMode::CachedOnly`]. A cold read raises `priority`.
     pub async fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
+        priority: &mut ReadPriority,
         read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
         self.environment.yield_at("read.before_lookup").await;
         match read(self, ReadMode::CachedOnly) {
             Ok(result) => Ok(result),
-            Err(failure) => Box::pin(self.retry_read(Arc::new(read), failure)).await,
+            Err(failure) => Box::pin(self.retry_read(priority, Arc::new(read), failure)).await,
         }
     }
 
     async fn retry_read<T: Send + 'static>(
         self: &Arc<Self>,
+        priority: &mut ReadPriority,
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         mut failure: ReadFailure,
     ) -> Result<T, Refusal> {
         loop {
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
+                    let _permit = match std::mem::replace(priority, ReadPriority::Admitted) {
+                        ReadPriority::Unadmitted => Some(self.admission.cold_reads.acquire_permit().await?),
+                        ReadPriority::Admitted => None,
+                    };
                     let (node, read) = (self.clone(), read.clone());
                     let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
                     job.await.ok_or_else(|| self.refuse_stopped())?
@@ -151,6 +195,7 @@ impl Node {
     pub async fn with_branch<T>(
         self: &Arc<Self>,
         id: &BranchId,
+        mut priority: ReadPriority,
         action: impl FnOnce(&mut BranchShard, Known) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         let mut earlier_lookup = None;
@@ -162,7 +207,7 @@ impl Node {
                 }
             }
             let key = id.clone();
-            let lookup = self.run_read(move |node, mode| {
+            let lookup = self.run_read(&mut priority, move |node, mode| {
                 let generation = node.state.index.get_generation();
                 Ok((generation, node.state.index.get(key.as_key(), mode)?))
             });

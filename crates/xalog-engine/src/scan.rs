@@ -58,7 +58,7 @@ impl Runner<'_> {
         for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
-            let read = self.node.run_read(move |node, mode| {
+            let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
                 let read_value = |(key, entry): &(Key, Option<Entry>)| {
                     entry.map_or(Ok(None), |entry| node.read_value(key, entry, mode))
                 };
@@ -78,14 +78,14 @@ impl Runner<'_> {
         })
     }
 
-    async fn plan_scan(&self, range: &KeyRange, row_limit: usize) -> Result<ScanPlan, Refusal> {
+    async fn plan_scan(&mut self, range: &KeyRange, row_limit: usize) -> Result<ScanPlan, Refusal> {
         let byte_limit = self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes);
         let mut plan = ScanPlan::default();
         let mut start = range.start.clone();
         while start < range.end {
             let page_row_count = (row_limit - plan.rows.len()).min(MAX_PAGE_ROW_COUNT);
             let rest = KeyRange { start: start.clone(), end: range.end.clone() };
-            let read = self.node.run_read(move |node, mode| {
+            let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
                 Ok(node.state.index.scan(&rest.start, &rest.end, page_row_count, mode)?)
             });
             let page = read.await?;

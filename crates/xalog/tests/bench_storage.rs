@@ -15,7 +15,9 @@ fn run_scenario(arguments: &str) -> Vec<Value> {
 
 #[test]
 fn restart_replays_a_tail_and_keeps_every_row() {
-    let cases = run_scenario("restart --data-size 1MB --prepared 20 --rate 500 --crashes 1 --no-power-loss");
+    let cases = run_scenario(
+        "restart --data-size 1MB --prepared 20 --rate 500 --crashes 1 --observation-time 2s --no-power-loss",
+    );
     assert!(cases[0]["replayed_mib"][0].as_f64() > Some(0.0), "{}", cases[0]);
     assert!(cases[0]["audited_row_count"].as_u64() > Some(2358), "{}", cases[0]);
 }

@@ -21,7 +21,6 @@ use crate::{
 const INTERVAL: Duration = Duration::from_millis(100);
 /// Latency is normal once this many consecutive intervals have at most twice the p99 before the crash.
 const NORMAL_INTERVAL_COUNT: usize = 5;
-const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Normal latency is measured in this time, before the node's status is polled.
 const BASELINE_TIME: Duration = Duration::from_secs(3);
@@ -38,6 +37,8 @@ pub struct RestartOptions {
     /// `None` saturates the node.
     pub rate: Option<f64>,
     pub crash_count: usize,
+    /// How long the load runs after each restart.
+    pub observation_time: Duration,
     pub is_power_loss: bool,
 }
 
@@ -86,7 +87,8 @@ async fn report_restarts(
 ) -> Result<()> {
     fixture.stalled_branches.prepare_branches(options.prepared_count).await?;
     let pace = options.rate.map_or(SATURATION, Pace::Rate);
-    let (_, restart_figures) = crash_repeatedly(&mut fixture, pace, options.crash_count).await?;
+    let (_, restart_figures) =
+        crash_repeatedly(&mut fixture, pace, options.crash_count, options.observation_time).await?;
     let figures = figures
         .add_value("data_mib", convert_to_mib(options.data_bytes))
         .add_value("is_power_loss", options.is_power_loss)
@@ -100,6 +102,7 @@ pub(super) async fn crash_repeatedly(
     fixture: &mut Fixture,
     pace: Pace,
     crash_count: usize,
+    observation_time: Duration,
 ) -> Result<(Duration, Figures)> {
     let options = LoadOptions { interval: INTERVAL, ..LoadOptions::new(pace, UNLIMITED) };
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
@@ -108,7 +111,7 @@ pub(super) async fn crash_repeatedly(
         for _ in 0..crash_count {
             wait_for_longest_tail(fixture, control).await?;
             restarts.push(crash_and_restart(fixture, control).await?);
-            tokio::time::sleep(OBSERVATION_TIME).await;
+            tokio::time::sleep(observation_time).await;
         }
         Ok(restarts)
     };
@@ -133,7 +136,7 @@ pub(super) async fn crash_repeatedly(
         .add_value("read_mib", list_values(&|restart| Some(convert_to_mib(restart.read_bytes))))
         .add_value(
             "normal_p99_after_ms",
-            list_values(&|restart| find_normal_latency(&statistics, restart, normal_p99)),
+            list_values(&|restart| find_normal_latency(&statistics, restart, normal_p99, observation_time)),
         )
         .add_value("replayed_mib", list_values(&|restart| Some(convert_to_mib(restart.replayed_bytes))))
         .add_value("min_segment_count", restarts.iter().map(|restart| restart.disk_usage.segment_count).min())
@@ -206,8 +209,13 @@ fn get_interval_index(time: Duration) -> usize {
     time.div_duration_f64(INTERVAL) as usize
 }
 
-/// Milliseconds from exec. `None` if latency was not normal within `OBSERVATION_TIME`.
-fn find_normal_latency(statistics: &LoadStatistics, restart: &Restart, normal_p99: f64) -> Option<f64> {
+/// Milliseconds from exec. `None` if latency was not normal within `observation_time`.
+fn find_normal_latency(
+    statistics: &LoadStatistics,
+    restart: &Restart,
+    normal_p99: f64,
+    observation_time: Duration,
+) -> Option<f64> {
     let is_normal = |index: usize| {
         let latency = statistics.intervals.get(index).map(|interval| &interval.latency);
         latency.is_some_and(|latency| {
@@ -215,7 +223,7 @@ fn find_normal_latency(statistics: &LoadStatistics, restart: &Restart, normal_p9
         })
     };
     let ready_time = restart.exec_time + restart.duration;
-    let first_index = (get_interval_index(ready_time) + 1..get_interval_index(ready_time + OBSERVATION_TIME))
+    let first_index = (get_interval_index(ready_time) + 1..get_interval_index(ready_time + observation_time))
         .find(|index| (*index..index + NORMAL_INTERVAL_COUNT).all(is_normal))?;
     Some(convert_to_milliseconds(INTERVAL * first_index as u32 - restart.exec_time))
 }

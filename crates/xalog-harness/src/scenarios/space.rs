@@ -30,6 +30,7 @@ use crate::{
 
 /// Disk use has settled when it has not fallen for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+const STALLED_OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 /// Disk use in the four quarters of a run. The second half counts as the steady state.
 #[derive(Default)]
@@ -217,7 +218,8 @@ pub async fn measure_stalled_branches(context: &ScenarioContext, options: &Stall
         // The same bytes a second as `rate` ordinary branches.
         let rate = options.rate * ordinary_workload.value_bytes.max as f64 / options.value_bytes as f64;
         let (restart_time, restart_figures) =
-            crash_repeatedly(&mut fixture, Pace::Rate(rate), options.crash_count).await?;
+            crash_repeatedly(&mut fixture, Pace::Rate(rate), options.crash_count, STALLED_OBSERVATION_TIME)
+                .await?;
         results.push((samples.get_mean_bytes() as f64, restart_time.as_secs_f64()));
         let figures = Figures::new("stalled")
             .add_value("stalled_count", stalled_count)

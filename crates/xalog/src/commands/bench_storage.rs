@@ -170,6 +170,9 @@ struct CrashArguments {
     prepared: u64,
     #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = create_count_parser(1000))]
     crashes: usize,
+    /// How long to watch latency after each restart
+    #[arg(long, default_value = "12s", value_parser = parse_positive_duration)]
+    observation_time: Duration,
     /// Crash with SIGKILL and evict the page cache. A power loss, the default, needs root
     #[arg(long)]
     no_power_loss: bool,
@@ -182,6 +185,7 @@ impl CrashArguments {
             prepared_count: self.prepared,
             rate: (!self.saturate).then_some(self.rate),
             crash_count: self.crashes,
+            observation_time: self.observation_time,
             is_power_loss: !self.no_power_loss,
         }
     }

@@ -1,0 +1,327 @@
+//! The engine on real threads and a real directory, which covers the interleavings between awaits
+//! that the simulation cannot produce. `XALOG_STRESS_ROUNDS` makes it run longer.
+
+mod support;
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, RecvTimeoutError},
+    },
+    time::Duration,
+};
+
+use futures::FutureExt;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use support::{delete, get, get_small_options, put, scan, to_xid};
+use tokio::{task::JoinSet, time::sleep};
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+use xalog_log::Environment;
+use xalog_proto::*;
+
+const ACCOUNT_COUNT: usize = 200;
+const TRANSFER_CLIENT_COUNT: usize = 6;
+const RANGE_CLIENT_COUNT: usize = 4;
+const TRANSACTIONS_PER_ROUND: usize = 150;
+/// Only a deadlock or a lost wake-up takes this long.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(180);
+
+type Rows = BTreeMap<String, Vec<u8>>;
+type Writes = BTreeMap<String, Option<Vec<u8>>>;
+
+/// One sequential client, with a model of what its acknowledged commits wrote.
+struct Client {
+    prefix: String,
+    random: StdRng,
+    transaction_count: u64,
+    balance_changes: Vec<i64>,
+    /// The rows under `prefix`, which no other client writes.
+    rows: Rows,
+    in_doubt: Option<(String, Writes)>,
+}
+
+async fn send_request(engine: &Engine, request: Request) -> Result<Response, Error> {
+    match engine.handle_durably(request, &"stress".into()).await.unwrap() {
+        Response::Error(error) => Err(error),
+        response => Ok(response),
+    }
+}
+
+async fn execute(
+    engine: &Engine,
+    name: &str,
+    branch_token: Vec<u8>,
+    operations: Vec<Operation>,
+    completion: Completion,
+) -> Option<ExecuteResponse> {
+    let (xid, completion, lock_timeout_ms) = (to_xid(name), completion.into(), Some(20));
+    let request =
+        ExecuteRequest { xid, branch_token, operations, completion, lock_timeout_ms, ..Default::default() };
+    match send_request(engine, Request::Execute(request)).await {
+        Ok(Response::Execute(response)) => Some(response),
+        Err(error) if error.code() == ErrorCode::LockConflict => None,
+        other => panic!("unexpected response to branch {name}: {other:?}"),
+    }
+}
+
+/// Sends a decision and its duplicate, and then the opposite decision.
+async fn decide_branch(engine: &Engine, name: &str, commits: bool) {
+    let commit = Request::Commit(CommitRequest { xid: to_xid(name), heuristic_reason: None });
+    let rollback = Request::Rollback(RollbackRequest { xid: to_xid(name), heuristic_reason: None });
+    let (decision, opposite) = if commits { (commit, rollback) } else { (rollback, commit) };
+    let response = send_request(engine, decision.clone()).await.unwrap();
+    assert_eq!(send_request(engine, decision).await.unwrap(), response);
+    assert_eq!(send_request(engine, opposite).await.unwrap_err().code(), ErrorCode::AlreadyDecided);
+}
+
+async fn read(engine: &Engine, operation: Operation, lock_timeout_ms: u32) -> Option<OperationResult> {
+    let request = ReadRequest { operations: vec![operation], lock_timeout_ms: Some(lock_timeout_ms) };
+    match send_request(engine, Request::Read(request)).await {
+        Ok(Response::Read(mut response)) => response.results.pop(),
+        Err(error) if error.code() == ErrorCode::LockConflict => None,
+        other => panic!("unexpected response to a read: {other:?}"),
+    }
+}
+
+async fn scan_prefix(engine: &Engine, prefix: &str) -> Option<Rows> {
+    let result = read(engine, scan(prefix, &format!("{prefix}~"), 0), 20).await?;
+    assert_eq!(result.resume_key, None);
+    Some(result.rows.into_iter().map(|row| (String::from_utf8(row.key).unwrap(), row.value)).collect())
+}
+
+fn format_account_key(index: usize) -> String {
+    format!("account/{index:04}")
+}
+
+/// An account with a balance of 0 has no row.
+fn parse_balance(value: Option<&Vec<u8>>) -> i64 {
+    value.map_or(0, |value| i64::from_be_bytes(*value.first_chunk().unwrap()))
+}
+
+impl Client {
+    fn new(index: usize) -> Self {
+        Self {
+            prefix: format!("client{index:02}/"),
+            random: StdRng::seed_from_u64(index as u64),
+            transaction_count: 0,
+            balance_changes: vec![0; ACCOUNT_COUNT],
+            rows: Rows::new(),
+            in_doubt: None,
+        }
+    }
+
+    fn allocate_name(&mut self) -> String {
+        self.transaction_count += 1;
+        format!("{}{:010}", self.prefix, self.transaction_count)
+    }
+
+    /// Some values are larger than an inline batch and than a segment.
+    fn generate_value(&mut self, number: i64) -> Vec<u8> {
+        let max_length = if self.random.random_ratio(1, 300) { 100_000 } else { 1500 };
+        let mut value = number.to_be_bytes().to_vec();
+        value.resize(self.random.random_range(8..max_length), self.random.random());
+        value
+    }
+
+    async fn release_outcomes(&self, engine: &Engine) {
+        let end_id = format!("{}{:010}", self.prefix, self.transaction_count + 1).into();
+        let request = ReleaseOutcomesRequest { format_id: 1, start_id: self.prefix.clone().into(), end_id };
+        send_request(engine, Request::ReleaseOutcomes(request)).await.unwrap();
+    }
+
+    /// Reads two balances under shared locks and upgrades both. Returns whether it committed.
+    async fn transfer_unit(&mut self, engine: &Engine, accounts: [usize; 2]) -> Option<bool> {
+        let (name, keys) = (self.allocate_name(), accounts.map(format_account_key));
+        let reads = keys.iter().map(|key| get(key)).collect();
+        let active = execute(engine, &name, Vec::new(), reads, Completion::Unspecified).await?;
+        let mut writes = Vec::new();
+        for ((key, result), change) in keys.iter().zip(&active.results).zip([-1, 1]) {
+            let balance = parse_balance(result.value.as_ref()) + change;
+            writes.push(if balance == 0 { delete(key) } else { put(key, self.generate_value(balance)) });
+        }
+        let write = |completion| execute(engine, &name, active.branch_token, writes, completion);
+        match self.random.random_range(0..10) {
+            0 => {
+                // The future is dropped at its first wait, so only Rollback reveals the outcome.
+                write(Completion::Commit).now_or_never();
+                let request = RollbackRequest { xid: to_xid(&name), heuristic_reason: None };
+                let error = send_request(engine, Request::Rollback(request)).await.err()?;
+                assert_eq!(error.state(), BranchState::Committed);
+                Some(true)
+            }
+            1..4 => write(Completion::Commit).await.map(|_| true),
+            choice => {
+                write(Completion::Prepare).await?;
+                decide_branch(engine, &name, choice > 4).await;
+                Some(choice > 4)
+            }
+        }
+    }
+
+    async fn run_transfers(&mut self, engine: &Engine) {
+        for _ in 0..TRANSACTIONS_PER_ROUND {
+            let account_count = if self.random.random_bool(0.3) { 5 } else { ACCOUNT_COUNT };
+            let source = self.random.random_range(0..account_count);
+            let destination = (source + self.random.random_range(1..account_count)) % account_count;
+            if self.transfer_unit(engine, [source, destination]).await == Some(true) {
+                self.balance_changes[source] -= 1;
+                self.balance_changes[destination] += 1;
+            }
+        }
+        self.release_outcomes(engine).await;
+    }
+
+    async fn prepare_writes(&mut self, engine: &Engine) {
+        let (name, mut writes) = (self.allocate_name(), Writes::new());
+        // Every 50th branch deletes a run of rows, which scans then remember as a deleted range.
+        if self.random.random_ratio(1, 50) {
+            writes.extend(self.rows.keys().take(40).map(|key| (key.clone(), None)));
+        }
+        for _ in 0..self.random.random_range(1..6) {
+            let key = format!("{}{:03}", self.prefix, self.random.random_range(0..100));
+            let value = self.random.random_bool(0.8).then(|| self.generate_value(0));
+            writes.insert(key, value);
+        }
+        let operations =
+            writes.iter().map(|(key, value)| value.clone().map_or(delete(key), |value| put(key, value)));
+        execute(engine, &name, Vec::new(), operations.collect(), Completion::Prepare).await.unwrap();
+        self.in_doubt = Some((name, writes));
+    }
+
+    async fn resolve_writes(&mut self, engine: &Engine) {
+        let Some((name, writes)) = self.in_doubt.take() else { return };
+        assert_eq!(read(engine, get(writes.keys().next().unwrap()), 0).await, None);
+        let commits = self.random.random_bool(0.8);
+        decide_branch(engine, &name, commits).await;
+        for (key, value) in writes.into_iter().filter(|_| commits) {
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+        assert!(scan_prefix(engine, &self.prefix).await.unwrap() == self.rows, "rows differ after {name}");
+    }
+
+    /// Stalls branches for long enough that decisions race with their relocation, and ends in doubt.
+    async fn run_range_writes(&mut self, engine: &Engine, max_stall_ms: u64) {
+        for _ in 0..TRANSACTIONS_PER_ROUND as u64 / (1 + max_stall_ms / 4) {
+            sleep(Duration::from_millis(self.random.random_range(0..=max_stall_ms))).await;
+            self.resolve_writes(engine).await;
+            if self.random.random_ratio(1, 10) {
+                self.release_outcomes(engine).await;
+            }
+            self.prepare_writes(engine).await;
+        }
+    }
+}
+
+async fn run_load(engine: &Engine, clients: Vec<Client>, cleans_on_demand: bool) -> Vec<Client> {
+    let (is_finished, mut observers) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
+    for index in 0..3 {
+        let (engine, is_finished) = (engine.clone(), is_finished.clone());
+        observers.spawn(async move {
+            while !is_finished.load(Ordering::Relaxed) {
+                if index == 0 {
+                    let accounts = scan_prefix(&engine, "account/").await.unwrap_or_default();
+                    assert_eq!(accounts.values().map(|value| parse_balance(Some(value))).sum::<i64>(), 0);
+                } else if index == 1 && cleans_on_demand {
+                    engine.clean_log().await.unwrap();
+                } else {
+                    engine.write_checkpoint().await.unwrap();
+                    assert_eq!(engine.get_status().damaged_segment_count, 0);
+                    engine.list_branches(10, 10);
+                }
+                sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+    let tasks = clients.into_iter().enumerate().map(|(index, mut client)| {
+        let engine = engine.clone();
+        tokio::spawn(async move {
+            match index.checked_sub(TRANSFER_CLIENT_COUNT) {
+                None => client.run_transfers(&engine).await,
+                Some(index) => client.run_range_writes(&engine, [0, 0, 40, 200][index]).await,
+            }
+            client
+        })
+    });
+    let clients = futures::future::try_join_all(tasks).await.unwrap();
+    is_finished.store(true, Ordering::Relaxed);
+    observers.join_all().await;
+    clients
+}
+
+async fn verify_state(engine: &Engine, clients: &[Client]) {
+    let accounts = scan_prefix(engine, "account/").await.unwrap();
+    for index in 0..ACCOUNT_COUNT {
+        let expected: i64 = clients.iter().map(|client| client.balance_changes[index]).sum();
+        assert_eq!(parse_balance(accounts.get(&format_account_key(index))), expected, "account {index}");
+    }
+    let Ok(Response::Recover(page)) = send_request(engine, Request::Recover(Default::default())).await else {
+        panic!("Recover failed");
+    };
+    let expected = clients.iter().filter_map(|client| Some(to_xid(&client.in_doubt.as_ref()?.0)));
+    assert!(page.branches.into_iter().map(|branch| branch.xid).eq(expected));
+}
+
+fn open_engine(directory: &Path, syncs_inline: bool) -> Engine {
+    let options = EngineOptions { syncs_inline, cache_size: 64 << 10, ..get_small_options() };
+    Engine::open(Environment::from_os(), directory, options, &RecoveryProgress::default()).unwrap()
+}
+
+async fn run_rounds(syncs_inline: bool, progress: mpsc::Sender<()>) {
+    let round_count = std::env::var("XALOG_STRESS_ROUNDS").map_or(3, |count| count.parse().unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    create_store(&Environment::from_os(), directory.path()).unwrap();
+    let mut engine = open_engine(directory.path(), syncs_inline);
+    let mut clients: Vec<_> = (0..TRANSFER_CLIENT_COUNT + RANGE_CLIENT_COUNT).map(Client::new).collect();
+    let (mut cleaned_segment_count, mut committed_count) = (0, 0);
+    for round in 0..round_count {
+        clients = run_load(&engine, clients, round % 2 == 0).await;
+        verify_state(&engine, &clients).await;
+        let status = engine.get_status();
+        assert_eq!((status.active_count, status.damaged_read_count), (0, 0));
+        cleaned_segment_count += status.cleaned_segment_count;
+        committed_count += status.committed_count;
+        engine.close().await;
+        let rebuilds = round % 3 == 1;
+        if rebuilds {
+            std::fs::remove_dir_all(directory.path().join("index")).unwrap();
+        }
+        engine = open_engine(directory.path(), syncs_inline);
+        assert_eq!(engine.get_status().recovery.was_rebuilt, rebuilds);
+        verify_state(&engine, &clients).await;
+        progress.send(()).unwrap();
+    }
+    for client in &mut clients {
+        client.resolve_writes(&engine).await;
+    }
+    assert_eq!(engine.get_status().branch_memory_bytes, 0);
+    println!("{committed_count} commits, {cleaned_segment_count} cleaned segments");
+    assert!(committed_count > 0 && cleaned_segment_count > 0);
+    engine.close().await;
+}
+
+/// The timeout runs outside the runtime, whose threads a deadlock may block.
+fn run_stress_test(syncs_inline: bool) {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(6).enable_all().build().unwrap();
+    let (sender, progress) = mpsc::channel();
+    let task = runtime.spawn(run_rounds(syncs_inline, sender));
+    let end = std::iter::repeat_with(|| progress.recv_timeout(ROUND_TIMEOUT)).find_map(Result::err);
+    let result = (end == Some(RecvTimeoutError::Disconnected)).then(|| runtime.block_on(task));
+    runtime.shutdown_background();
+    result.expect("a round exceeded ROUND_TIMEOUT").unwrap();
+}
+
+#[test]
+fn concurrent_clients_match_their_models_with_the_writer_thread() {
+    run_stress_test(false);
+}
+
+#[test]
+fn concurrent_clients_match_their_models_with_inline_syncs() {
+    run_stress_test(true);
+}

@@ -39,7 +39,8 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, options: IndexOptions) -> Self {
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, mut options: IndexOptions) -> Self {
+        options.max_open_files = options.max_open_files.min(file_system.get_max_cached_file_count());
         let file_limit = options.max_open_files.max(1);
         // The default hasher and shard count vary between processes, and with them the order of I/O.
         let file_cache_options = OptionsBuilder::new()

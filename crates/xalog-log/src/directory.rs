@@ -147,7 +147,7 @@ impl LogDirectory {
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
-            open_segments: Cache::new(MAX_OPEN_FILE_COUNT),
+            open_segments: Cache::new(MAX_OPEN_FILE_COUNT.min(file_system.get_max_cached_file_count())),
             removal_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
             unlisted_files: Mutex::new(unlisted_files),

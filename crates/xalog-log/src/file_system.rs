@@ -12,11 +12,14 @@ use std::{
 use rustix::{
     fs::{Advice, FallocateFlags},
     io::{Errno, ReadWriteFlags},
+    process::{Resource, getrlimit},
 };
 
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
 /// block in it walks the whole folio.
 const MAX_WRITE_SIZE: usize = 64 << 10;
+/// Segments and index tables each take one in this many file descriptors. Connections take half.
+const FILE_DESCRIPTOR_DIVISOR: u64 = 8;
 
 /// Whether a read may wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +65,10 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     /// Returns the free bytes of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// The most files that one cache may keep open, so that other opens do not fail.
+    fn get_max_cached_file_count(&self) -> usize {
+        usize::MAX
+    }
 }
 
 /// The operating system's file system.
@@ -166,6 +173,12 @@ impl FileSystem for OsFileSystem {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(path)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+
+    fn get_max_cached_file_count(&self) -> usize {
+        getrlimit(Resource::Nofile)
+            .current
+            .map_or(usize::MAX, |limit| (limit / FILE_DESCRIPTOR_DIVISOR) as usize)
     }
 }
 

@@ -81,4 +81,8 @@ impl FileSystem for ReadOnly<dyn FileSystem> {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         self.0.get_available_bytes(path)
     }
+
+    fn get_max_cached_file_count(&self) -> usize {
+        self.0.get_max_cached_file_count()
+    }
 }

@@ -155,10 +155,9 @@ impl Node {
         let state = &self.state;
         self.environment.yield_at("checkpoint.before_cut").await;
         let (position, log_bytes, segments, released, prepared) = {
-            let shards = state.branches.lock_all_shards();
-            // Held across the freeze. So every swap of a retired victim is in the frozen memtable,
-            // and every segment that the frozen memtable points at is in the table.
-            let mut segments = state.segments.lock();
+            // The table is held across the freeze. So every swap of a retired victim is in the frozen
+            // memtable, and every segment that the frozen memtable points at is in the table.
+            let (mut segments, shards) = state.lock_segments_and_shards();
 
             state.index.freeze();
             let prepared = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();

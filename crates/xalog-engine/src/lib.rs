@@ -2,8 +2,8 @@
 //!
 //! `docs/architecture.md` explains how the parts fit together.
 //!
-//! Mutexes are taken in this order: branch shards (ascending), a branch's workspace, the segment
-//! table, lock shards (ascending), range locks. None is held across a wait for the disk.
+//! Mutexes are taken in this order: the segment table, branch shards (ascending), a branch's
+//! workspace, lock shards (ascending), range locks. None is held across a wait for the disk.
 
 mod admission;
 mod branch_id;

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use xalog_index::{Entry, Index, Key, Value};
 use xalog_log::{Location, SegmentId};
 
 use crate::{
-    branches::{BranchShard, BranchTable, PreparedBranch},
+    branches::{AllShards, BranchShard, BranchTable, PreparedBranch},
     keys::KeyRange,
     records::{Decision, LockedKey, Outcome, get_row_size, list_writes},
     released::ReleasedRanges,
@@ -39,6 +39,13 @@ impl State {
                 .get_or_insert_with(branch.vote.id.clone(), || branch);
         }
         Self { index, branches, segments: Mutex::new(segments), released: RwLock::new(released).into() }
+    }
+
+    /// The table comes first. It is held for a time that grows with the segment count, and waiting for
+    /// it with the shards locked would hold off every request for that long.
+    pub fn lock_segments_and_shards(&self) -> (MutexGuard<'_, SegmentTable>, AllShards<'_>) {
+        let segments = self.segments.lock();
+        (segments, self.branches.lock_all_shards())
     }
 
     pub fn apply_prepare(&self, shard: &mut BranchShard, branch: PreparedBranch) {
@@ -77,5 +84,44 @@ impl State {
 
     pub fn apply_release(&self, range: KeyRange) {
         Arc::make_mut(&mut self.released.write()).insert(range);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc, thread, time::Duration};
+
+    use futures::FutureExt;
+    use xalog_log::Environment;
+    use xalog_proto::{Request, Response};
+
+    use crate::{Engine, EngineOptions, RecoveryProgress, create_store};
+
+    /// The cleaner holds the table while it ranks every segment, which takes long in a large store.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn requests_run_while_background_work_waits_for_the_segment_table() {
+        let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::from_os());
+        create_store(&environment, directory.path()).unwrap();
+        let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());
+        let engine = Engine::open(environment, directory.path(), options, &progress).unwrap();
+        let response = thread::scope(|scope| {
+            let node = engine.get_node();
+            let _table = node.state.segments.lock();
+            scope.spawn(|| engine.get_status());
+            node.cleaner.trigger.wake_workers();
+            engine.write_checkpoint().now_or_never();
+            thread::sleep(Duration::from_millis(200));
+            let (sender, receiver) = mpsc::channel();
+            let client_engine = engine.clone();
+            scope.spawn(move || {
+                let request = Request::Recover(Default::default());
+                sender
+                    .send(client_engine.handle(request, &"test".into()).now_or_never().unwrap().response)
+                    .ok()
+            });
+            receiver.recv_timeout(Duration::from_secs(20))
+        });
+        assert!(matches!(response, Ok(Response::Recover(_))), "{response:?}");
+        engine.close().await;
     }
 }

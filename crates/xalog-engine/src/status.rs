@@ -260,8 +260,7 @@ impl Node {
         };
         let manifest = self.log.get_manifest();
         let (space, damaged_segment_count) = {
-            let shards = self.state.branches.lock_all_shards();
-            let mut table = self.state.segments.lock();
+            let (mut table, shards) = self.state.lock_segments_and_shards();
             table.collect_changes(shards);
             let damaged_count =
                 table.segments.values().filter(|usage| usage.availability == Availability::Damaged).count();

@@ -173,8 +173,7 @@ impl Node {
 
     /// `output` comes with its live bytes.
     fn retire_victims(&self, victims: &[SegmentId], output: Option<(SegmentId, i64)>) {
-        let shards = self.state.branches.lock_all_shards();
-        let mut segments = self.state.segments.lock();
+        let (mut segments, shards) = self.state.lock_segments_and_shards();
         // Earlier changes to the victims are already reflected in the output's live bytes.
         segments.collect_changes(shards);
         if let Some((segment, live_bytes)) = output {

@@ -267,8 +267,7 @@ impl Node {
     pub(super) fn plan_pass(&self, effort: Effort) -> Option<Plan> {
         // A restart replays the head segments from the checkpoint's onwards.
         let first_replayed = self.checkpointer.get_published().position?.batch.segment;
-        let shards = self.state.branches.lock_all_shards();
-        let mut table = self.state.segments.lock();
+        let (mut table, shards) = self.state.lock_segments_and_shards();
         // A pass takes space, and only the checkpoint after it frees any. So on a full volume they
         // alternate; otherwise outputs could take the space that the checkpoint needs.
         let is_busy = |usage: &SegmentUsage| usage.availability == Availability::Busy;

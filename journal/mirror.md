@@ -12,7 +12,7 @@ With one disk, an old or empty one can only refuse to serve. The log is the data
 | Raft library | Elections | Three copies to survive one loss, a second log under ours, and no election was wanted |
 | **Physical** | Promotion is a restart. One snapshot mechanism serves backup, restore and catch-up in both directions. A damaged batch is replaced byte for byte | The cleaner's output and the index tables cross the network too |
 
-Only the physical one was built. The crate has 3,500 lines; the log and the engine got about 700.
+Only the physical one was built. The crate has 3,500 lines; the log and the engine got about 850.
 
 ## Decisions inside it
 

@@ -9,8 +9,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
-use xalog_log::{LogTip, simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
-use xalog_mirror::{Mirror, TransferProgress, accept_data_loss, restore_store};
+use xalog_engine::StoreError;
+use xalog_log::{LogError, LogTip, simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_mirror::{Mirror, MirrorError, TransferProgress, accept_data_loss, restore_store};
 
 use self::{
     deployment::Deployment,
@@ -100,6 +101,22 @@ impl World {
         self.verify_copy(deployment, disk, self.model.clone())
     }
 
+    /// A mirror would repair the node, which would hide a fault in an interrupted catch-up.
+    fn check_node_undamaged(&mut self, deployment: &mut Deployment) -> Result<()> {
+        let disk = self.disk.fork(self.random.random());
+        run_simulated(async {
+            match accept_data_loss(
+                &deployment.start_host("inspect", &disk).environment,
+                Path::new(DATA_DIRECTORY),
+            ) {
+                Err(MirrorError::Store(StoreError::Log(error @ LogError::Corrupted { .. }))) => {
+                    Err(error).context("a crash has damaged the node")
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
     fn choose_mirrored_plan(&mut self, deployment: &Deployment) -> Plan {
         let random = &mut self.random;
         // A damaged value is unreadable while no mirror answers.
@@ -151,6 +168,7 @@ impl World {
             self.verify_best_mirror(deployment).context("in a mirror")?;
         }
         if !deployment.has_latent_damage {
+            self.check_node_undamaged(deployment)?;
             deployment.node_images.push(self.disk.fork(self.random.random()));
             for machine in &mut deployment.mirrors {
                 machine.images.push(machine.disk.fork(self.random.random()));

@@ -14,7 +14,7 @@ use xalog_log::{
 use xalog_mirror::Mirror;
 
 use super::network::{Host, Network};
-use crate::{DATA_DIRECTORY, coverage::Coverage, workload::choose_one};
+use crate::{DATA_DIRECTORY, coverage::Coverage, workload::choose_one, world::has_file};
 
 pub const LOG_DIRECTORY: &str = "/data/log";
 
@@ -131,6 +131,9 @@ impl Deployment {
         let host = self.start_host(&address, &disk);
         match Mirror::open(&host.environment, Path::new(DATA_DIRECTORY)) {
             Ok(mirror) => {
+                // The node would repair it, which would hide a fault in the mirror's recovery.
+                let is_damaged = has_file(&disk, "identity") && mirror.get_status().tip.is_none();
+                ensure!(self.has_latent_damage || !is_damaged, "a crash has damaged {address}");
                 network.0.lock().listeners.insert(address, (host.clone(), mirror.connect()));
                 let process = host.clone();
                 host.scheduler.spawn_worker(

@@ -1,0 +1,78 @@
+# Threads and their hand-offs
+
+## Problem
+
+A node must run two opposite loads: 480,000 requests a second on 8 cores, and a few thousand a second beside 39 other
+nodes. In the second, almost every request and every sync wakes an idle thread.
+
+An early throwaway program measured server CPU for a 1.3 KB request. It is why the fast path is a gRPC stream:
+
+| Requests in flight | Unary gRPC | gRPC stream | Framed TCP |
+|---|---|---|---|
+| 1 | 51 µs | 38 µs | 32 µs |
+| 16 | 12.4 µs | 2.9 µs | 2.4 µs |
+| 256 | 10.2 µs | 0.5 µs | 0.5 µs |
+
+So wake-ups are the cost to remove. In the VMs used here they are worse still: in the fleet a node thread spends about
+85 µs runnable for each time it is scheduled, on a machine that is half idle.
+
+Unless a table says otherwise, a figure is **one run** of 6 to 8 s on an otherwise idle 32-core AMD EPYC VM (append and sync
+240 to 400 µs). Identical runs differ by about 10%, so smaller differences mean nothing.
+
+## Request threads: work stealing, or one runtime for each thread
+
+Both are in `dc2fdab`, selected by a variable; `0d551f3` removed work stealing.
+
+| | Work stealing | A connection stays on one thread |
+|---|---|---|
+| Saturated, branches/s | 147,082 | 161,546 |
+| Saturated, node CPU per branch | 46.6 µs | 42.7 µs |
+| One client, node CPU per branch | 490 µs | 404 µs |
+| 2,250 branches/s on one connection, request threads' CPU (3 runs, busy machine) | 151, 198, 214 µs | 102, 161, 126 µs |
+| Saturated, 8 connections, branches/s (3 runs, busy machine) | 46,000, 118,000, 101,000 | 37,000, 105,000, 83,000 |
+
+Pinning wins where the cores are the node's own, and at low rates. It loses on an oversubscribed machine, where a preempted
+thread's connections cannot move. It costs this: one connection uses one core, and a 64 MiB request delays the other
+connections of its thread.
+
+With several coordinators, each connection wakes its own thread. One request thread instead of eight cut node CPU per
+booking from 1,418, 1,380 and 1,219 µs to 1,104, 1,029 and 898 µs (8 nodes, 4 coordinators, busy machine). So local clusters
+divide the cores among their nodes.
+
+## Who syncs: a writer thread, or the thread that waits
+
+With a writer thread, a small batch takes four wake-ups: the request thread, the writer, the writer again after the sync,
+and the request thread again. Each request that arrives during the sync wakes the request thread too, although it can do
+nothing but join the next batch. If the waiting thread syncs, none of those happen, and the sender's `write` is cheaper
+because it wakes nobody. Both are in `9566124` with `5c1f82c`; `0d551f3` removed the switch.
+
+| | Writer thread | Inline |
+|---|---|---|
+| Fleet at 30,000/s: node CPU per booking | 446 µs | 310 µs |
+| Fleet: p50, p99 | 25.7, 98 ms | 18.7, 42 ms |
+| One client, branches/s | 758 | 828 |
+| One node at 100,000/s: p50, two runs | 4.9, 3.8 ms | 4.8, 4.4 ms |
+
+At high rates the writer thread is no worse, and it lets requests run during the sync. So a batch above 32 KiB goes to it,
+and so does everything while syncs take over 10 ms, or with a mirror. The cost of an inline sync is that a read on that thread
+waits for it.
+
+The coordinator's log keeps its writer thread. Inline syncs were not tried there.
+
+## Waking many tasks from another thread
+
+The coordinator's generator threads were at 100% CPU with 4,000 bookings a second each, and thousands of bookings in flight.
+With such a backlog every write should have carried hundreds of requests; it carried 1.6.
+
+The wrong guesses were TCP pacing, HTTP/2 flow control and the load generator's pacer. The explanation that fits: the log's
+writer thread woke each committing task itself, a task woken from outside goes to Tokio's injection queue, and that is served one
+task at a time between local ones. So each commit ran alone, through to its own three `write` calls. Now one task follows the log and
+wakes the others locally. This was measured only together with inline syncs, but the writer-thread column above has it too:
+the fleet went from 15,456 to 29,926 bookings/s of 30,000 offered, and generator CPU from 258 to 138 µs a booking.
+
+## Tried without gain
+
+- A lower priority (nice 10) for the cleaner, compaction and checkpoints: 125,888 against about 135,000 branches/s.
+- Separate cores for the generator and the 40 nodes: p50 20.5 against 19.3 ms.
+- Eight coordinators instead of four for the fleet: p50 21.0 against 18.9 ms, with more CPU on both sides.
+- Four request threads instead of eight for 100,000 branches/s: they saturate, p99 643 ms.

@@ -45,7 +45,7 @@ The writer runs in lockstep with the faster mirror. At saturation that gives 92%
 
 ## What the checks found
 
-The first version passed the tests with real processes and 160 chaos faults. Everything below survived those.
+The tests with real processes and 360 chaos faults found nothing. The first 160 ran while the two bugs that Spin found were still there.
 
 | Found by | Bug |
 |---|---|
@@ -60,5 +60,7 @@ The first version passed the tests with real processes and 160 chaos faults. Eve
 | Spin, 4 batches | A starting node fences mirror A. A loses its disk. The old node asks B, which is not fenced yet, fills A again and acknowledges. The new node then fences B and serves. I had argued that "ask the other mirror" was enough, and 120,000 simulated schedules had not shown otherwise. Startup now confirms the earlier promises after the last fence. |
 
 After these, 200,035 verified schedules from 28,289 seeds had no violation, nor had the model with logs of five batches (22.8 million states).
+
+Seven bugs were then planted. The simulation missed one, a group written without its extent: the mirror came back damaged, and the node quietly repaired it. It now fails if a crash alone damages a copy, and catches all seven.
 
 One hole cannot be closed with two copies. A node whose only mirror comes back empty cannot tell whether that mirror had promised a successor. Refusing would make every replaced mirror disk an outage, so the node fills it, and the manual tells the operator to shut a replaced node down first.

@@ -11,12 +11,14 @@ use xalog_log::{
     simulated_disk::{Fault, FaultEffect, SimulatedDisk},
     simulated_scheduler::Delays,
 };
-use xalog_mirror::Mirror;
+use xalog_mirror::{Mirror, MirrorError};
 
 use super::network::{Host, Network};
 use crate::{DATA_DIRECTORY, coverage::Coverage, workload::choose_one, world::has_file};
 
 pub const LOG_DIRECTORY: &str = "/data/log";
+
+const UNLIMITED_CAPACITY: u64 = 1 << 40;
 
 pub struct MirrorMachine {
     pub address: String,
@@ -98,6 +100,7 @@ impl Deployment {
     /// The tasks of the process stay, but reach neither the disk nor the network.
     pub fn stop_mirror(&mut self, index: usize) {
         self.mirrors[index].host = None;
+        self.mirrors[index].disk.set_capacity(UNLIMITED_CAPACITY);
         self.crash_disk(&self.mirrors[index].disk.clone());
     }
 
@@ -149,7 +152,11 @@ impl Deployment {
                 self.mirrors[index].host = Some(host);
             }
             Err(error) => {
-                ensure!(!disk.take_injected_faults().is_empty(), "{address} cannot start: {error}");
+                let is_full = matches!(&error, MirrorError::Store(error) if error.is_storage_full());
+                ensure!(
+                    is_full || !disk.take_injected_faults().is_empty(),
+                    "{address} cannot start: {error}"
+                );
                 self.crash_disk(&disk);
             }
         }
@@ -235,7 +242,7 @@ impl Deployment {
         let Some(last_index) = self.mirrors.len().checked_sub(1) else { return Ok(()) };
         let index = self.random.random_range(0..=last_index);
         let address = self.mirrors[index].address.clone();
-        match self.random.random_range(0..12) {
+        match self.random.random_range(0..13) {
             0 | 1 => {
                 self.stop_mirror(index);
                 self.mirrors[index].downtime = choose_one(&mut self.random, &[0, 4, 40]);
@@ -251,6 +258,14 @@ impl Deployment {
             ),
             6 => network.0.lock().loss_probability = choose_one(&mut self.random, &[0.0, 0.01, 0.05]),
             7 | 9 if self.is_redundant => self.lose_mirror_data(index)?,
+            10 if self.random.random_bool(0.3) => {
+                let disk = &self.mirrors[index].disk;
+                disk.set_capacity(
+                    disk.get_used_bytes() + choose_one(&mut self.random, &[0, 4 << 10, 40 << 10]),
+                );
+                self.record_event("a mirror's volume is full");
+            }
+            11 => self.mirrors[index].disk.set_capacity(UNLIMITED_CAPACITY),
             8 if self.mirrors.len() == 1 && self.random.random_bool(0.2) => {
                 self.add_mirror();
                 self.record_event("a second mirror starts");
@@ -266,6 +281,7 @@ impl Deployment {
         (state.loss_probability, state.max_delays_ms) = Default::default();
         for machine in &mut self.mirrors {
             machine.disk.cancel_faults();
+            machine.disk.set_capacity(UNLIMITED_CAPACITY);
             machine.downtime = 0;
         }
     }

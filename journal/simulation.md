@@ -57,3 +57,9 @@ output and compaction took the space first. The node then refused deletes for go
 
 The floor for cleaner output was the wrong guess. It protected the checkpoint by blocking the only work that gives
 a checkpoint something to free. Alternating the two bounds the space at risk to one output without blocking either.
+
+## A fault in the simulation itself
+
+The first run of 1,000,000 schedules never finished: 8 of its 10 threads were parked. After an injected read error
+the simulation closed the engine while an injected stall still held one of its tasks, and that one wait had no
+timeout. The stall now ends first, and the close has the same timeout as every other wait.

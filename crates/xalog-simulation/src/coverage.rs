@@ -11,7 +11,7 @@ pub struct Coverage(BTreeMap<&'static str, BTreeMap<String, u64>>);
 /// Names a file without its number.
 pub fn classify_file(path: &Path) -> String {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    if name.contains(".torn") || name.contains(".segment") && name.ends_with(".tmp") {
+    if name.ends_with(".torn") || (name.starts_with("head") && name.ends_with(".tmp")) {
         return "torn tail copy".into();
     }
     name.split(|character: char| !character.is_ascii_alphabetic())

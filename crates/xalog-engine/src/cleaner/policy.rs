@@ -17,8 +17,8 @@ const PINNED_RATIO: f64 = 0.05;
 const THOROUGH_PINNED_RATIO: f64 = 0.005;
 /// New branches are throttled once the log's files exceed live data by this share plus [`BEHIND_SLACK`].
 const BEHIND_RATIO: f64 = 0.46;
-/// Leaves 96 MiB of the documented 512 MiB for files that are being written.
-const BEHIND_SLACK: f64 = (416 << 20) as f64;
+/// The rest of the documented 512 MiB is for files that are being written or deleted.
+const BEHIND_SLACK: f64 = (368 << 20) as f64;
 /// Spare, recyclable, retired and unreplayed segments, and the slack before cleaning starts.
 const OVERHEAD_SEGMENT_COUNT: f64 = 11.0;
 /// Cleaning is not paced once its backlog reaches this share of live data plus [`UNPACED_SLACK`].

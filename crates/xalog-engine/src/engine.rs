@@ -26,6 +26,7 @@ use crate::{
     reserve::Reserve,
     state::State,
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
+    warm_up::WarmUp,
 };
 
 /// A response, which must not be sent before the log is durable up to `durable_at`.
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub reserve: Reserve,
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
+    pub warm_up: WarmUp,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
     pub stale_reason: OnceLock<String>,
@@ -194,6 +196,7 @@ impl Engine {
         node.start_monitor()?;
         node.start_checkpointer();
         node.start_cleaner();
+        node.start_warm_up();
         tokio::spawn(async move {
             tokio::select! {
                 biased;

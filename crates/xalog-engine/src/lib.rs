@@ -35,6 +35,7 @@ mod segments;
 mod state;
 mod status;
 mod trigger;
+mod warm_up;
 mod workspace;
 
 pub use branch_id::BranchId;

@@ -126,6 +126,7 @@ impl Node {
         loop {
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
+                    self.warm_up.add_cold_read();
                     let _permit = match std::mem::replace(priority, ReadPriority::Admitted) {
                         ReadPriority::Unadmitted => Some(self.admission.cold_reads.acquire_permit().await?),
                         ReadPriority::Admitted => None,

@@ -171,6 +171,7 @@ fn assemble_node(
         reserve,
         checkpointer: Checkpointer::new(published),
         cleaner: Default::default(),
+        warm_up: Default::default(),
         counters: Default::default(),
         recovery_report: RecoveryReport {
             replayed_bytes,

@@ -2,9 +2,12 @@
 
 mod support;
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use support::*;
-use xalog_log::simulated_scheduler::BLOCKING_JOB_POINT;
+use tokio::time::sleep;
+use xalog_log::{simulated_disk::IoKind, simulated_scheduler::BLOCKING_JOB_POINT};
 use xalog_proto::{Completion::Commit, ErrorCode};
 
 #[tokio::test(start_paused = true)]
@@ -18,7 +21,7 @@ async fn an_overloaded_disk_finishes_admitted_branches_and_refuses_the_rest() {
     let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);
     let branches = join_all(keys.iter().map(|key| node.start(key, vec![get(key), put(key, [2])], Commit)));
     let resume_disk = async {
-        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(5)).await;
         drop(hold);
     };
     let (results, ()) = tokio::join!(branches, resume_disk);
@@ -29,4 +32,25 @@ async fn an_overloaded_disk_finishes_admitted_branches_and_refuses_the_rest() {
         assert!(result.err().is_none_or(|error| error.code() == ErrorCode::Overloaded));
         assert_eq!(node.read_value(key).await, Some(expected));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_is_read_ahead_only_after_many_cold_reads() {
+    let node = TestNode::create(get_small_options());
+    node.start("load", vec![put("key", [1; 100])], Commit).await.unwrap();
+    let node = node.lose_power().await;
+    node.disk.set_cache_miss_probability(1.0);
+    sleep(Duration::from_secs(60)).await;
+
+    let count_reads_after = async |request_count| {
+        let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
+        for _ in 0..request_count {
+            assert_eq!(node.read_value("key").await, Some(vec![1; 100]));
+        }
+        sleep(Duration::from_secs(1)).await;
+        node.disk.get_operation_count(Some(IoKind::Read)) - initial_count
+    };
+    count_reads_after(10).await;
+    let counts = [count_reads_after(600).await, count_reads_after(600).await, count_reads_after(600).await];
+    assert!(counts[1] > counts[0] && counts[2] == counts[0], "read counts are {counts:?}");
 }

@@ -181,6 +181,12 @@ impl SegmentReader {
         self.read_batch(offset)
     }
 
+    /// Reads the whole file and interprets nothing.
+    pub fn load_into_page_cache(&mut self) -> Result<(), LogError> {
+        let mut offsets = (0..self.file_length).step_by(READ_SIZE);
+        offsets.try_for_each(|offset| self.load_range(offset, BLOCK_SIZE, READ_SIZE).map(drop))
+    }
+
     pub(crate) fn scan_remainder(&mut self, start_offset: u32) -> Result<Remainder, LogError> {
         let mut remainder = Remainder { has_later_batch: false, written_end: start_offset };
         let mut offset = start_offset;

@@ -1,0 +1,67 @@
+//! Fills the page cache after a start, if requests keep missing it. Sequential reads do so tens of
+//! times faster than the misses would; see `journal/restart.md`.
+
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use tokio::{sync::Notify, time::sleep};
+use xalog_log::{LogError, SegmentId};
+
+use crate::engine::Node;
+
+/// A node with fewer cold reads than this, such as an idle one, reads nothing ahead.
+const MIN_COLD_READ_COUNT: u64 = 1000;
+/// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
+const START_DELAY: Duration = Duration::from_millis(500);
+/// Bounds the reads that are wasted on a store that does not fit in memory.
+const MAX_WARM_UP_BYTES: u64 = 4 << 30;
+
+#[derive(Default)]
+pub struct WarmUp {
+    cold_read_count: AtomicU64,
+    start_signal: Notify,
+}
+
+impl WarmUp {
+    pub fn add_cold_read(&self) {
+        if self.cold_read_count.fetch_add(1, Ordering::Relaxed) == MIN_COLD_READ_COUNT {
+            self.start_signal.notify_one();
+        }
+    }
+}
+
+impl Node {
+    pub fn start_warm_up(self: &Arc<Self>) {
+        self.spawn_worker("warm-up", |node| Box::pin(node.run_warm_up()));
+    }
+
+    /// Runs once in a process. Keys that are updated often are in the newest head segments.
+    async fn run_warm_up(&self) {
+        let manifest = self.log.get_manifest();
+        sleep(START_DELAY).await;
+        self.warm_up.start_signal.notified().await;
+        let mut segments: Vec<_> = manifest.segments.iter().collect();
+        segments.sort_by_key(|(segment, _)| Reverse((segment.is_head(), segment.get_number())));
+        let mut total_bytes = 0;
+        for (segment, length) in segments {
+            total_bytes += u64::from(*length);
+            if total_bytes > MAX_WARM_UP_BYTES || self.is_stopped() {
+                return;
+            }
+            // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
+            if let Err(error) = self.load_segment(*segment) {
+                tracing::debug!(%error, "the warm-up skips a segment");
+            }
+        }
+    }
+
+    fn load_segment(&self, segment: SegmentId) -> Result<(), LogError> {
+        self.log.open_reader(segment)?.load_into_page_cache()
+    }
+}

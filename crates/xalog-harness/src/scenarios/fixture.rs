@@ -36,6 +36,7 @@ pub const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 pub const SATURATION: Pace = Pace::Concurrency(2048);
 /// The duration of a load that its observer ends.
 pub const UNLIMITED: Duration = Duration::MAX;
+const PACED_COORDINATOR_COUNT: usize = 3;
 const DATA_DIRECTORY: &str = "volume/node";
 /// Covers a rebuild of the index.
 const READY_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -88,7 +89,7 @@ pub struct Fixture {
 impl Fixture {
     pub async fn start(context: &ScenarioContext, workload: Workload, uses_volume: bool) -> Result<Self> {
         workload.validate()?;
-        let (volume, directory) = create_storage(context, &workload, uses_volume)?;
+        let (directory, volume) = create_storage(context, &workload, uses_volume)?;
         let mut cluster = LocalCluster::start(&ClusterOptions {
             data_directories: vec![directory.path().join(DATA_DIRECTORY)],
             log_directory: directory.path().to_owned(),
@@ -117,7 +118,7 @@ impl Fixture {
     /// Moves the store to the directory of `context`, and starts it with that context's arguments.
     pub async fn move_store(&mut self, context: &ScenarioContext, uses_volume: bool) -> Result<()> {
         self.stop_after_checkpoint().await?;
-        let (volume, directory) = create_storage(context, &self.workload, uses_volume)?;
+        let (directory, volume) = create_storage(context, &self.workload, uses_volume)?;
         let (node, data_directory) = (&mut self.cluster.nodes[0], directory.path().join(DATA_DIRECTORY));
         run_command(Command::new("cp").arg("-a").arg(&node.data_directory).arg(&data_directory))?;
         rustix::fs::syncfs(fs::File::open(&data_directory)?)?;
@@ -153,6 +154,9 @@ impl Fixture {
         observe_load: impl AsyncFnOnce(&mut Self, &LoadControl) -> Result<T>,
     ) -> Result<(LoadStatistics, T)> {
         self.workload.validate()?;
+        // The default count barely sustains the rate, so the generator would be the bottleneck after any pause.
+        let coordinator_count = matches!(options.pace, Pace::Rate(_)).then_some(PACED_COORDINATOR_COUNT);
+        let options = &LoadOptions { coordinator_count, ..options.clone() };
         let directory: PathBuf = self.directory.path().join("coordinators");
         let mut generator =
             LoadGenerator::open(&self.workload, &self.cluster.get_endpoints(), directory, options).await?;
@@ -231,20 +235,19 @@ impl Fixture {
     }
 }
 
+/// Bindings drop in reverse order, so the volume is unmounted before its directory is deleted.
 fn create_storage(
     context: &ScenarioContext,
     workload: &Workload,
     uses_volume: bool,
-) -> Result<(Option<PowerLossVolume>, TempDir)> {
+) -> Result<(TempDir, Option<PowerLossVolume>)> {
     let directory = TempDir::new_in(&context.cluster_options.log_directory)?;
     let volume_directory = directory.path().join("volume");
     fs::create_dir(&volume_directory)?;
     // The image is sparse, so its size only has to be ample.
     let volume_bytes = workload.keys_per_node * get_row_bytes(workload) * 2 + (32 << 30);
-    Ok((
-        uses_volume.then(|| PowerLossVolume::create(&volume_directory, volume_bytes)).transpose()?,
-        directory,
-    ))
+    let volume = uses_volume.then(|| PowerLossVolume::create(&volume_directory, volume_bytes)).transpose()?;
+    Ok((directory, volume))
 }
 
 async fn connect_session(cluster: &mut LocalCluster) -> Result<NodeSession> {

@@ -22,7 +22,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// Latency is normal once this many consecutive intervals have at most twice the p99 before the crash.
 const NORMAL_INTERVAL_COUNT: usize = 5;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
-/// Normal latency is measured in this time, before the node's status is polled.
+/// Normal latency is measured in this time, after a warm-up and before the node's status is polled.
 const BASELINE_TIME: Duration = Duration::from_secs(3);
 /// The node is crashed when the log that it would replay reaches this share of the cycle's peak.
 const PEAK_SHARE: f64 = 0.97;
@@ -105,9 +105,10 @@ pub(super) async fn crash_repeatedly(
     observation_time: Duration,
 ) -> Result<(Duration, Figures)> {
     let options = LoadOptions { interval: INTERVAL, ..LoadOptions::new(pace, UNLIMITED) };
+    let warm_up = observation_time / 2;
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
         let mut restarts = Vec::new();
-        control.sleep_until(BASELINE_TIME).await;
+        control.sleep_until(warm_up + BASELINE_TIME).await;
         for _ in 0..crash_count {
             wait_for_longest_tail(fixture, control).await?;
             restarts.push(crash_and_restart(fixture, control).await?);
@@ -119,7 +120,12 @@ pub(super) async fn crash_repeatedly(
 
     let mut before_crash = IntervalStatistics::default();
     let interval_count = get_interval_index(BASELINE_TIME);
-    statistics.intervals.iter().take(interval_count).for_each(|interval| before_crash += interval.clone());
+    statistics
+        .intervals
+        .iter()
+        .skip(get_interval_index(warm_up))
+        .take(interval_count)
+        .for_each(|interval| before_crash += interval.clone());
     let normal_p99 = before_crash.latency.summarize_latency().p99;
     let list_values =
         |get_value: &dyn Fn(&Restart) -> Option<f64>| restarts.iter().map(get_value).collect::<Vec<_>>();

@@ -24,6 +24,8 @@ pub(crate) struct RowCache {
     slots: Vec<Slot>,
     /// Since the last resize.
     fill_count: usize,
+    /// It varies between shards, which would otherwise all allocate, and stall their keys, at once.
+    growth_fill_count: usize,
 }
 
 fn get_tag(hash: u64) -> u8 {
@@ -77,11 +79,12 @@ impl RowCache {
         slot.key[..key.len()].copy_from_slice(key);
 
         let max_set_count = max_bytes / SET_BYTES;
-        if self.fill_count * 4 >= self.slots.len() && self.tags.len() < max_set_count {
+        if self.fill_count >= self.growth_fill_count && self.tags.len() < max_set_count {
             // The contents are discarded, because rehashing them would hold the shard's lock for longer.
             let set_count = (self.tags.len() * 4).clamp(1, max_set_count);
             let (tags, slots) = (vec![[EMPTY_TAG; WAY_COUNT]; set_count], vec![slot; set_count * WAY_COUNT]);
-            *self = Self { tags, slots, fill_count: 0 };
+            let growth_fill_count = slots.len() / 4 + (hash >> 16) as usize % slots.len();
+            *self = Self { tags, slots, fill_count: 0, growth_fill_count };
         }
         if self.tags.is_empty() || self.find_slot(key, hash).is_some() {
             return;

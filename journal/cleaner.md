@@ -19,7 +19,7 @@ Its cost is that a cold segment that is entirely live holds the horizon back. So
 segments are rewritten. A tombstone is about a tenth of a 400-byte row, so by estimate that adds at most two to the write amplification of
 insert-then-delete traffic.
 
-Two first attempts were wrong:
+Two first ideas were wrong:
 
 - *Date a delete inside a prepare record with the prepare's sequence number.* It orders correctly, but the old value dies at the commit. A
   pass between the two copies that value into a segment whose horizon is above the tombstone. Hence the tombstone is dated at the pass.

@@ -17,8 +17,7 @@ more than 3%, and most of the top ones wait for memory, as cache lines move betw
 | Locks and prepared branches in hash tables that sort only while ranges are read; consecutive XIDs in one shard; padded counters | `1a8f7fd` | The B-tree search, about 2% of samples, left the profile |
 | The cleaner skips the lookup of values that commits are known to have replaced | `a91b194` | Its row-cache search, 2.3% of samples, left the profile |
 | A read checks the manifest only after a removal | `79c3e41` | Not visible |
-| These three, with the index's row cache | | 53.1 to 46.6 µs a branch, and 127,189 to 147,082 branches/s. They were not measured one by one |
-| A 4 GiB index cache | Not kept | 48.0 against 49.0 µs |
+| These three, with the index's row cache | | 53.1 to 46.6 µs a branch, and 127,189 to 147,082 branches/s. They were not measured one by one, and the first run had 2,048 clients for 20 s, the second 1,536 for 8 s |
 
 What remains at saturation, of 44.6 µs:
 
@@ -47,8 +46,9 @@ in the flush and not in the write, and the threads are busy enough that the back
 
 So it is none of those. The syncs of checkpoints, index tables and zero fills remain, and so does the host.
 
-Pacing the cleaner at 1.5 times the write rate (`32cda4c`) did not lower p99, and three of four runs had a backlog in their first
-second. It now starts at 3 times and stops pacing early (`ae9cfdb`). It is kept for disks slower than this one, where it is untested.
+Pacing the cleaner at 1.5 times the write rate (`32cda4c`) did not lower p99, and two of three runs began with a backlog.
+It now starts at 3 times and stops pacing early (`ae9cfdb`); one of three runs still did, and the cause is not established.
+It is kept for disks slower than this one, where it is untested.
 
 ## The fleet
 

@@ -26,8 +26,7 @@ With several batches in flight, each header needs a synced position in bytes. A 
 the next batch's position does not prove that the marker was synced, and cutting there loses an acknowledged batch. With one in flight, any
 later valid header is proof. That costs a scan of the rest of one segment at restart.
 
-A checkpoint first pointed at the open batch. A marker before that batch could still be lost in a crash, which would leave a hole. It now
-points at the batch of its last record, which is durable.
+The first idea was for a checkpoint to point at the open batch. A marker before that batch could still be lost in a crash, which would leave a hole. It points at the batch of its last record, which is durable.
 
 ## Two checksums
 

@@ -72,7 +72,8 @@ the fleet went from 15,456 to 29,926 bookings/s of 30,000 offered, and generator
 
 ## Tried without gain
 
-- A lower priority (nice 10) for the cleaner, compaction and checkpoints: 125,888 against about 135,000 branches/s.
+- A lower priority (nice 10) for the cleaner, compaction and checkpoints: 125,888 branches/s. The next run, at normal priority
+  but with a 4 GiB cache, gave 134,851.
 - Separate cores for the generator and the 40 nodes: p50 20.5 against 19.3 ms.
 - Eight coordinators instead of four for the fleet: p50 21.0 against 18.9 ms, with more CPU on both sides.
 - Four request threads instead of eight for 100,000 branches/s: they saturate, p99 643 ms.

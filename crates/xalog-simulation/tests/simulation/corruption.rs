@@ -76,7 +76,7 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
 #[test]
 fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
     let mut effects = BTreeSet::new();
-    for seed in 0..get_seed_count(12) {
+    for seed in 0..get_seed_count(24) {
         let (world, mut random) = (create_used_world(seed), SmallRng::seed_from_u64(seed));
         for path in world.disk.list_files(DATA_DIRECTORY) {
             let contents = world.disk.read_file(&path);

@@ -200,10 +200,12 @@ impl Node {
         let wait = async {
             loop {
                 let throttle_ended = self.admission.throttle_ended.notified();
+                // Read before the pending bytes, so that a record after it is known to exist.
+                let durable_sequence = self.log.get_durable_sequence();
                 if self.admission.is_throttled.load(Ordering::Relaxed) && !self.is_stopped() {
                     throttle_ended.await;
                 } else if self.log.get_pending_bytes() <= MAX_UNSYNCED_BYTES
-                    || self.log.wait_until_durable(self.log.get_durable_sequence() + 1).await.is_err()
+                    || self.log.wait_until_durable(durable_sequence + 1).await.is_err()
                 {
                     return;
                 }

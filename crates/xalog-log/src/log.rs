@@ -292,7 +292,8 @@ impl Log {
         self.0.state.lock().statistics.clone()
     }
 
-    /// Syncs what is appended, stops the threads and unlocks the directory.
+    /// Stops the threads and unlocks the directory. What is appended is synced first, unless it
+    /// would have to wait for a new segment.
     pub async fn close(&self) {
         self.0.begin_closing();
         self.0.running_tasks.closed().await;

@@ -272,7 +272,7 @@ impl<'a> Runner<'a> {
             workspace.keys.entry(key.clone()).or_default().mode = mode;
             self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
         };
-        self.wait_for_lock(&key, acquisition).await?;
+        self.wait_for_lock(&key, mode, acquisition).await?;
         Ok(key)
     }
 
@@ -302,7 +302,7 @@ impl<'a> Runner<'a> {
                     }
                 }
             };
-            self.wait_for_lock(&key, acquisition).await?;
+            self.wait_for_lock(&key, LockMode::Shared, acquisition).await?;
         }
     }
 
@@ -310,7 +310,12 @@ impl<'a> Runner<'a> {
         !self.lock_timeout.is_zero() && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
     }
 
-    async fn wait_for_lock(&mut self, key: &Key, acquisition: Acquisition) -> Result<(), Refusal> {
+    async fn wait_for_lock(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+        acquisition: Acquisition,
+    ) -> Result<(), Refusal> {
         let fence = match acquisition {
             Acquisition::Granted(fence) => Some(fence),
             Acquisition::Refused => None,
@@ -322,15 +327,15 @@ impl<'a> Runner<'a> {
         };
         let Some(fence) = fence else {
             drop(self.lock_workspace()?);
-            return Err(self.refuse_lock_conflict(key));
+            return Err(self.refuse_lock_conflict(key, mode));
         };
         self.durable_at = self.durable_at.max(fence);
         Ok(())
     }
 
-    fn refuse_lock_conflict(&self, key: &Key) -> Refusal {
+    fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
         self.node.counters.add_lock_conflict();
-        let blocker = self.node.locks.find_blocker(key, self.owner);
+        let blocker = self.node.locks.find_blocker(key, self.owner, mode);
         let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
         let message = format!(
             "key {} is locked by {holder}; lock_timeout_ms is {}",

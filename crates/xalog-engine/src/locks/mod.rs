@@ -241,9 +241,17 @@ impl LockTable {
         }
     }
 
-    /// Returns a branch other than `owner` that holds a lock on `key`.
-    pub fn find_blocker(&self, key: &[u8], owner: &BranchId) -> Option<BranchId> {
+    /// Returns a branch other than `owner` whose lock on `key` blocks a request for `mode`, directly
+    /// or through a queued writer. The one that did so may have finished since the request failed.
+    pub fn find_blocker(&self, key: &[u8], owner: &BranchId, mode: LockMode) -> Option<BranchId> {
         let shard = self.lock_shard(key);
+        let has_writer = |lock: &KeyLock| {
+            (lock.mode == LockMode::Exclusive && !lock.holders.is_empty())
+                || lock.waiters.iter().any(|waiter| waiter.mode == LockMode::Exclusive)
+        };
+        if mode == LockMode::Shared && !shard.keys.get(key).is_some_and(has_writer) {
+            return None;
+        }
         let is_blocker = |other: &BranchId| other != owner && other.is_branch();
         let holder = shard
             .keys
@@ -261,5 +269,29 @@ impl LockTable {
             }
         }
         waiters
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reader_is_named_as_a_blocker_only_where_a_writer_is_involved() {
+        let (locks, key) = (LockTable::default(), Key::from(&b"slot"[..]));
+        let [writer, reader, refused] = [b"w", b"r", b"x"].map(|name| BranchId::from_parts(1, name, &[]));
+        let is_blocker =
+            |expected: Option<&BranchId>, mode| locks.find_blocker(&key, &refused, mode).as_ref() == expected;
+        locks.acquire_key(&key, &writer, LockMode::Exclusive, false);
+        locks.acquire_key(&key, &reader, LockMode::Shared, true);
+        assert!(is_blocker(Some(&writer), LockMode::Shared));
+
+        // The writer finishes between a request's timeout and the search for its blocker.
+        locks.release_key(&key, &writer, 0);
+        assert!(is_blocker(None, LockMode::Shared));
+        assert!(is_blocker(Some(&reader), LockMode::Exclusive));
+
+        locks.acquire_key(&key, &writer, LockMode::Exclusive, true);
+        assert!(is_blocker(Some(&reader), LockMode::Shared));
     }
 }

@@ -21,7 +21,10 @@ fn parse_report(output: Output) -> Value {
 }
 
 fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) {
-    let directory = tempfile::tempdir().unwrap();
+    // A failure may be rare, so its history is kept.
+    let mut directory = tempfile::tempdir().unwrap();
+    directory.disable_cleanup(true);
+    println!("the history is under {:?}", directory.path());
     let arguments = format!("chaos --seed 1 --nodes 3 --rate 400 --directory run --json {fault_arguments}");
     let report = parse_report(run_xalog(&arguments, &directory));
     assert_eq!(report["fault_counts"].as_object().unwrap().len(), expected_kind_count);
@@ -43,6 +46,7 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) {
     let history = fs::read(directory.path().join("run/history")).unwrap();
     fs::write(directory.path().join("truncated"), &history[..history.len() / 2]).unwrap();
     assert!(!run_xalog("chaos --check truncated", &directory).status.success());
+    directory.disable_cleanup(false);
 }
 
 #[test]

@@ -32,6 +32,10 @@ as `ConflictingLocks`, and never as a cycle, which needs a second transaction to
 
 - **A committed transaction reported as rolled back**, 10 times in the first 13 s run. A copy of a
   one-phase commit won the race, and the coordinator took the original's `DUPLICATE_XID` for a failure.
+- **An innocent reader named as the blocker**, in 3 of 47 short runs of a debug build on an overloaded
+  machine, and in none of 584,000 conflicts of the long runs. The engine looks for the blocker after the
+  timeout, and the writer had just finished. The test had deleted its history, so finding it again took
+  six threads on shared cores and one contended node (2 of 9 runs). The test now keeps a failed history.
 - **A retry storm**, from `xalog storm`. While a node was down, each retry of a booking that touched it
   still prepared and rolled back a branch on every healthy participant. Such a transaction now fails
   before it sends anything. The gain was not measured by itself.

@@ -42,7 +42,7 @@ RAMCloud relocates a prepared operation as it does any live record, which makes 
 **We took:**
 
 - Relocation of prepare records, from RAMCloud. A copy keeps its sequence number, and a decision stays in the log for as long as any copy of its prepare may.
-- Cost and benefit for choosing victims, also from RAMCloud. Our score uses the square root of the age and counts the read of the victim as a cost.
+- The emptiest segment as the victim, from JE. We began with RAMCloud's weighting by age, and it wrote more under both uniform and skewed updates; see `cleaner.md`.
 - Survivors in segments apart from fresh writes, from RAMCloud and raft-engine.
 - Titan's conditional swap, so that a relocation never overwrites a newer value.
 - JE's rule that only a later checkpoint removes a victim.

@@ -15,3 +15,5 @@ busy during the third run.
 | `fleet.toml`, 30,000/s offered | 14,225, 14,200, 7,758 | 9,568, 9,503, 11,600 | 1,144, 1,091, 1,506 |
 
 The fleet collapses: more than 70,000 bookings of each run failed or never started. [hot-path.md](hot-path.md) explains why.
+
+Stores that this commit wrote do not open in later ones: a field of the sealed segments' summary was removed before format version 1 was released.

@@ -2,7 +2,6 @@
 //! times faster than the misses would; see `journal/restart.md`.
 
 use std::{
-    cmp::Reverse,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -19,8 +18,8 @@ use crate::engine::Node;
 const MIN_COLD_READ_COUNT: u64 = 1000;
 /// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
 const START_DELAY: Duration = Duration::from_millis(500);
-/// Bounds the reads that are wasted on a store that does not fit in memory.
-const MAX_WARM_UP_BYTES: u64 = 4 << 30;
+/// A larger log takes too long to read, and requests would wait behind those reads all the while.
+const MAX_LOG_BYTES: u64 = 4 << 30;
 
 #[derive(Default)]
 pub struct WarmUp {
@@ -41,19 +40,15 @@ impl Node {
         self.spawn_worker("warm-up", |node| Box::pin(node.run_warm_up()));
     }
 
-    /// Runs once in a process. Keys that are updated often are in the newest head segments.
+    /// Runs once in a process.
     async fn run_warm_up(&self) {
         let manifest = self.log.get_manifest();
+        if manifest.sum_segment_lengths() > MAX_LOG_BYTES {
+            return;
+        }
         sleep(START_DELAY).await;
         self.warm_up.start_signal.notified().await;
-        let mut segments: Vec<_> = manifest.segments.iter().collect();
-        segments.sort_by_key(|(segment, _)| Reverse((segment.is_head(), segment.get_number())));
-        let mut total_bytes = 0;
-        for (segment, length) in segments {
-            total_bytes += u64::from(*length);
-            if total_bytes > MAX_WARM_UP_BYTES || self.is_stopped() {
-                return;
-            }
+        for segment in manifest.segments.keys().take_while(|_| !self.is_stopped()) {
             // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
             if let Err(error) = self.load_segment(*segment) {
                 tracing::debug!(%error, "the warm-up skips a segment");

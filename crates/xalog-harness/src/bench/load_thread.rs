@@ -206,9 +206,10 @@ impl LoadState {
                 return self.record_commit(statistics, &booking, intended_start);
             }
             Ok(Ok(Delivery::Complete)) => return statistics.rolled_back_count += u64::from(is_measured),
-            Ok(Ok(Delivery::Pending)) => {
-                (format!("a decision was not acknowledged in {DELIVERY_TIMEOUT:?}"), false)
-            }
+            Ok(Ok(Delivery::Pending)) => (
+                format!("a rollback met a node that was down, or a commit took over {DELIVERY_TIMEOUT:?}"),
+                false,
+            ),
             Ok(Err(wrong_answer)) => (format!("wrong answer: {wrong_answer:#}"), true),
             Err(error) => (error.to_string(), !error.is_retryable()),
         };

@@ -1,0 +1,32 @@
+# Keeping the bound on log space
+
+The bound is 1.5 times live data plus 512 MiB. With 100 MB live and 4 KiB values at saturation, that is 655 MiB, and the log reached 1,262.
+
+The throttle compared *dead data in cleanable segments* with 46% plus 256 MiB. It did not count two spares, three recyclable files, retired
+victims, or the segments that a restart would replay. At 300 MB/s each of those was 64 MiB. It was also evaluated only between passes.
+
+`xalog bench-storage stalled --live-size 100MB --written-size 4GB`, six runs each, on 8-core VMs with syncs of 0.2 to 0.4 ms. The first two
+rows alternated on one machine.
+
+| Rule | Peak log, MiB | Write amplification | Seconds |
+|---|---|---|---|
+| Dead data, between passes | 735 to 1,262 | 1.6 to 3.3 | 11 to 16 |
+| All files, every 10 ms, against 46% plus 416 MiB; segments sized by the write rate stop at 32 MiB | 585 to 672 | 1.6 to 1.9 | 6 to 9 |
+| **The same with 368 MiB**, on three machines | 553 to 619 | 1.5 to 1.6 | 5 to 18 |
+
+The two changes in the second row were not measured apart. 416 MiB left too little for outputs being written and files being unlinked.
+
+The expectation was that a tighter throttle would cost throughput. It gained, probably because removals no longer come in bursts larger than
+the three recyclable files, so fewer segments are zero-filled.
+
+The throttle applies only while a pass or a checkpoint is about to remove a file, so it always ends. A checkpoint that would remove retired
+victims starts at once in that state, not after its usual second.
+
+With 2 GB live the limit is 39% plus eleven segments. The peak went from 3,374 and 3,390 MiB to between 3,341 and 3,365, against a bound of 3,373.
+The margin is thin. A `--segment-size` far above the default can exceed the bound; the alternative was to throttle such a store permanently.
+
+## Write amplification
+
+It is 2.58 for uniform updates and 2.47 for Zipf 0.7, and the new rule did not change it (2.57 before). The 3.1 to 3.2 seen earlier was for
+stores of about 200 MB, which use little of the 512 MiB of slack. A store of many gigabytes gains little from the slack either, so expect
+about 3 there; that was not measured.

@@ -1,0 +1,64 @@
+# Restart under load
+
+The replay was fast from the start. What followed it was not. The hardware and current figures are in
+[docs/storage-benchmarks.md](../docs/storage-benchmarks.md). The load is open loop, at 22,500 branches/s.
+
+## Goodput fell to zero after a restart
+
+`many-files` restarted in 0.6 s and then committed almost nothing for 30 s. The guesses were work linear in the 41,000 segments, or
+throttling for the cleaner or compaction. All were wrong: the node showed `throttles_total` 0 and 21,684 active branches, and all 64
+blocking threads were in `pread`. Cold reads shared one FIFO queue, and a branch needs about five in sequence. At 2,000 reads a second
+each turn took 10 s, so every branch advanced a little and timed out.
+
+| Option | Result |
+|---|---|
+| Throttle all new branches while the queue is long | Not built: it delays cached requests behind cold ones. |
+| A priority queue by request age | Not built: it needs its own queue of jobs, and still sheds nothing. |
+| **A semaphore of 128 on a request's first cold read, with a 2 s timeout** | Chosen. Later reads and decisions bypass it. |
+
+Before: 0 to 129 branches/s, on a busy 32-core machine. After: 2,000 to 4,000, on an 8-core one. The machines differ, so this shows the
+collapse gone and not a ratio. With 6 and 14 GB on the loop device there are still 5 s windows of 0 to 200 branches/s, which the disk
+itself does not show. Syncs starved by reads in the loop device's queue are a guess, untested.
+
+## The cache filled too slowly
+
+With 400 MB, the node served 3,000 to 10,000 branches/s for the first 10 s after a power loss, and over 600,000 bookings failed in a run.
+It now reads the log sequentially once 1,000 reads have missed.
+
+| Five crashes on each of three machines | Restart, ms | Failed bookings in a run |
+|---|---|---|
+| No warm-up, one generator thread | 112 to 278 | 778,000 to 996,000 |
+| Warm-up at once, one generator thread | 142 to 559 | 160,000 to 465,000 |
+| Warm-up at once, three generator threads (six machines) | 53 to 603 | 0 in five runs, 180,000 in one |
+| **Warm-up after 0.5 s**, three generator threads | 131 to 339 | 0, 4,000 and 218,000 |
+
+The immediate warm-up delayed the first requests, hence the 0.5 s. The second row also exposed a fault of the benchmark: one generator
+thread is saturated at about 25,000 branches/s, so it never worked off a backlog. No warm-up with three threads was not run.
+
+Reading only the newest 4 GiB of a 6 GB log gained nothing (184 to 8,171 branches/s with it, 205 to 4,880 without, one run each), so a
+larger log is left alone.
+
+## Read-ahead in the replay
+
+Segments are opened without kernel read-ahead, so the device idled while the replay parsed. Sequential readers now hint 4 MiB ahead.
+
+| | Without | With |
+|---|---|---|
+| Evicted cache, none prepared, 37 to 39 MiB, three runs | 46, 81, 58 ms | 37, 44, 55 ms |
+| The same with 5,000 prepared | 80, 87, 72 ms | 64, 64, 73 ms |
+| Loop device, 15 crashes | 105 to 203 ms for 15 to 48 MiB | 112 to 278 ms for 23 to 41 MiB |
+
+That is about 15 ms on the disk itself, and nothing visible on the loop device. The second build also had smaller segments.
+
+## A stall that looked like the disk
+
+p99 without cleaning was 200 to 250 ms, and 14 ms with it. The spikes came at the same seconds of every run: all 32 shards of the row
+cache grew together, each faulting in megabytes under its lock. Three runs each, on one machine at 22,500 branches/s:
+
+| p99, ms | Huge pages | No huge pages |
+|---|---|---|
+| Shards grow together | 208, 212, 247 | 66, 61, 51 |
+| **Growth is staggered** | 48, 57, 60 | 35, 57, 67 |
+
+Huge pages stay on. Without them the peak resident set is 490 instead of 607 MiB, but a saturated branch takes 48 to 54 µs instead
+of 42 to 49, and CPU is what limits throughput.

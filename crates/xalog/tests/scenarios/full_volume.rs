@@ -267,10 +267,11 @@ async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
     assert_eq!(list_in_doubt(&client).await, setup.in_doubt_names);
     let decided_count = Cell::new(0);
     let free_space_after_stall = async {
-        wait_until("the spare segments are used up", async || {
+        // Now and then the cleaner frees segments in time, and every decision is made without a stall.
+        wait_until("the spare segments are used up, or every branch is decided", async || {
             let previous_count = decided_count.get();
             tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-            (1000..IN_DOUBT_COUNT).contains(&previous_count) && decided_count.get() == previous_count
+            (1000..=IN_DOUBT_COUNT).contains(&previous_count) && decided_count.get() == previous_count
         })
         .await;
         fs::remove_file(setup.get_filler_path()).unwrap();

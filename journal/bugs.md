@@ -13,11 +13,17 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | A visibly old node disk was trusted although one mirror was empty and the other lagged. | The Spin model |
 | If a mirror was emptied between a starting node's two fences, the old node could refill it, and both acknowledged. | The Spin model |
 
+## A wrong detail
+
+`LOCK_CONFLICT` could name an innocent reader in `blocking_xid`, because the blocker was looked up after the timeout, without regard to lock modes.
+`xalog chaos` found it in 3 of 47 short runs on an overloaded machine.
+
 ## A full volume
 
 | Bug | Found by |
 |---|---|
 | Spare segments, cleaner output and compaction used up the released reserve, so no checkpoint could run and nothing could be freed. | The simulation, 11 of 600 seeds |
+| The first fix for that could block the cleaner itself. Passes now alternate with checkpoints. | A longer run, 1 of 1,700 seeds |
 | A head segment that a large record had extended kept its old length in the manifest, so the cleaner saw no dead data in it. | A real 1 GiB volume |
 | A 64 MiB prepare that arrived as the volume filled did not fit in the reserve, and blocked the writer and every later decision. | Reasoning, then a test |
 
@@ -46,6 +52,7 @@ about 20 runs. Either the test's filler took the released reserve, or it was a b
 | While a node was down, each retry still prepared and rolled back a branch on every healthy participant. | `xalog storm` |
 | An overload became a storm of `ReleaseOutcomes` calls. | A profile of the fleet |
 | The cleaner's throttle ignored spare and retired segments, so the log reached 701 MiB against a bound of 655. | `bench-storage stalled` |
+| All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. Neither this fix nor the previous one has a test. | `bench-storage cleaning` |
 | A throttled branch could wait for a record that never came. It has no test: the window is between two atomic loads. | Review |
 | `xalog resolve` left a killed coordinator's active branches locked until their timeout. | A test that kills at each step |
 | A retried startup took a new mirror for a member that had lost its records; a failed engine never exited while it waited for a mirror; an idle node did not notice a lost mirror; a late `Fence` revoked an admission; a damaged heuristic reason was not repaired. | The mirrored simulation |
@@ -64,3 +71,4 @@ about 20 runs. Either the test's filler took the released reserve, or it was a b
 - The holders of a shared lock are a list, so restoring 200,000 prepared branches that share one key is quadratic.
 - The cleaner's buffers for a 64 MiB record, an estimated 200 MiB for each thread, count against no limit.
 - A mirror's listener has no limit on connections.
+- `xalog bench` and `xalog storm` report "a decision was not acknowledged in 30s" also when the decision returned as pending at once.

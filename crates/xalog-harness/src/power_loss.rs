@@ -21,8 +21,8 @@ const EXT4_IOC_SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
 const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
 const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A power loss is [`cut_power`](Self::cut_power), then killing every process that has a file open
-/// on the volume, then [`remount`](Self::remount). Sectors are neither torn nor reordered. A small
+/// A power loss is killing every process that has a file open on the volume, then
+/// [`cut_power`](Self::cut_power), then [`remount`](Self::remount). Sectors are neither torn nor reordered. A small
 /// volume also serves for disk-full tests. Dropping it unmounts it and deletes its image.
 pub struct PowerLossVolume {
     directory: PathBuf,

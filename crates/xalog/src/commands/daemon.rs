@@ -90,7 +90,7 @@ impl DaemonArguments {
     /// `serve` gets a function that prints its address, and a future that a signal completes.
     pub fn run(
         &self,
-        mut runtime: Builder,
+
         serve: impl AsyncFnOnce(fn(SocketAddr), LocalBoxFuture<'static, ()>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.start_logging();
@@ -99,7 +99,10 @@ impl DaemonArguments {
         if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        let runtime = runtime.max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).enable_all().build()?;
+        let runtime = Builder::new_current_thread()
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
         let result = runtime.block_on(async {
             let (mut terminate, mut interrupt) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -50,7 +50,7 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
-    daemon.run(tokio::runtime::Builder::new_current_thread(), async |announce, shutdown| {
+    daemon.run(async |announce, shutdown| {
         let (metrics_address, tls) = (daemon.metrics_listen, daemon.read_server_tls(listen)?);
         let options = MirrorOptions { data_directory, listen_address: listen, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)

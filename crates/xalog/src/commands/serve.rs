@@ -91,8 +91,6 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_server_options(&arguments);
-    let builder = tokio::runtime::Builder::new_current_thread();
-    arguments
-        .daemon
-        .run(builder, async |announce, shutdown| Ok(run_server(options?, announce, shutdown).await?))
+
+    arguments.daemon.run(async |announce, shutdown| Ok(run_server(options?, announce, shutdown).await?))
 }

@@ -1,6 +1,6 @@
 //! A hash map that also keeps its keys in order, but only while ranges of it are being read.
 //!
-//! Every request changes the lock table and the prepared set, from any core. A change to a B-tree
+//! Every request changes the prepared set, from any core. A change to a B-tree
 //! moves several times as many cache lines between cores as a change to a hash table does.
 
 use std::{

@@ -3,7 +3,8 @@
 //! `docs/architecture.md` explains how the parts fit together.
 //!
 //! Mutexes are taken in this order: the segment table, branch shards (ascending), a branch's
-//! workspace, lock shards (ascending), range locks. None is held across a wait for the disk.
+//! workspace, the lock table's sweep, one of its buckets, its range state.
+//! None is held across a wait for the disk.
 
 mod admission;
 mod branch_id;

@@ -282,7 +282,10 @@ impl<'a> Runner<'a> {
         loop {
             let (key, acquisition) = {
                 let mut workspace = self.lock_workspace()?;
-                let result = locks.try_acquire_range(&range, self.owner);
+                let has_key_lock = |key: &Key| {
+                    workspace.keys.contains_key(key) || workspace.range_wait_key.as_ref() == Some(key)
+                };
+                let result = locks.try_acquire_range(&range, self.owner, has_key_lock);
                 // The key that was waited for is held only across that one attempt.
                 if let Some(key) = workspace.range_wait_key.take() {
                     locks.release_key(&key, self.owner, 0);

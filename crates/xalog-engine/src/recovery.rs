@@ -300,15 +300,14 @@ fn restore_locks(state: &State) -> Result<(LockTable, Admission), StoreError> {
     let (locks, admission) = (LockTable::default(), Admission::default());
     for shard in state.branches.lock_each_shard() {
         for PreparedBranch { vote, .. } in shard.prepared.values() {
+            // Ranges come first, while the branch has no key lock.
+            let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
+            let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
             let has_keys = vote.keys.iter().all(|locked| {
                 let mode =
                     if let Access::Shared = locked.access { LockMode::Shared } else { LockMode::Exclusive };
                 matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
             });
-            let has_ranges = vote
-                .ranges
-                .iter()
-                .all(|range| range.start < range.end && locks.try_acquire_range(range, &vote.id).is_ok());
             if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
                 return Err(StoreError::IndexDamaged(format!(
                     "the locks of branch {} conflict with another branch's",

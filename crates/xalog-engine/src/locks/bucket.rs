@@ -1,0 +1,128 @@
+//! The key locks that hash to one cache line.
+//!
+//! Any core locks any key, so each line that two keys share costs a transfer between cores. Here the
+//! mutex, the search and the fences take one line. A lock itself is in memory that its first
+//! requester allocated, which other cores read only when they ask for the same key.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use xalog_index::Key;
+
+use super::{Fence, LockMode, key_lock::KeyLock};
+
+const SLOT_COUNT: usize = 3;
+
+/// Each use of the hash has its own bits; the overflow table takes the lowest and the highest.
+#[derive(Clone, Copy)]
+pub struct KeyHash(u64);
+
+impl KeyHash {
+    /// The seed is fixed, so that the simulation is deterministic.
+    pub fn from_key(key: &[u8]) -> Self {
+        Self(FixedState::default().hash_one(key))
+    }
+
+    /// `bucket_count` is a power of two.
+    pub fn get_bucket_index(self, bucket_count: usize) -> usize {
+        (self.0 >> 24) as usize & (bucket_count - 1)
+    }
+
+    fn get_tag(self) -> u16 {
+        (self.0 >> 40) as u16
+    }
+}
+
+/// The newest decisions that released a lock, for each mode of a request that it would have blocked.
+#[derive(Clone, Copy, Default)]
+pub struct Fences {
+    shared_request_fence: Fence,
+    exclusive_request_fence: Fence,
+}
+
+impl Fences {
+    pub fn get_fence(&self, requested_mode: LockMode) -> Fence {
+        match requested_mode {
+            LockMode::Shared => self.shared_request_fence,
+            LockMode::Exclusive => self.exclusive_request_fence,
+        }
+    }
+
+    pub fn raise_fence(&mut self, released_mode: LockMode, fence: Fence) {
+        self.exclusive_request_fence = self.exclusive_request_fence.max(fence);
+        if released_mode == LockMode::Exclusive {
+            self.shared_request_fence = self.shared_request_fence.max(fence);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct LockSlots {
+    tags: [u16; SLOT_COUNT],
+    slots: [Option<Box<KeyLock>>; SLOT_COUNT],
+    overflow: Option<Box<HashTable<KeyLock>>>,
+}
+
+#[derive(Default)]
+pub struct Bucket {
+    pub locks: LockSlots,
+    pub fences: Fences,
+}
+
+fn rehash_lock(lock: &KeyLock) -> u64 {
+    KeyHash::from_key(&lock.key).0
+}
+
+impl LockSlots {
+    fn find_slot(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+        (0..SLOT_COUNT).find(|&index| {
+            self.tags[index] == hash.get_tag()
+                && self.slots[index].as_ref().is_some_and(|lock| *lock.key == *key)
+        })
+    }
+
+    pub fn find_lock(&mut self, hash: KeyHash, key: &[u8]) -> Option<&mut KeyLock> {
+        match self.find_slot(hash, key) {
+            Some(index) => self.slots[index].as_deref_mut(),
+            None => self.overflow.as_mut()?.find_mut(hash.0, |lock| *lock.key == *key),
+        }
+    }
+
+    pub fn find_or_insert_lock(&mut self, hash: KeyHash, key: &Key) -> &mut KeyLock {
+        let has_key = |lock: &KeyLock| lock.key == *key;
+        let create_lock = || KeyLock::new(key.clone());
+        let slot_index = self.find_slot(hash, key).or_else(|| {
+            let is_in_overflow =
+                self.overflow.as_ref().is_some_and(|table| table.find(hash.0, has_key).is_some());
+            self.slots.iter().position(Option::is_none).filter(|_| !is_in_overflow)
+        });
+        let Some(index) = slot_index else {
+            let entry = self.overflow.get_or_insert_default().entry(hash.0, has_key, rehash_lock);
+            return entry.or_insert_with(create_lock).into_mut();
+        };
+        self.tags[index] = hash.get_tag();
+        self.slots[index].get_or_insert_with(|| Box::new(create_lock()))
+    }
+
+    pub fn remove_lock(&mut self, hash: KeyHash, key: &[u8]) {
+        if let Some(index) = self.find_slot(hash, key) {
+            self.slots[index] = None;
+        } else if let Some(table) = &mut self.overflow
+            && let Ok(entry) = table.find_entry(hash.0, |lock| *lock.key == *key)
+        {
+            entry.remove();
+            // One large branch must leave no memory behind.
+            if table.is_empty() {
+                self.overflow = None;
+            } else if table.capacity() > 8 * table.len() {
+                table.shrink_to(2 * table.len(), rehash_lock);
+            }
+        }
+    }
+
+    pub fn list_locks(&self) -> impl Iterator<Item = &KeyLock> {
+        let overflow = self.overflow.iter().flat_map(|table| table.iter());
+        self.slots.iter().filter_map(Option::as_deref).chain(overflow)
+    }
+}

@@ -13,32 +13,37 @@ RocksDB (no file-system hook from Rust, a long C++ build) and redb (a B-tree: ab
 Both ran the same traffic, alternately, three times each. `3ac2e97` is the last commit with both sides, and `699ef62` removed lsm-tree.
 
 ```sh
-cargo run --release -p xalog-index --example benchmark -- --implementation lsm-tree --branch-count 2000000
-# "Random" below: --random-keys --key-count 5000000 --hot-key-count 250000 --branch-count 1000000
+cargo build --release -p xalog-index --example benchmark
+target/release/examples/benchmark --implementation lsm-tree --branch-count 1000000
+# "Random" below: also --random-keys --key-count 5000000 --hot-key-count 250000
 ```
 
-lsm-tree used leveled compaction, a compaction filter for outcomes, and partitioned, unpinned filters and indexes. **The machine was overloaded** (load average 49 to 96 on 32 cores, syncs of 0.6 to 1.2 ms), so both columns are slower than on an idle one, means and tails are meaningless, and only large ratios count. An attempt on an idle machine produced no lsm-tree figures: three configurations together exceeded the 170 s limit, and their buffered output was lost. Ours took 38 s there; `docs/index.md` has those figures.
+lsm-tree used leveled compaction, a compaction filter for outcomes, and partitioned, unpinned filters and indexes. The machine was an otherwise idle 8-core AMD EPYC VM, where a concurrent overwrite and sync took 0.23 to 0.37 ms.
 
 | Median (range) | lsm-tree | Ours | lsm-tree, random | Ours, random |
 |---|---|---|---|---|
-| Thousand branches/s, of 300 offered | 38 (34–39) | 153 (152–194) | 37 (36–39) | 147 (130–215) |
-| Hot lookup p50, µs | 16.5 (16.3–17.3) | 0.57 (0.56–0.58) | 12.7 (12.5–12.9) | 0.42 (0.41–0.42) |
-| Absent row p50, µs | 4.1 (4.0–4.5) | 0.74 (0.72–0.77) | 13.0 (13.0–13.6) | 2.4 (2.0–2.5) |
-| Absent XID p50, µs | 2.7 (2.6–2.9) | 0.46 (0.43–0.46) | 10.2 (10.1–10.7) | 0.63 (0.59–0.72) |
-| Insert p50, µs | 1.25 (1.24–1.40) | 0.37 (0.36–0.38) | 1.38 (1.38–1.49) | 0.39 (0.39–0.41) |
-| Flush and compaction CPU per insert, µs | 2.7 (2.6–2.8) | 0.73 (0.69–1.00) | 5.0 | 0.78 (0.69–0.80) |
-| Bytes written per insert | 88 (87–93) | 55 (42–86) | 235 (235–236) | 67 (47–69) |
-| Bytes on disk per row | 26.9 | 20.3 (20.0–20.6) | 30.8 | 25.2 (25.2–25.4) |
-| Peak MiB, with a 256 MiB cache | 507 (496–512) | 467 (462–469) | 485 (481–487) | 388 (385–401) |
-| Cold open, ms | 68 (50–117) | 1.1 (0.7–13) | 11 (6–20) | 0.8 (0.6–7) |
-| Cold lookup, µs; reads | 601 (511–950); 2.8 | 523 (511–533); 2.0 | 288 (281–402); 2.1 | 283 (240–505); 1.8 |
-| Replayed insert, µs | 4.6 (4.0–4.7) | 0.67 (0.29–0.84) | 3.8 (3.7–4.1) | 0.60 (0.56–0.73) |
-| Scan of 20 rows, µs | 47 (44–57) | 78 (10–87) | 34 (32–49) | 85 (76–118) |
-| Queue push, pop and scan, µs | 1,388 (1,366–1,695) | 16 (7–16) | 1,315 (1,210–1,586) | 17 (12–26) |
+| Thousand branches/s, of 300 offered | 107 (101–107) | 299 (299–299) | 89 (85–89) | 300 (300–300) |
+| Hot lookup p50, µs | 15.7 (15.2–16.2) | 0.70 (0.67–0.72) | 11.1 (10.9–11.5) | 0.37 (0.36–0.39) |
+| Hot lookup mean, µs | 20.2 (19.0–21.0) | 3.4 (3.1–3.6) | 15.0 (14.8–16.5) | 0.76 (0.50–0.83) |
+| Absent row p50, µs | 4.8 (4.7–5.0) | 0.48 (0.43–0.48) | 14.4 (13.7–15.4) | 1.8 (1.6–1.9) |
+| Absent XID p50, µs | 2.7 (2.5–3.3) | 0.44 (0.41–0.45) | 12.1 (11.5–12.9) | 0.73 (0.60–0.79) |
+| Insert p50, µs | 1.65 (1.64–1.66) | 0.39 (0.36–0.39) | 1.58 (1.57–1.60) | 0.40 (0.38–0.41) |
+| Flush and compaction CPU per insert, µs | 1.91 (1.87–2.09) | 0.72 (0.65–0.73) | 4.1 (4.0–4.3) | 0.67 (0.64–0.69) |
+| Bytes written per insert | 59 (59–64) | 51 (44–54) | 193 (192–194) | 69 (69–73) |
+| p99.9 of the concurrent sync, ms | 10.6 (8.1–13.8) | 5.6 (5.5–6.9) | 35 (24–39) | 10.3 (7.1–12.1) |
+| Bytes on disk per row | 26.7 (26.7–26.8) | 19.8 (19.8–20.1) | 30.8 (30.2–31.4) | 25.3 |
+| Peak MiB, with a 256 MiB cache | 490 (483–494) | 468 (466–475) | 488 (472–494) | 436 (424–442) |
+| Cold open, ms | 19.5 (16.8–20.6) | 0.60 (0.51–0.71) | 3.0 (2.5–3.6) | 0.51 (0.42–0.65) |
+| Cold lookup, µs; reads | 182 (181–259); 2.7 | 170 (150–224); 2.0 | 119 (112–123); 2.1 | 126 (109–132); 1.8 |
+| Replayed insert, µs | 2.3 (2.3–2.5) | 0.24 (0.20–0.25) | 2.1 (2.1–2.3) | 0.30 (0.25–0.38) |
+| Scan of 20 rows, µs | 40 (39–53) | 64 (54–65) | 14 (14–16) | 32 (18–66) |
+| Queue push, pop and scan, µs | 649 (630–1,053) | 14 (14–15) | 687 (670–720) | 12 (11–15) |
 
-lsm-tree wins short scans, because its memtable is one ordered list and ours is 32 hash tables. Cold lookups are a tie, and it wrote less during the ascending load (25 B per key against 36). One run with its default pinning made its lookups about a quarter faster. We chose our own: the point operations decide the CPU budget.
+lsm-tree wins short scans, because its memtable is one ordered list and ours was 32 hash tables. Cold lookups are a tie, and it wrote less during the ascending load (24 B per key against 37). With the index alone on 8 cores, lsm-tree reaches less than half of the node's target of 240,000 branches a second, while ours keeps up with the offered rate. We chose our own: the point operations decide the CPU budget.
 
-Single runs at scale, on the same overloaded machine: 2,690 small tables, more than the 1,200 to 1,500 full ones of 4 billion keys, opened cold in 10 ms and added 6 MiB. That extrapolates to under 2 MiB per billion keys outside the cache, if tables are full. With 100 million keys a cold lookup took 2.2 reads. No run had a billion keys.
+The choice was first made from the same runs on an overloaded machine (load average 49 to 96 on 32 cores): 38,000 against 153,000 branches/s, and a hot lookup of 16.5 against 0.57 µs. The idle machine nearly tripled lsm-tree's throughput and changed no conclusion. One overloaded run with its default pinning made its lookups about a quarter faster.
+
+Single runs at scale, on the overloaded machine: 2,690 small tables, more than the 1,200 to 1,500 full ones of 4 billion keys, opened cold in 10 ms and added 6 MiB. That extrapolates to under 2 MiB per billion keys outside the cache, if tables are full. With 100 million keys a cold lookup took 2.2 reads. No run had a billion keys.
 
 ## Changes after the first version
 
@@ -66,7 +71,7 @@ Single runs at scale, on the same overloaded machine: 2,690 small tables, more t
 |---|---|
 | A hash table with locks as the block cache | Every lookup would write the lock and reference count of each run's root. |
 | Filters partitioned by hash | Saves a search, but costs a cold lookup one more read, because the block index becomes a separate block. |
-| Leveled compaction | lsm-tree's 235 B per random insert already adds half of a 450 B value at 5 million keys. |
+| Leveled compaction | lsm-tree's 193 B per random insert already adds over 40% of a 450 B value at 5 million keys. |
 | Merging whole runs in one step | Needs a second copy of the index, starves small merges, and restarts after each crash. |
 | Compacting a queue's range when a scan is slow | Does not help with tombstones in the memtable, and must wait for a large merge of the same runs. |
 | Moving every table that overlaps nothing | Ascending XIDs and queues would never be filtered. So a table with tombstones, or with obsolete samples, is rewritten. |

@@ -72,9 +72,14 @@ impl PowerLossVolume {
         self.mount()
     }
 
+    /// Without direct I/O a loop device serves one request at a time, and caches the image a second time.
     fn mount(&self) -> Result<()> {
         let options = ["-o", "loop,noinit_itable"];
-        run_command(Command::new("mount").args(options).arg(&self.image).arg(&self.directory)).map(drop)
+        run_command(Command::new("mount").args(options).arg(&self.image).arg(&self.directory))?;
+        let device = run_command(
+            Command::new("findmnt").args(["--noheadings", "--output=SOURCE"]).arg(&self.directory),
+        )?;
+        run_command(Command::new("losetup").args(["--direct-io=on", device.trim()])).map(drop)
     }
 
     fn unmount(&self) -> Result<()> {

@@ -5,7 +5,7 @@ use std::{collections::HashSet, ops::Range};
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_client::{Branch, Client, operation};
-use xalog_proto::{BranchState, Xid};
+use xalog_proto::{BranchState, RecoverResponse, Xid};
 
 use super::{
     dataset::Dataset,
@@ -34,8 +34,11 @@ pub async fn roll_back_stalled_branches(client: &Client) -> Result<()> {
 }
 
 pub async fn list_in_doubt_xids(client: &Client) -> Result<HashSet<Xid>> {
-    let response = retry_request(client, || client.recover_all()).await?;
-    Ok(response.branches.into_iter().filter_map(|branch| branch.xid).collect())
+    retry_request(client, || client.recover_all()).await.map(collect_xids)
+}
+
+fn collect_xids(listing: RecoverResponse) -> HashSet<Xid> {
+    listing.branches.into_iter().filter_map(|branch| branch.xid).collect()
 }
 
 pub async fn run_concurrently<T, F: Future<Output = Result<()>>>(
@@ -72,7 +75,12 @@ impl StalledBranches {
     }
 
     pub async fn check_listed(&self) -> Result<()> {
-        let listed_xids = list_in_doubt_xids(&self.session.client).await?;
+        let client = &self.session.client;
+        self.check_listing(retry_request(client, || client.recover_all()).await?)
+    }
+
+    pub fn check_listing(&self, listing: RecoverResponse) -> Result<()> {
+        let listed_xids = collect_xids(listing);
         for xid in (0..self.get_count()).map(|index| self.xids.build_xid(index)) {
             ensure!(listed_xids.contains(&xid), "Recover does not list the stalled branch {xid}");
         }

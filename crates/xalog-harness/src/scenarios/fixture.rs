@@ -37,6 +37,7 @@ pub const SATURATION: Pace = Pace::Concurrency(2048);
 /// The duration of a load that its observer ends.
 pub const UNLIMITED: Duration = Duration::MAX;
 const PACED_COORDINATOR_COUNT: usize = 3;
+const IDLE_SAMPLE_COUNT: usize = 5;
 const DATA_DIRECTORY: &str = "volume/node";
 /// Covers a rebuild of the index.
 const READY_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -212,6 +213,18 @@ impl Fixture {
         self.dataset.session.client = connect_session(&mut self.cluster).await?.client;
         self.stalled_branches.session = self.dataset.session.clone();
         Ok(())
+    }
+
+    /// The median resident set after several starts with no log to replay: the cost of the data's size.
+    pub async fn measure_idle_memory(&mut self) -> Result<u64> {
+        let mut samples = [0; IDLE_SAMPLE_COUNT];
+        for sample in &mut samples {
+            self.stop_after_checkpoint().await?;
+            self.start_node().await?;
+            *sample = self.measure_process()?.resident_bytes;
+        }
+        samples.sort_unstable();
+        Ok(samples[IDLE_SAMPLE_COUNT / 2])
     }
 
     /// Crashes the node, deletes its index, and returns the time that it takes to answer again.

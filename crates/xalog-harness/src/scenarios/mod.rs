@@ -6,6 +6,7 @@ mod fixture;
 pub mod memory;
 pub mod operations;
 pub mod outcomes;
+mod random_reads;
 pub mod restart;
 pub mod space;
 mod store_files;

@@ -105,9 +105,7 @@ pub async fn measure_outcomes(
     run_load(&mut fixture, "many outcomes").await?;
 
     check_outcomes(&fixture.dataset.session.client, style, &numbers).await?;
-    fixture.stop_after_checkpoint().await?;
-    fixture.start_node().await?;
-    let idle_bytes = fixture.measure_process()?.resident_bytes;
+    let idle_bytes = fixture.measure_idle_memory().await?;
     check_outcomes(&fixture.dataset.session.client, style, &numbers).await?;
     let rebuild_time = fixture.rebuild_index().await?;
     let checked_count = check_outcomes(&fixture.dataset.session.client, style, &numbers).await?;

@@ -40,11 +40,15 @@ pub struct RestartOptions {
     /// How long the load runs after each restart.
     pub observation_time: Duration,
     pub is_power_loss: bool,
+    /// Reports throughput and p99 for every interval of the run.
+    pub has_timeline: bool,
 }
 
 struct Restart {
     exec_time: Duration,
     duration: Duration,
+    /// From exec until the node answered its first request.
+    ready_duration: Duration,
     read_bytes: u64,
     replayed_bytes: u64,
     disk_usage: DiskUsage,
@@ -87,23 +91,32 @@ async fn report_restarts(
 ) -> Result<()> {
     fixture.stalled_branches.prepare_branches(options.prepared_count).await?;
     let pace = options.rate.map_or(SATURATION, Pace::Rate);
-    let (_, restart_figures) =
-        crash_repeatedly(&mut fixture, pace, options.crash_count, options.observation_time).await?;
+    let crashes = crash_repeatedly(&mut fixture, pace, options.crash_count, options.observation_time).await?;
+    if options.has_timeline {
+        context.report_figures(crashes.timeline)?;
+    }
     let figures = figures
         .add_value("data_mib", convert_to_mib(options.data_bytes))
         .add_value("is_power_loss", options.is_power_loss)
         .add_value("prepared_count", options.prepared_count)
-        .add_figures(restart_figures);
+        .add_figures(crashes.figures)
+        .add_value("idle_resident_mib", convert_to_mib(fixture.measure_idle_memory().await?));
     context.report_figures(figures.add_value("audited_row_count", fixture.audit_node().await?.row_count))
 }
 
-/// Crashes the node under load, each time late in its checkpoint cycle. Returns the median restart.
+pub(super) struct CrashReport {
+    pub restart_times: Vec<Duration>,
+    pub figures: Figures,
+    pub timeline: Figures,
+}
+
+/// Crashes the node under load, each time late in its checkpoint cycle.
 pub(super) async fn crash_repeatedly(
     fixture: &mut Fixture,
     pace: Pace,
     crash_count: usize,
     observation_time: Duration,
-) -> Result<(Duration, Figures)> {
+) -> Result<CrashReport> {
     let options = LoadOptions { interval: INTERVAL, ..LoadOptions::new(pace, UNLIMITED) };
     let warm_up = observation_time / 2;
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
@@ -129,16 +142,16 @@ pub(super) async fn crash_repeatedly(
     let normal_p99 = before_crash.latency.summarize_latency().p99;
     let list_values =
         |get_value: &dyn Fn(&Restart) -> Option<f64>| restarts.iter().map(get_value).collect::<Vec<_>>();
-    let mut durations: Vec<Duration> = restarts.iter().map(|restart| restart.duration).collect();
-    durations.sort();
+    let restart_times: Vec<Duration> = restarts.iter().map(|restart| restart.duration).collect();
     let figures = Figures::default()
         .add_value(
             "branches_per_second",
             compute_rate(before_crash.committed_count, INTERVAL * interval_count as u32).round(),
         )
         .add_value("p99_ms", normal_p99)
-        .add_value("worst_restart_ms", durations.last().copied().map(convert_to_milliseconds))
+        .add_value("worst_restart_ms", restart_times.iter().max().copied().map(convert_to_milliseconds))
         .add_value("restart_ms", list_values(&|restart| Some(convert_to_milliseconds(restart.duration))))
+        .add_value("ready_ms", list_values(&|restart| Some(convert_to_milliseconds(restart.ready_duration))))
         .add_value("read_mib", list_values(&|restart| Some(convert_to_mib(restart.read_bytes))))
         .add_value(
             "normal_p99_after_ms",
@@ -151,7 +164,32 @@ pub(super) async fn crash_repeatedly(
             restarts.iter().map(|restart| restart.disk_usage.index_file_count).min(),
         )
         .add_value("failed_count", statistics.failed_count);
-    Ok((durations[durations.len() / 2], figures))
+    let timeline = describe_timeline(&statistics, &restarts);
+    Ok(CrashReport { restart_times, figures, timeline })
+}
+
+/// The input of `scripts/plot-restart`. Latency is that of the branches that were due in an interval.
+fn describe_timeline(statistics: &LoadStatistics, restarts: &[Restart]) -> Figures {
+    let list_times = |get_time: fn(&Restart) -> Duration| -> Vec<f64> {
+        restarts.iter().map(get_time).map(convert_to_milliseconds).collect()
+    };
+    let list_values = |get_value: fn(&IntervalStatistics) -> Option<f64>| -> Vec<Option<f64>> {
+        statistics.intervals.iter().map(get_value).collect()
+    };
+    Figures::new("timeline")
+        .add_value("interval_ms", convert_to_milliseconds(INTERVAL))
+        .add_value("exec_time_ms", list_times(|restart| restart.exec_time))
+        .add_value("restart_ms", list_times(|restart| restart.duration))
+        .add_value(
+            "branches_per_second",
+            list_values(|interval| Some(compute_rate(interval.committed_count, INTERVAL))),
+        )
+        .add_value(
+            "p99_ms",
+            list_values(|interval| {
+                (interval.latency.get_count() > 0).then(|| interval.latency.summarize_latency().p99)
+            }),
+        )
 }
 
 /// Watches two checkpoints, and returns when the log to replay is again nearly as long as it was.
@@ -187,6 +225,7 @@ async fn crash_and_restart(fixture: &mut Fixture, control: &LoadControl) -> Resu
     fixture.crash_node()?;
     let exec_time = control.get_elapsed();
     fixture.start_node().await?;
+    let ready_duration = control.get_elapsed() - exec_time;
     let (dataset, stalled_branches) = (&fixture.dataset, &fixture.stalled_branches);
     let check_conflict = async {
         match stalled_branches.get_count() {
@@ -199,12 +238,15 @@ async fn crash_and_restart(fixture: &mut Fixture, control: &LoadControl) -> Resu
         let value = dataset.session.get_value(&dataset.codec.build_key(RowKind::Preloaded, row)).await?;
         dataset.codec.verify_value(RowKind::Preloaded, row, value.as_deref())
     };
-    tokio::try_join!(check_conflict, stalled_branches.check_listed(), read_cold_row)?;
+    let list_branches = async { Ok(dataset.session.client.recover_all().await?) };
+    let ((), listing, _) = tokio::try_join!(check_conflict, list_branches, read_cold_row)?;
     let duration = control.get_elapsed() - exec_time;
+    stalled_branches.check_listing(listing)?;
     eprintln!("  restarted in {duration:.1?}");
     Ok(Restart {
         exec_time,
         duration,
+        ready_duration,
         read_bytes: fixture.measure_process()?.disk_read_bytes,
         replayed_bytes: get_metric(&fixture.create_admin_client()?, "recovery_replayed_bytes").await? as u64,
         disk_usage: fixture.measure_disk(),

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 
 use super::{
     direct_load::{run_direct_load, run_one_phase},
-    figures::{Figures, convert_to_mib},
+    figures::{Figures, convert_to_mib, convert_to_milliseconds},
     fixture::{
         Fixture, SATURATION, ScenarioContext, UNLIMITED, build_mix, build_workload, describe_disk,
         describe_load, get_row_bytes,
@@ -30,6 +30,8 @@ use crate::{
 
 /// Disk use has settled when it has not fallen for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
+/// Restart times drift with the machine's other load, so the two nodes take turns.
+const STALLED_ROUND_COUNT: usize = 3;
 const STALLED_OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 /// Disk use in the four quarters of a run. The second half counts as the steady state.
@@ -198,40 +200,59 @@ pub struct StalledOptions {
     pub stalled_count: u64,
     /// Of the load under which the node is crashed.
     pub rate: f64,
+    /// In each of [`STALLED_ROUND_COUNT`] rounds.
     pub crash_count: usize,
 }
 
 /// The same run without and with stalled branches. Those are always of the ordinary size.
 pub async fn measure_stalled_branches(context: &ScenarioContext, options: &StalledOptions) -> Result<()> {
-    let mut results = Vec::new();
+    let ordinary_workload = build_workload(0, 400);
+    let (mut fixtures, mut mean_disk_bytes) = (Vec::new(), Vec::new());
     for stalled_count in [0, options.stalled_count] {
         let workload = Workload {
             branch: build_mix(3, 0, 0),
             ..build_workload(options.live_bytes, options.value_bytes)
         };
         let mut fixture = Fixture::start(context, workload, false).await?;
-        let ordinary_workload = build_workload(0, 400);
         fixture.stalled_branches.codec = RowCodec::new(&ordinary_workload, 0);
         let load_options = LoadOptions::new(Pace::Concurrency(512), UNLIMITED);
         let (samples, figures) =
             write_rows(&mut fixture, &load_options, options.written_bytes, stalled_count).await?;
-        // The same bytes a second as `rate` ordinary branches.
-        let rate = options.rate * ordinary_workload.value_bytes.max as f64 / options.value_bytes as f64;
-        let (restart_time, restart_figures) =
-            crash_repeatedly(&mut fixture, Pace::Rate(rate), options.crash_count, STALLED_OBSERVATION_TIME)
-                .await?;
-        results.push((samples.get_mean_bytes() as f64, restart_time.as_secs_f64()));
-        let figures = Figures::new("stalled")
-            .add_value("stalled_count", stalled_count)
-            .add_figures(figures)
-            .add_figures(restart_figures);
-        context
-            .report_figures(figures.add_value("audited_row_count", fixture.audit_node().await?.row_count))?;
+        context.report_figures(
+            Figures::new("stalled").add_value("stalled_count", stalled_count).add_figures(figures),
+        )?;
+        fixtures.push(fixture);
+        mean_disk_bytes.push(samples.get_mean_bytes() as f64);
+    }
+
+    // The same bytes a second as `rate` ordinary branches.
+    let pace =
+        Pace::Rate(options.rate * ordinary_workload.value_bytes.max as f64 / options.value_bytes as f64);
+    let mut restart_times = [Vec::new(), Vec::new()];
+    for _ in 0..STALLED_ROUND_COUNT {
+        for (fixture, times) in fixtures.iter_mut().zip(&mut restart_times) {
+            let crashes =
+                crash_repeatedly(fixture, pace, options.crash_count, STALLED_OBSERVATION_TIME).await?;
+            times.extend(crashes.restart_times);
+            let figures =
+                Figures::new("restarts").add_value("stalled_count", fixture.stalled_branches.get_count());
+            context.report_figures(figures.add_figures(crashes.figures))?;
+        }
+    }
+    let median_restart_ms = restart_times.map(|mut times| {
+        times.sort();
+        convert_to_milliseconds(times[times.len() / 2])
+    });
+    let mut audited_row_counts = Vec::new();
+    for fixture in &mut fixtures {
+        audited_row_counts.push(fixture.audit_node().await?.row_count);
     }
     context.report_figures(
         Figures::new("stalled against none")
-            .add_value("mean_disk_ratio", divide_rounded(results[1].0, results[0].0))
-            .add_value("median_restart_ratio", divide_rounded(results[1].1, results[0].1)),
+            .add_value("mean_disk_ratio", divide_rounded(mean_disk_bytes[1], mean_disk_bytes[0]))
+            .add_value("median_restart_ms", median_restart_ms)
+            .add_value("median_restart_ratio", divide_rounded(median_restart_ms[1], median_restart_ms[0]))
+            .add_value("audited_row_count", audited_row_counts),
     )
 }
 

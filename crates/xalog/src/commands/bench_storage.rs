@@ -100,7 +100,8 @@ enum Scenario {
         /// Crash the node under the log traffic of this many ordinary branches a second
         #[arg(long, default_value = "22500", value_parser = parse_rate)]
         rate: f64,
-        #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = create_count_parser(1000))]
+        /// Of each node in each of three rounds
+        #[arg(long, value_name = "COUNT", default_value_t = 10, value_parser = create_count_parser(1000))]
         crashes: usize,
     },
     /// Disk use under traffic that deletes what it inserts
@@ -176,6 +177,9 @@ struct CrashArguments {
     /// Crash with SIGKILL and evict the page cache. A power loss, the default, needs root
     #[arg(long)]
     no_power_loss: bool,
+    /// Also report throughput and p99 for every 100 ms
+    #[arg(long)]
+    timeline: bool,
 }
 
 impl CrashArguments {
@@ -187,6 +191,7 @@ impl CrashArguments {
             crash_count: self.crashes,
             observation_time: self.observation_time,
             is_power_loss: !self.no_power_loss,
+            has_timeline: self.timeline,
         }
     }
 }

@@ -204,9 +204,13 @@ impl Node {
                 let durable_sequence = self.log.get_durable_sequence();
                 if self.admission.is_throttled.load(Ordering::Relaxed) && !self.is_stopped() {
                     throttle_ended.await;
-                } else if self.log.get_pending_bytes() <= MAX_UNSYNCED_BYTES
-                    || self.log.wait_until_durable(durable_sequence + 1).await.is_err()
-                {
+                    continue;
+                }
+                if self.log.get_pending_bytes() <= MAX_UNSYNCED_BYTES {
+                    return;
+                }
+                self.environment.yield_at("throttle.before_sync_wait").await;
+                if self.log.wait_until_durable(durable_sequence + 1).await.is_err() {
                     return;
                 }
             }

@@ -47,6 +47,9 @@ pub struct EngineOptions {
     pub checkpoint_log_bytes: u64,
     /// Index memory between checkpoints. It bounds the replay of many small writes.
     pub checkpoint_memtable_bytes: usize,
+    /// What the log's files may take beyond 1.46 times live data before new branches are delayed. The
+    /// rest of the documented 512 MiB is for files that are being written or deleted.
+    pub log_slack_bytes: u64,
     pub index_table_size: u64,
     /// Memory for sorting while the index is rebuilt from the log.
     pub rebuild_memory_bytes: usize,
@@ -70,6 +73,7 @@ impl Default for EngineOptions {
             limits: Limits::default(),
             checkpoint_log_bytes: 48 << 20,
             checkpoint_memtable_bytes: 24 << 20,
+            log_slack_bytes: 352 << 20,
             index_table_size: xalog_index::IndexOptions::default().table_size,
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,

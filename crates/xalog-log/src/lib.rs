@@ -43,3 +43,4 @@ pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
 pub use watermark::Watermark;
+pub use writer::compute_segment_size;

@@ -22,6 +22,8 @@ use crate::{
 const SPARE_SEGMENT_COUNT: u64 = 2;
 /// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
 const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
+/// Beyond that size a segment is at most this fraction of the log, for the same reason.
+const MIN_SEGMENT_COUNT: u64 = 128;
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A larger buffer is freed after its batch, so that one large record does not hold memory.
@@ -247,6 +249,11 @@ async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
     Ok(())
 }
 
+/// The preferred size of new segments, given the log's size and the bytes of the last half second.
+pub fn compute_segment_size(listed_bytes: u64, recent_bytes: u64) -> u64 {
+    (listed_bytes / MIN_SEGMENT_COUNT).max((recent_bytes / 4).min(MAX_RATE_BASED_SEGMENT_SIZE))
+}
+
 /// Appends a marker to an idle log, so that its last batch can be told from a torn one. Also sizes
 /// new segments: a small store wastes little on spares, and a large or busy one rolls rarely.
 async fn run_timer(shared: Arc<Shared>) {
@@ -276,8 +283,7 @@ async fn run_timer(shared: Arc<Shared>) {
         if tick % SIZING_TICK_COUNT == 0 {
             listed_bytes = shared.directory.get_manifest().sum_segment_lengths();
         }
-        let size = (listed_bytes / 64)
-            .max((recent_bytes / 4).min(MAX_RATE_BASED_SEGMENT_SIZE))
+        let size = compute_segment_size(listed_bytes, recent_bytes)
             .min(shared.segment_size_limit.load(Ordering::Relaxed))
             .clamp(shared.min_segment_size, shared.max_segment_size);
         shared.target_segment_size.store(size - size % BLOCK_SIZE as u64, Ordering::Relaxed);

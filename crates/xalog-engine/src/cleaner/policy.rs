@@ -15,10 +15,9 @@ const DEAD_RATIO: f64 = 0.39;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
 const PINNED_RATIO: f64 = 0.05;
 const THOROUGH_PINNED_RATIO: f64 = 0.005;
-/// New branches are throttled once the log's files exceed live data by this share plus [`BEHIND_SLACK`].
+/// New branches are throttled once the log's files exceed live data by this share plus
+/// [`crate::EngineOptions::log_slack_bytes`].
 const BEHIND_RATIO: f64 = 0.46;
-/// The rest of the documented 512 MiB is for files that are being written or deleted.
-const BEHIND_SLACK: f64 = (368 << 20) as f64;
 /// Spare, recyclable, retired and unreplayed segments, and the slack before cleaning starts.
 const OVERHEAD_SEGMENT_COUNT: f64 = 11.0;
 /// Cleaning is not paced once its backlog reaches this share of live data plus [`UNPACED_SLACK`].
@@ -256,8 +255,8 @@ fn choose_victims(
 }
 
 /// The size of the log's files above which new branches wait for the cleaner.
-fn compute_max_log_bytes(live_bytes: u64, segment_size: u64) -> u64 {
-    let overhead_bytes = (BEHIND_RATIO * live_bytes as f64 + BEHIND_SLACK)
+fn compute_max_log_bytes(live_bytes: u64, segment_size: u64, slack_bytes: u64) -> u64 {
+    let overhead_bytes = (BEHIND_RATIO * live_bytes as f64 + slack_bytes as f64)
         .max(DEAD_RATIO * live_bytes as f64 + OVERHEAD_SEGMENT_COUNT * segment_size as f64);
     live_bytes + overhead_bytes as u64
 }
@@ -329,7 +328,8 @@ impl Node {
         };
         let overhead_bytes = (space.dead_bytes + space.pinned_bytes + busy_dead_bytes) as f64;
         let has_other_pass = table.segments.values().any(is_busy);
-        let max_log_bytes = compute_max_log_bytes(space.live_bytes, output_size);
+        let max_log_bytes =
+            compute_max_log_bytes(space.live_bytes, output_size, self.options.log_slack_bytes);
         self.cleaner.max_log_bytes.store(max_log_bytes, Ordering::Relaxed);
         self.cleaner.has_victims.store(!victims.is_empty() || has_other_pass, Ordering::Relaxed);
         // From 0 where cleaning starts to 1, and no pacing, well before new branches are delayed.
@@ -363,5 +363,32 @@ impl Node {
             sealed_prepares,
             victims,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EngineOptions;
+
+    /// Two outputs and a spare segment are written before they are listed, and a removed segment is
+    /// deleted after it is unlisted.
+    const UNLISTED_SEGMENT_COUNT: u64 = 4;
+
+    #[test]
+    fn the_throttle_leaves_slack_below_the_documented_bound_at_every_size() {
+        let options = EngineOptions::default();
+        for live_bytes in (0..40_000u64).step_by(50).map(|mib| mib << 20) {
+            let bound_bytes = live_bytes * 3 / 2 + (512 << 20);
+            let segment_size =
+                xalog_log::compute_segment_size(bound_bytes, u64::MAX).min(options.segment_size);
+            let peak_bytes = compute_max_log_bytes(live_bytes, segment_size, options.log_slack_bytes)
+                + UNLISTED_SEGMENT_COUNT * segment_size;
+            let slack_bytes = (32 << 20) + live_bytes / 100;
+            assert!(
+                peak_bytes + slack_bytes <= bound_bytes,
+                "{peak_bytes} bytes of log for {live_bytes} live bytes"
+            );
+        }
     }
 }

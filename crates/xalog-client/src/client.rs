@@ -117,12 +117,12 @@ impl Client {
         self.enqueue_request(request, Some)
     }
 
-    /// Every page of `Recover`, concatenated.
+    /// Every page of `Recover`, concatenated. Pages are as large as the node permits.
     pub async fn recover_all(&self) -> Result<RecoverResponse, ClientError> {
         let mut listing = RecoverResponse::default();
         let mut page_token = Vec::new();
         loop {
-            let page = self.recover(RecoverRequest { page_size: 0, page_token }).await?;
+            let page = self.recover(RecoverRequest { page_size: u32::MAX, page_token }).await?;
             listing.branches.extend(page.branches);
             listing.heuristic_branches.extend(page.heuristic_branches);
             if page.next_page_token.is_empty() {

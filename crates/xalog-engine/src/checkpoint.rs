@@ -34,7 +34,7 @@ pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
 
-/// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
+/// [`crate::mirroring::CheckpointHeader`] and [`crate::recovery::read_checkpoint`] repeat the leading fields.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
     pub store_id: StoreId,

@@ -17,6 +17,7 @@ mod error;
 mod execute;
 mod keys;
 mod lazy_order_map;
+mod lock_recovery;
 mod locks;
 pub mod mirroring;
 mod monitor;

@@ -11,24 +11,23 @@ use std::{
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
-    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
+    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Record, RecoveringLog,
     SegmentId, StoreId, create_log, file_system::ReadMode, metadata_file,
 };
 
 use crate::{
-    admission::Admission,
     branches::{Heuristic, PreparedBranch},
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, PublishedCheckpoint},
     engine::Node,
     error::StoreError,
     keys::HEURISTIC_SPACE,
-    locks::{Acquisition, LockMode, LockTable},
+    lock_recovery::{RestoredLocks, recover_with_locks},
     mirroring::check_standalone,
     options::EngineOptions,
     queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
-    records::{Access, HeuristicDetails, LogRecord, decode_record, get_payload_location},
+    records::{HeuristicDetails, LogRecord, decode_record, get_payload_location},
     reserve::{Reserve, SpaceNeeds},
     state::State,
     status::RecoveryReport,
@@ -127,17 +126,16 @@ fn assemble_node(
     must_rebuild: bool,
 ) -> Result<Node, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
-    let checkpoint = if must_rebuild {
-        None
-    } else {
-        read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?
-    };
-    let RecoveredState { state, checkpoint_position, replayed_bytes } = match checkpoint {
-        Some(checkpoint) => replay_tail(environment, &index_directory, options, &mut log, checkpoint)?,
-        None => rebuild_state(environment, &index_directory, options, &mut log, progress)?,
-    };
+    let checkpoint =
+        if must_rebuild { None } else { read_checkpoint(environment, &index_directory, &mut log)? };
+    let checkpointed_branches =
+        checkpoint.as_ref().map_or(Vec::new(), |checkpoint| checkpoint.prepared.clone());
     // Every step that can fail precedes the start of the log's threads.
-    let (locks, admission) = restore_locks(&state)?;
+    let (RecoveredState { state, checkpoint_position, replayed_bytes }, RestoredLocks { locks, admission }) =
+        recover_with_locks(&checkpointed_branches, || match checkpoint {
+            Some(checkpoint) => replay_tail(environment, &index_directory, options, &mut log, checkpoint),
+            None => rebuild_state(environment, &index_directory, options, &mut log, progress),
+        })?;
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system
@@ -186,29 +184,38 @@ fn assemble_node(
 }
 
 /// Returns a checkpoint that is consistent with the manifest, or `None` if there is no checkpoint.
+/// The log after it is read in the background from then on.
 pub(crate) fn read_checkpoint(
     environment: &Environment,
     index_directory: &Path,
-    manifest: &Manifest,
+    log: &mut RecoveringLog,
 ) -> Result<Option<Checkpoint>, StoreError> {
     let path = index_directory.join(CHECKPOINT_FILE_NAME);
-    let checkpoint: Checkpoint = match metadata_file::read(&*environment.file_system, &path) {
-        Ok(Some(checkpoint)) => checkpoint,
-        Ok(None) => return Ok(None),
-        Err(error @ LogError::NewerFormat { .. }) => return Err(error.into()),
-        Err(error) => return Err(StoreError::IndexDamaged(error.to_string())),
+    let convert_error = |error| match error {
+        LogError::NewerFormat { .. } => error.into(),
+        _ => StoreError::IndexDamaged(error.to_string()),
+    };
+    let Some(bytes) = metadata_file::read_bytes(&*environment.file_system, &path).map_err(convert_error)?
+    else {
+        return Ok(None);
     };
     // After a process crash it may be named only in the page cache, yet it permits deletions.
     environment.file_system.sync_directory(index_directory).with_path("sync", index_directory)?;
+    // The leading fields are decoded first, because the rest grows with the store and its prepared branches.
+    let (_, _, position): (StoreId, u64, LogPosition) =
+        metadata_file::decode(&bytes, &path).map_err(convert_error)?;
+    if !position.batch.segment.is_head() {
+        return Err(StoreError::IndexDamaged(format!("{} is cut in a sealed segment", path.display())));
+    }
+    log.prefetch_tail(position)?;
+    let checkpoint: Checkpoint = metadata_file::decode(&bytes, &path).map_err(convert_error)?;
+    let manifest = log.get_directory().get_manifest();
     if checkpoint.store_id != manifest.store_id {
         return Err(StoreError::IndexDamaged(format!(
             "{} belongs to store {}",
             path.display(),
             checkpoint.store_id
         )));
-    }
-    if !checkpoint.position.batch.segment.is_head() {
-        return Err(StoreError::IndexDamaged(format!("{} is cut in a sealed segment", path.display())));
     }
     let was_listed = |segment: &SegmentId| {
         segment.get_number()
@@ -293,30 +300,6 @@ fn replay_record(state: &State, record: &Record<'_>) -> Result<(), StoreError> {
         }
     }
     Ok(())
-}
-
-/// No limit applies here. The branches held these locks together before, so none can conflict.
-fn restore_locks(state: &State) -> Result<(LockTable, Admission), StoreError> {
-    let (locks, admission) = (LockTable::default(), Admission::default());
-    for shard in state.branches.lock_each_shard() {
-        for PreparedBranch { vote, .. } in shard.prepared.values() {
-            // Ranges come first, while the branch has no key lock.
-            let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
-            let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
-            let has_keys = vote.keys.iter().all(|locked| {
-                let mode =
-                    if let Access::Shared = locked.access { LockMode::Shared } else { LockMode::Exclusive };
-                matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
-            });
-            if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
-                return Err(StoreError::IndexDamaged(format!(
-                    "the locks of branch {} conflict with another branch's",
-                    vote.id
-                )));
-            }
-        }
-    }
-    Ok((locks, admission))
 }
 
 fn restore_heuristics(

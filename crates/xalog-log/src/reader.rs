@@ -17,7 +17,7 @@ const READ_SIZE: usize = 1 << 20;
 /// The device reads this far ahead while the caller parses; see `journal/restart.md`.
 const PREFETCH_DISTANCE: usize = 4 << 20;
 /// The kernel truncates a hint to the device's largest request, so each hint is small.
-const PREFETCH_SIZE: usize = 256 << 10;
+pub(crate) const PREFETCH_SIZE: usize = 256 << 10;
 
 pub struct Batch<'a> {
     pub header: BatchHeader,

@@ -1,6 +1,7 @@
 //! Opening a log: replaying its head segments, and telling a torn tail from corruption.
 
 use std::{
+    collections::BTreeMap,
     ops::Bound,
     path::Path,
     sync::{Arc, atomic::Ordering},
@@ -9,16 +10,19 @@ use std::{
 use crate::{
     directory::LogDirectory,
     error::{IoContext, LogError},
-    file_system::ReadMode,
+    file_system::{File, ReadMode},
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
-    reader::{Batch, SegmentReader},
+    reader::{Batch, PREFETCH_SIZE, SegmentReader},
     record::Record,
     replication::LogTip,
     scheduler::Environment,
     segment::{Location, LogPosition, SegmentId},
 };
+
+/// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
+const MAX_PREFETCHED_BYTES: u64 = 320 << 20;
 
 /// Bytes after the last complete batch that belong to a batch whose sync is not on record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,15 +49,46 @@ pub struct RecoveringLog {
     directory: Arc<LogDirectory>,
     options: LogOptions,
     end: Option<LogEnd>,
+    /// Head segments that [`Self::prefetch_tail`] has already synced and evicted.
+    synced_files: BTreeMap<SegmentId, Arc<dyn File>>,
 }
 
 impl RecoveringLog {
     pub fn open(environment: &Environment, directory: &Path, options: LogOptions) -> Result<Self, LogError> {
-        Ok(Self { directory: Arc::new(LogDirectory::open(environment, directory)?), options, end: None })
+        let directory = Arc::new(LogDirectory::open(environment, directory)?);
+        Ok(Self { directory, options, end: None, synced_files: BTreeMap::new() })
     }
 
     pub fn get_directory(&self) -> &Arc<LogDirectory> {
         &self.directory
+    }
+
+    /// Starts reading the log after `from` into the page cache, so that the device works while the
+    /// caller prepares and runs [`Self::replay`]; see `journal/restart.md`.
+    pub fn prefetch_tail(&mut self, from: LogPosition) -> Result<(), LogError> {
+        let manifest = self.directory.get_manifest();
+        let (mut location, mut ranges, mut total_bytes) = (from.batch, Vec::new(), 0);
+        while let Some(&length) = manifest.segments.get(&location.segment)
+            && total_bytes < MAX_PREFETCHED_BYTES
+        {
+            let (file, is_last) = open_synced_file(&self.directory, &manifest, location.segment)?;
+            self.synced_files.insert(location.segment, file.clone());
+            ranges.push((file, u64::from(location.offset)..u64::from(length)));
+            total_bytes += u64::from(length.saturating_sub(location.offset));
+            if is_last {
+                break;
+            }
+            location = Location { segment: location.segment.get_successor(), offset: 0 };
+        }
+        // A hint allocates its pages before it returns, which would delay the caller.
+        self.directory.environment.scheduler.spawn_blocking(Box::new(move || {
+            for (file, range) in ranges {
+                range
+                    .step_by(PREFETCH_SIZE)
+                    .for_each(|offset| file.prefetch_range(offset, PREFETCH_SIZE as u64));
+            }
+        }));
+        Ok(())
     }
 
     /// Calls `visitor` on every durable record after `from`, in order. `None` replays every head
@@ -67,6 +102,7 @@ impl RecoveringLog {
         let mut replay = Replay {
             directory: &self.directory,
             manifest: &manifest,
+            synced_files: std::mem::take(&mut self.synced_files),
             skipped_sequence: from.map_or(0, |position| position.sequence),
             next_sequence: from.is_none_or(|position| position == LogPosition::START).then_some(1),
             last_incarnation: manifest.incarnations.last().map_or(0, |incarnation| incarnation.id),
@@ -171,9 +207,34 @@ fn list_later_heads(manifest: &Manifest, segment: SegmentId) -> impl Iterator<It
     later_segments.map(|(segment, _)| *segment).filter(|segment| segment.is_head())
 }
 
+fn is_segment_used(directory: &LogDirectory, segment: SegmentId) -> Result<bool, LogError> {
+    Ok(directory.open_reader(segment)?.read_header(0)?.is_some())
+}
+
+/// After a process crash the tail may be in the page cache only. After a failed sync the cache
+/// may hold pages that will never reach the device. Syncing and then evicting covers both.
+/// Also returns whether the next segment is unused.
+fn open_synced_file(
+    directory: &LogDirectory,
+    manifest: &Manifest,
+    segment: SegmentId,
+) -> Result<(Arc<dyn File>, bool), LogError> {
+    let path = directory.get_segment_path(segment);
+    let file = directory.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+    // A batch in the next segment proves that this one is synced to its end.
+    let successor = segment.get_successor();
+    let is_last = !(manifest.segments.contains_key(&successor) && is_segment_used(directory, successor)?);
+    if is_last {
+        file.sync().with_path("sync", &path)?;
+        file.drop_cache().with_path("evict", &path)?;
+    }
+    Ok((file, is_last))
+}
+
 struct Replay<'a> {
     directory: &'a LogDirectory,
     manifest: &'a Manifest,
+    synced_files: BTreeMap<SegmentId, Arc<dyn File>>,
     /// Records up to this one are not passed to the visitor.
     skipped_sequence: u64,
     /// `None` at a batch that is known to be synced, but whose predecessor was not read.
@@ -220,17 +281,12 @@ impl Replay<'_> {
         }
     }
 
-    /// After a process crash the tail may be in the page cache only. After a failed sync the cache
-    /// may hold pages that will never reach the device. Syncing and then evicting covers both.
-    fn open_synced_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+    fn open_synced_reader(&mut self, segment: SegmentId) -> Result<SegmentReader, LogError> {
+        let file = match self.synced_files.remove(&segment) {
+            Some(file) => file,
+            None => open_synced_file(self.directory, self.manifest, segment)?.0,
+        };
         let path = self.directory.get_segment_path(segment);
-        let file = self.directory.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
-        // A batch in the next segment proves that this one is synced to its end.
-        let successor = segment.get_successor();
-        if !(self.manifest.segments.contains_key(&successor) && self.is_segment_used(successor)?) {
-            file.sync().with_path("sync", &path)?;
-            file.drop_cache().with_path("evict", &path)?;
-        }
         let reader = SegmentReader::new(file, path, segment, self.directory.identity.salt)?;
         let (length, listed_length) = (reader.get_file_length(), self.manifest.segments[&segment]);
         if length < listed_length as usize {
@@ -241,10 +297,6 @@ impl Replay<'_> {
         Ok(reader)
     }
 
-    fn is_segment_used(&self, segment: SegmentId) -> Result<bool, LogError> {
-        Ok(self.directory.open_reader(segment)?.read_header(0)?.is_some())
-    }
-
     /// Whether the caller's position, the manifest or a later segment proves that the batch at
     /// `next_batch` was synced.
     fn is_sync_recorded_elsewhere(&self) -> Result<bool, LogError> {
@@ -252,7 +304,7 @@ impl Replay<'_> {
             return Ok(true);
         }
         for segment in list_later_heads(self.manifest, self.end.next_batch.segment) {
-            if self.is_segment_used(segment)? {
+            if is_segment_used(self.directory, segment)? {
                 return Ok(true);
             }
         }

@@ -1,0 +1,79 @@
+//! Restores the locks of prepared branches. Those of a checkpoint's branches are acquired on another
+//! thread during the replay, so branches that stay in doubt do not lengthen a restart.
+
+use std::{collections::HashSet, sync::Arc, thread};
+
+use crate::{
+    admission::Admission,
+    branches::PreparedBranch,
+    error::StoreError,
+    locks::{Acquisition, LockMode, LockTable},
+    records::{Access, Vote},
+    recovery::RecoveredState,
+};
+
+#[derive(Default)]
+pub struct RestoredLocks {
+    pub locks: LockTable,
+    pub admission: Admission,
+}
+
+impl RestoredLocks {
+    /// No limit applies here. The branches held these locks together before, so none can conflict.
+    fn add_branch(&self, vote: &Vote) -> Result<(), StoreError> {
+        let Self { locks, admission } = self;
+        // Ranges come first, while the branch has no key lock.
+        let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
+        let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
+        let has_keys = vote.keys.iter().all(|locked| {
+            let mode =
+                if let Access::Shared = locked.access { LockMode::Shared } else { LockMode::Exclusive };
+            matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
+        });
+        if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
+            return Err(StoreError::IndexDamaged(format!(
+                "the locks of branch {} conflict with another branch's",
+                vote.id
+            )));
+        }
+        Ok(())
+    }
+
+    /// The decision was replayed, and recovery syncs it before any request runs, so it needs no fence.
+    fn remove_branch(&self, vote: &Vote) {
+        vote.keys.iter().for_each(|locked| self.locks.release_key(&locked.key, &vote.id, 0));
+        self.locks.release_ranges(&vote.ranges, &vote.id, 0);
+        self.admission.remove_prepared(vote);
+    }
+}
+
+/// Runs `recover_state`, which starts from `checkpointed_branches`, and returns its result with the
+/// locks of every branch that is prepared in it.
+pub fn recover_with_locks(
+    checkpointed_branches: &[PreparedBranch],
+    recover_state: impl FnOnce() -> Result<RecoveredState, StoreError>,
+) -> Result<(RecoveredState, RestoredLocks), StoreError> {
+    let restored = RestoredLocks::default();
+    let list_checkpointed_votes = || checkpointed_branches.iter().map(|branch| &branch.vote);
+    let (recovered, lock_result) = thread::scope(|scope| {
+        let lock_thread =
+            scope.spawn(|| list_checkpointed_votes().try_for_each(|vote| restored.add_branch(vote)));
+        (recover_state(), lock_thread.join().expect("restoring the locks panicked"))
+    });
+    let recovered = recovered?;
+    lock_result?;
+
+    // A branch that the replay has not decided still has the checkpoint's `Vote`, at the same address.
+    let mut decided_votes: HashSet<*const Vote, foldhash::fast::FixedState> =
+        list_checkpointed_votes().map(Arc::as_ptr).collect();
+    let mut replayed_votes = Vec::new();
+    for shard in recovered.state.branches.lock_each_shard() {
+        let votes = shard.prepared.values().map(|branch| &branch.vote);
+        replayed_votes.extend(votes.filter(|vote| !decided_votes.remove(&Arc::as_ptr(vote))).cloned());
+    }
+    list_checkpointed_votes()
+        .filter(|vote| decided_votes.contains(&Arc::as_ptr(vote)))
+        .for_each(|vote| restored.remove_branch(vote));
+    replayed_votes.iter().try_for_each(|vote| restored.add_branch(vote))?;
+    Ok((recovered, restored))
+}

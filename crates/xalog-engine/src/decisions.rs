@@ -3,7 +3,7 @@
 use std::{ops::Bound, sync::Arc};
 
 use xalog_index::Key;
-use xalog_log::{Appended, RecordBuffer};
+use xalog_log::{Appended, Location, RecordBuffer};
 use xalog_proto::{
     BranchState, CommitRequest, CommitResponse, ErrorCode, ForgetRequest, ForgetResponse,
     ReleaseOutcomesRequest, ReleaseOutcomesResponse, Response, RollbackRequest, RollbackResponse,
@@ -53,23 +53,30 @@ impl Node {
         Decision { id: id.clone(), outcome, time_unix_s, prepare_sequence }
     }
 
-    /// Appends and applies `record`, the encoding of the update `content`. Returns its sequence number.
-    pub fn log_update(&self, shard: &mut BranchShard, content: &LogRecord, record: &RecordBuffer) -> u64 {
+    /// Appends and applies `record`, the encoding of the update `content`. Returns its sequence number
+    /// and the location of its payload.
+    pub fn log_update(
+        &self,
+        shard: &mut BranchShard,
+        content: &LogRecord,
+        record: &RecordBuffer,
+    ) -> (u64, Location) {
         let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
         let Appended { sequence, location } = self.append_record(shard, record);
-        self.state.apply_writes(shard, writes, location.advance_by(record.get_payload_offset()), sequence);
+        let payload = location.advance_by(record.get_payload_offset());
+        self.state.apply_writes(shard, writes, payload, sequence);
         if let Some(decision) = decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
                 self.release_prepared_locks(&branch, decision.outcome, sequence);
             }
         }
-        sequence
+        (sequence, payload)
     }
 
     pub fn log_decision(&self, shard: &mut BranchShard, decision: Decision) -> u64 {
         let content = LogRecord::Update { decision: Some(decision), writes: Vec::new() };
-        self.log_update(shard, &content, &RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY))
+        self.log_update(shard, &content, &RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY)).0
     }
 
     /// The decision is ordered in the log but not synced yet. Releasing now takes one sync out of
@@ -93,6 +100,7 @@ impl Node {
         decision: Decision,
         heuristic_reason: Option<String>,
     ) -> (u64, bool) {
+        self.prefetch_decision(&shard.prepared[&decision.id].vote);
         let Some(reason) = heuristic_reason else { return (self.log_decision(shard, decision), false) };
         let (id, outcome) = (decision.id.clone(), decision.outcome);
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
@@ -109,7 +117,7 @@ impl Node {
         let mut record = RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY);
         record.extend_payload(&checksum);
         record.extend_payload(&value);
-        let sequence = self.log_update(shard, &content, &record);
+        let (sequence, _) = self.log_update(shard, &content, &record);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
         (sequence, true)
     }
@@ -179,7 +187,7 @@ impl Node {
                     access: Access::Delete { replaced: None },
                 };
                 let content = LogRecord::Update { decision: None, writes: vec![write] };
-                let sequence =
+                let (sequence, _) =
                     self.log_update(shard, &content, &RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY));
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);

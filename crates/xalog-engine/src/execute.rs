@@ -61,6 +61,7 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
+        self.prefetch_operations(Some(&id), &request.operations);
         let is_new_branch = request.branch_token.is_empty();
         let read_priority = if is_new_branch { ReadPriority::Unadmitted } else { ReadPriority::Admitted };
         let branch = if is_new_branch {
@@ -229,8 +230,10 @@ impl Node {
             self.options.limits.max_prepared_count,
         )?;
         let record = workspace.encode_record(&LogRecord::Prepare(vote.clone()));
-        *workspace = Workspace { is_finished: true, ..Workspace::default() };
         let appended = self.append_record(shard, &record);
+        let payload = appended.location.advance_by(record.get_payload_offset());
+        workspace.cache_values(&vote.keys, payload, &self.state.index);
+        *workspace = Workspace { is_finished: true, ..Workspace::default() };
         shard.active.remove(&branch.id);
         let prepared = PreparedBranch {
             vote,
@@ -254,7 +257,10 @@ impl Node {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
             writes: writes.collect(),
         };
-        let sequence = self.log_update(shard, &content, &workspace.encode_record(&content));
+        let (sequence, payload) = self.log_update(shard, &content, &workspace.encode_record(&content));
+        if let LogRecord::Update { writes, .. } = &content {
+            workspace.cache_values(writes, payload, &self.state.index);
+        }
         shard.active.remove(&branch.id);
         workspace.release(&branch.id, &self.locks, &self.admission);
         Ok(sequence)
@@ -308,6 +314,7 @@ impl Node {
                 Refusal::from_invalid_argument("Read accepts only Get and Scan").with_operation_index(index)
             );
         }
+        self.prefetch_operations(None, &request.operations);
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
         let workspace = Mutex::new(Workspace::default());
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));

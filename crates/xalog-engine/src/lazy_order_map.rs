@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 
 /// The order outlasts its last use by this many insertions, plus one for each key. So sorting again
 /// never costs much more than keeping the order would have.
-const MIN_ORDER_LIFETIME: usize = 64;
+const MIN_ORDER_LIFETIME: usize = 1;
 /// A table this large is shrunk when it is mostly empty, so that one large branch leaves no memory behind.
 const MIN_SHRUNK_CAPACITY: usize = 1024;
 /// Differs from the seed that selects a shard, or the keys of one shard would share hash bits.

@@ -24,6 +24,7 @@ mod monitor;
 pub mod offline;
 mod operations;
 mod options;
+mod prefetch;
 mod queries;
 mod reads;
 mod rebuild;

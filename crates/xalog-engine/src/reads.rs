@@ -169,6 +169,9 @@ impl Node {
     ) -> Result<Option<Vec<u8>>, ReadFailure> {
         loop {
             let Value::Location { segment, offset, length } = entry.value else { return Ok(None) };
+            if let Some(value) = self.state.index.get_cached_value(key, entry.value) {
+                return Ok(Some(value));
+            }
             let location = Location { segment: SegmentId(segment), offset };
             let is_unsynced = entry.version > self.log.get_durable_sequence() && location.segment.is_head();
             if is_unsynced && location >= self.log.get_synced_end() {
@@ -186,7 +189,11 @@ impl Node {
                     Some(moved) => entry = moved,
                     None => return Ok(None),
                 },
-                result => return result.map(Some),
+                result => {
+                    return result
+                        .inspect(|value| self.state.index.cache_value(key, entry.value, value))
+                        .map(Some);
+                }
             }
         }
     }

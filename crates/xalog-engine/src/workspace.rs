@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use xalog_index::Key;
-use xalog_log::RecordBuffer;
+use xalog_index::{Index, Key};
+use xalog_log::{Location, RecordBuffer};
 
 use crate::{
     admission::{Admission, MemoryCharge},
     branch_id::BranchId,
     keys::KeyRange,
     locks::{LockMode, LockTable},
-    records::{Access, LockedKey, LogRecord, ReplacedValue, compute_value_checksum},
+    records::{Access, LockedKey, LogRecord, ReplacedValue, compute_value_checksum, list_writes},
 };
 
 #[derive(Default)]
@@ -71,6 +71,17 @@ impl Workspace {
             }
         }
         record
+    }
+
+    /// Keeps cached keys cached across their update. `keys` are those of the record whose payload starts
+    /// at `payload`. The locks keep every reader from needing the old values before the decision.
+    pub fn cache_values(&self, keys: &[LockedKey], payload: Location, index: &Index) {
+        let values = self.keys.values().filter_map(|state| state.write.as_ref());
+        for (write, value) in list_writes(keys, payload).zip(values) {
+            if let Some(value) = value.as_ref().filter(|_| write.replaced.is_some()) {
+                index.replace_cached_value(write.key, write.value, value);
+            }
+        }
     }
 
     /// Releases everything, and wakes a request that is waiting for a lock. May be repeated.

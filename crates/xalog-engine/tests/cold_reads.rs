@@ -37,7 +37,8 @@ async fn an_overloaded_disk_finishes_admitted_branches_and_refuses_the_rest() {
 #[tokio::test(start_paused = true)]
 async fn the_log_is_read_ahead_only_after_many_cold_reads() {
     let node = TestNode::create(get_small_options());
-    node.start("load", vec![put("key", [1; 100])], Commit).await.unwrap();
+    // The value is too large for the value cache.
+    node.start("load", vec![put("key", [1; 5000])], Commit).await.unwrap();
     let node = node.lose_power().await;
     node.disk.set_cache_miss_probability(1.0);
     sleep(Duration::from_secs(60)).await;
@@ -45,7 +46,7 @@ async fn the_log_is_read_ahead_only_after_many_cold_reads() {
     let count_reads_after = async |request_count| {
         let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
         for _ in 0..request_count {
-            assert_eq!(node.read_value("key").await, Some(vec![1; 100]));
+            assert_eq!(node.read_value("key").await, Some(vec![1; 5000]));
         }
         sleep(Duration::from_secs(1)).await;
         node.disk.get_operation_count(Some(IoKind::Read)) - initial_count

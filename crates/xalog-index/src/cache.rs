@@ -2,7 +2,7 @@
 //!
 //! A hit takes no lock and changes no reference count, so the blocks that every lookup visits stay
 //! shared between the processors' caches. Epochs defer the release of an evicted block until its
-//! readers are done. All `unsafe` code of this crate is here.
+//! readers are done.
 
 use std::{
     collections::VecDeque,

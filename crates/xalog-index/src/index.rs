@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hint,
     path::Path,
     sync::{
         Arc,
@@ -12,7 +11,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use xalog_log::file_system::{FileSystem, ReadMode};
 
 use crate::{
@@ -21,13 +20,11 @@ use crate::{
     key::{get_key_space, hash_key},
     memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
     row_cache::RowCache,
+    shard::{ActiveShard, to_label},
     storage::Storage,
     table::{Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
 };
-
-/// Some tens of microseconds.
-const MAX_SPIN_COUNT: usize = 1500;
 
 /// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,18 +73,10 @@ impl Catalog {
     }
 }
 
-/// The mutable state of the keys whose hashes select one shard.
-#[derive(Default)]
-pub(crate) struct ActiveShard {
-    pub memtable: Shard,
-    row_cache: RowCache,
-}
-
 /// An ordered map from [`Key`] to [`Entry`]. Lock order: `flush_lock`, `catalog`, shards by index.
 pub struct Index {
     pub(crate) shards: [CachePadded<Mutex<ActiveShard>>; SHARD_COUNT],
     pub(crate) deleted_ranges: DeletedRanges,
-    max_row_cache_bytes_per_shard: usize,
     pub(crate) snapshot: ArcSwap<Snapshot>,
     /// The generation of the active memtable. It changes only while all shards are locked.
     generation: AtomicU64,
@@ -124,11 +113,8 @@ impl Index {
         storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
 
         Ok(Self {
-            shards: Default::default(),
+            shards: std::array::from_fn(|_| Mutex::new(ActiveShard::new(&storage.options)).into()),
             deleted_ranges: DeletedRanges::default(),
-            max_row_cache_bytes_per_shard: storage.options.cache_size / 100
-                * usize::from(storage.options.row_cache_percent.min(100))
-                / SHARD_COUNT,
             is_behind: compaction::is_behind(&snapshot).into(),
             snapshot: ArcSwap::from_pointee(snapshot),
             generation: 1.into(),
@@ -140,20 +126,6 @@ impl Index {
         })
     }
 
-    /// Spins for longer than `Mutex::lock`. A hold of a few microseconds, such as a page fault, would
-    /// otherwise park every thread that reaches the shard, and each wake-up costs far more.
-    #[inline]
-    fn lock_shard(&self, hash: u64) -> MutexGuard<'_, ActiveShard> {
-        let shard = &self.shards[get_shard_index(hash)];
-        for _ in 0..MAX_SPIN_COUNT {
-            if let Some(guard) = shard.try_lock() {
-                return guard;
-            }
-            hint::spin_loop();
-        }
-        shard.lock()
-    }
-
     /// The latest insert of a key wins, whatever its version. Performs no I/O.
     pub fn insert(&self, key: Key, entry: Entry) {
         let hash = hash_key(&key);
@@ -162,7 +134,7 @@ impl Index {
 
     fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
         self.deleted_ranges.exclude_key(key);
-        shard.row_cache.update(key, hash, &entry);
+        shard.caches.rows.update(key, hash, &entry);
         let previous_bytes = shard.memtable.get_memory_bytes();
         shard.memtable.insert(key, hash, entry);
         // Memory is allocated in chunks, so the shared counter is rarely written.
@@ -175,16 +147,6 @@ impl Index {
     /// Returns the current entry, which may be a tombstone.
     pub fn get(&self, key: &[u8], mode: ReadMode) -> Result<Option<Entry>, IndexError> {
         self.get_since(key, Generation(0), mode)
-    }
-
-    /// Like [`Self::get`], for a key that is unlikely to be read again: it bypasses the row cache.
-    pub fn peek(&self, key: &[u8], mode: ReadMode) -> Result<Option<Entry>, IndexError> {
-        let hash = hash_key(key);
-        let entry = self.lock_shard(hash).memtable.get(key, hash);
-        if entry.is_some() {
-            return Ok(entry);
-        }
-        self.search_snapshot(&self.snapshot.load(), key, hash, Generation(0), mode)
     }
 
     pub fn get_generation(&self) -> Generation {
@@ -202,7 +164,7 @@ impl Index {
         let hash = hash_key(key);
         // The shard comes first: an entry that has left it is in every later snapshot.
         let mut shard = self.lock_shard(hash);
-        if let Some(entry) = shard.row_cache.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
+        if let Some(entry) = shard.caches.rows.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
             return Ok(Some(entry));
         }
         let generation = self.get_generation();
@@ -216,17 +178,11 @@ impl Index {
 
     /// Caches `entry`, which was current during `generation`, unless an insert may have replaced it.
     fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, generation: Generation) {
-        let mut shard = self.lock_shard(hash);
+        let shard = self.lock_shard(hash);
         if self.get_generation() != generation || shard.memtable.get(key, hash).is_some() {
             return;
         }
-        let previous_bytes = shard.row_cache.get_memory_bytes();
-        shard.row_cache.fill(key, hash, entry, self.max_row_cache_bytes_per_shard);
-        let added_bytes = shard.row_cache.get_memory_bytes() - previous_bytes;
-        drop(shard);
-        if added_bytes > 0 {
-            self.storage.cache.reserve_bytes(added_bytes);
-        }
+        self.fill_caches(shard, |caches| caches.rows.fill(key, hash, entry));
     }
 
     fn search_snapshot(
@@ -255,6 +211,7 @@ impl Index {
     }
 
     /// Atomically inserts `new` if the current entry is `expected`, and returns whether it did.
+    /// If both are locations, they must hold the same bytes.
     /// [`Self::get`] must have returned `expected` after `observed` was taken. May wait for reads.
     pub fn replace_if_equal(
         &self,
@@ -282,6 +239,9 @@ impl Index {
                 let is_equal = shard.memtable.get(key, hash).or(older_entry) == Some(expected);
                 if is_equal {
                     self.insert_into_shard(&mut shard, key, hash, new);
+                    if let Some((old_label, new_label)) = to_label(expected.value).zip(to_label(new.value)) {
+                        shard.caches.values.relabel(hash, old_label, new_label);
+                    }
                 }
                 return Ok(is_equal);
             }

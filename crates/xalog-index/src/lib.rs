@@ -2,6 +2,7 @@
 //!
 //! The first byte of a key is its key space. Each key space is a separate tree of sorted runs.
 
+mod batch_lookup;
 mod builder;
 mod cache;
 mod compaction;
@@ -11,12 +12,15 @@ mod entry;
 mod index;
 mod key;
 mod memtable;
+
 mod row_cache;
 mod scan;
+mod shard;
 mod state;
 mod storage;
 mod table;
 mod tree;
+mod value_cache;
 mod verify;
 
 use std::{io, path::PathBuf};
@@ -26,6 +30,7 @@ pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;
 pub use scan::ScanPage;
+pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
@@ -46,10 +51,12 @@ pub enum IndexError {
 
 #[derive(Clone, Debug)]
 pub struct IndexOptions {
-    /// Bytes of cached filters, block indexes, data blocks and rows.
+    /// Bytes of cached filters, block indexes, data blocks, rows and values.
     pub cache_size: usize,
     /// The share of `cache_size` to which the row cache may grow.
     pub row_cache_percent: u8,
+    /// The share of `cache_size` to which the value cache may grow.
+    pub value_cache_percent: u8,
     /// Target bytes per table file, which also bounds one compaction step.
     pub table_size: u64,
     /// Target bytes per data block.
@@ -65,6 +72,7 @@ impl Default for IndexOptions {
         Self {
             cache_size: 256 << 20,
             row_cache_percent: 40,
+            value_cache_percent: 20,
             table_size: 64 << 20,
             // With its last record and its trailer, a block then fits an allocator's 2 KiB size class.
             block_size: 1950,

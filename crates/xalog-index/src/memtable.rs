@@ -1,7 +1,7 @@
 //! Memtables: hash tables that are sorted only when a scan or a flush needs their order.
 
-use hashbrown::HashTable;
 use parking_lot::Mutex;
+use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{
     Entry, Key,
@@ -14,6 +14,8 @@ const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 const CHUNK_BITS: u32 = 15;
 const MIN_CHUNK_SIZE: usize = 128;
 const MAX_EXPECTED_KEY_COUNT: usize = 14_000;
+/// A sort or a flush loads the record that it will need this many steps later.
+const PREFETCH_DISTANCE: usize = 12;
 /// A scan adds at most this many keys to a shard's sorted order and filters the other new ones, so
 /// that an occasional scan does not sort a whole shard while it holds the lock.
 const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
@@ -22,16 +24,20 @@ pub(crate) fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Bucket {
     offset: u32,
-    /// Kept so that a resize reads no key.
-    hash: u32,
+    /// Kept so that a resize reads no key. Zero if the bucket is empty.
+    tag: u32,
 }
 
-/// `HashTable` takes its bucket index from the low bits and its tag from the high bits.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+fn get_tag(hash: u64) -> u32 {
+    hash as u32 | 1
+}
+
+/// The part of a record that is worth a prefetch, which cannot wait to learn its length.
+fn get_typical_record<T>(bytes: &[T]) -> &[T] {
+    &bytes[..bytes.len().min(HEADER_SIZE + 32)]
 }
 
 /// The offsets of the oldest `offsets.len()` records, in key order.
@@ -43,12 +49,15 @@ struct SortedOrder {
 
 #[derive(Default)]
 pub(crate) struct Shard {
-    buckets: HashTable<Bucket>,
+    /// Linear probing, at most five eighths full. Unlike a library's table, it exposes the one cache
+    /// line that a lookup will need.
+    buckets: Box<[Bucket]>,
+    key_count: usize,
     /// One record per key: fixed-length entry, key length, key.
     /// Chunks are never reallocated, because the copy would stall every thread on the shard's lock.
     chunks: Vec<Vec<u8>>,
     chunk_bytes: usize,
-    order: Mutex<SortedOrder>,
+    order: Box<Mutex<SortedOrder>>,
     /// The capacity that the first insert allocates.
     expected_key_count: usize,
 }
@@ -56,7 +65,7 @@ pub(crate) struct Shard {
 impl Shard {
     /// Returns the contents, and leaves an empty shard that can take as many keys without a resize.
     pub fn take_contents(&mut self) -> Self {
-        let expected_key_count = self.buckets.len().min(MAX_EXPECTED_KEY_COUNT);
+        let expected_key_count = self.key_count.min(MAX_EXPECTED_KEY_COUNT);
         std::mem::replace(self, Self { expected_key_count, ..Self::default() })
     }
 
@@ -66,7 +75,7 @@ impl Shard {
 
     /// Includes room for the sorted order, so that only `insert` changes the result.
     pub fn get_memory_bytes(&self) -> usize {
-        self.chunk_bytes + self.buckets.allocation_size() + self.buckets.capacity() * size_of::<u32>()
+        self.chunk_bytes + self.buckets.len() * (size_of::<Bucket>() + size_of::<u32>() * 5 / 8)
     }
 
     /// Returns the rest of the chunk from `offset` on.
@@ -86,10 +95,59 @@ impl Shard {
         Entry::decode_fixed(self.get_record(offset).first_chunk().expect("a record has a header"))
     }
 
+    #[inline]
+    fn get_first_index(&self, tag: u32) -> usize {
+        ((u64::from(tag) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    /// Returns the index of the first bucket for `tag` that is empty or matches.
+    #[inline]
+    fn find_bucket(&self, tag: u32, is_match: impl Fn(usize) -> bool) -> Option<usize> {
+        let mut index = self.get_first_index(tag);
+        loop {
+            let bucket = self.buckets.get(index)?;
+            if bucket.tag == 0 || (bucket.tag == tag && is_match(bucket.offset as usize)) {
+                return Some(index);
+            }
+            index = if index + 1 == self.buckets.len() { 0 } else { index + 1 };
+        }
+    }
+
+    #[inline]
+    fn find_offset(&self, hash: u64, is_match: impl Fn(usize) -> bool) -> Option<usize> {
+        let bucket = self.buckets[self.find_bucket(get_tag(hash), is_match)?];
+        (bucket.tag != 0).then_some(bucket.offset as usize)
+    }
+
+    #[inline]
     fn find_record(&self, key: &[u8], hash: u64) -> Option<usize> {
-        let is_match =
-            |bucket: &Bucket| bucket.hash == hash as u32 && self.get_key(bucket.offset as usize) == key;
-        self.buckets.find(widen_hash(hash as u32), is_match).map(|bucket| bucket.offset as usize)
+        self.find_offset(hash, |offset| self.get_key(offset) == key)
+    }
+
+    fn add_bucket(&mut self, bucket: Bucket) {
+        let index = self.find_bucket(bucket.tag, |_| false).expect("the table is allocated");
+        self.buckets[index] = bucket;
+    }
+
+    #[inline]
+    pub fn prefetch_bucket(&self, hash: u64, is_insert: bool) {
+        let Some(bucket) = self.buckets.get(self.get_first_index(get_tag(hash))) else { return };
+        if is_insert {
+            prefetch_for_write(bucket);
+            self.chunks.last().map(prefetch_for_write);
+        } else {
+            prefetch_for_read(bucket);
+        }
+    }
+
+    /// Loads the record that an insert will overwrite or add.
+    #[inline]
+    pub fn prefetch_record(&mut self, hash: u64) {
+        if let Some(offset) = self.find_offset(hash, |_| true) {
+            prefetch_for_write(get_typical_record(self.get_record(offset)));
+        } else if let Some(chunk) = self.chunks.last_mut() {
+            prefetch_for_write(get_typical_record(chunk.spare_capacity_mut()));
+        }
     }
 
     pub fn get(&self, key: &[u8], hash: u64) -> Option<Entry> {
@@ -102,8 +160,11 @@ impl Shard {
                 .copy_from_slice(&entry.encode_fixed());
             return;
         }
-        if self.is_empty() {
-            self.buckets = HashTable::with_capacity(self.expected_key_count);
+        self.key_count += 1;
+        if self.key_count * 8 > self.buckets.len() * 5 {
+            let bucket_count = (self.key_count * 4).max(self.expected_key_count * 2);
+            let buckets = std::mem::replace(&mut self.buckets, vec![Bucket::default(); bucket_count].into());
+            buckets.iter().filter(|bucket| bucket.tag != 0).for_each(|bucket| self.add_bucket(*bucket));
         }
         let record_size = HEADER_SIZE + key.len();
         if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_size) {
@@ -118,8 +179,7 @@ impl Shard {
         chunk.extend_from_slice(&entry.encode_fixed());
         chunk.extend_from_slice(&(key.len() as u32).to_le_bytes());
         chunk.extend_from_slice(key);
-        let bucket = Bucket { offset, hash: hash as u32 };
-        self.buckets.insert_unique(widen_hash(bucket.hash), bucket, |bucket| widen_hash(bucket.hash));
+        self.add_bucket(Bucket { offset, tag: get_tag(hash) });
     }
 
     /// Returns the offsets of the records that were added after the one at `previous_offset`.
@@ -193,7 +253,7 @@ pub(crate) fn sort_entries(
     shards: &[Shard],
     mut keep: impl FnMut(&[u8], &Entry) -> bool,
 ) -> impl Iterator<Item = (&[u8], Entry)> {
-    let mut items = Vec::with_capacity(shards.iter().map(|shard| shard.buckets.len()).sum());
+    let mut items = Vec::with_capacity(shards.iter().map(|shard| shard.key_count).sum());
     for (shard_index, shard) in shards.iter().enumerate() {
         let offsets =
             shard.list_offsets(None).filter(|offset| keep(shard.get_key(*offset), &shard.get_entry(*offset)));
@@ -204,6 +264,13 @@ pub(crate) fn sort_entries(
         }));
     }
     let get_key = |item: &SortItem| shards[item.shard_index as usize].get_key(item.offset as usize);
+    let prefetch_later_item = move |items: &[SortItem], index: usize| {
+        if let Some(item) = items.get(index + PREFETCH_DISTANCE) {
+            prefetch_for_read(get_typical_record(
+                shards[item.shard_index as usize].get_record(item.offset as usize),
+            ));
+        }
+    };
 
     // A most-significant-digit sort with 7-byte digits, so that comparisons read no key.
     let mut groups = vec![(0..items.len(), 0)];
@@ -212,14 +279,17 @@ pub(crate) fn sort_entries(
         let group = &mut items[range];
         let Some(first_item) = group.first() else { continue };
         let mut prefix = &get_key(first_item)[depth..];
-        for item in group.iter() {
+        for (index, item) in group.iter().enumerate() {
+            prefetch_later_item(group, index);
             prefix = &prefix[..get_common_prefix_length(prefix, &get_key(item)[depth..])];
             if prefix.is_empty() {
                 break;
             }
         }
         let depth = depth + prefix.len();
-        for item in group.iter_mut() {
+        for index in 0..group.len() {
+            prefetch_later_item(group, index);
+            let item = &mut group[index];
             let suffix = &get_key(item)[depth..];
             // The length orders a key before its zero-padded extensions.
             item.digit = abbreviate_key(suffix) & !0xff | suffix.len().min(8) as u64;
@@ -232,7 +302,9 @@ pub(crate) fn sort_entries(
             start += ties.len();
         }
     }
-    items
-        .into_iter()
-        .map(move |item| (get_key(&item), shards[item.shard_index as usize].get_entry(item.offset as usize)))
+    (0..items.len()).map(move |index| {
+        prefetch_later_item(&items, index);
+        let item = items[index];
+        (get_key(&item), shards[item.shard_index as usize].get_entry(item.offset as usize))
+    })
 }

@@ -1,6 +1,9 @@
 //! A set-associative cache of current entries, which saves hot keys the search through the runs.
 
-use crate::{Entry, Value};
+use std::mem;
+use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
+
+use crate::{Entry, Value, key::hash_key};
 
 const WAY_COUNT: usize = 8;
 const MAX_KEY_LENGTH: usize = 38;
@@ -19,10 +22,11 @@ struct Slot {
 /// Holds only locations, which no compaction drops. It starts empty and grows with use.
 #[derive(Default)]
 pub(crate) struct RowCache {
+    max_set_count: usize,
     /// 7 bits of each slot's hash, and `REFERENCED_BIT`. An absent key rarely reads more than these.
     tags: Vec<[u8; WAY_COUNT]>,
     slots: Vec<Slot>,
-    /// Since the last resize.
+    /// Since the last resize, including the entries that it kept.
     fill_count: usize,
     /// It varies between shards, which would otherwise all allocate, and stall their keys, at once.
     growth_fill_count: usize,
@@ -32,7 +36,30 @@ fn get_tag(hash: u64) -> u8 {
     ((hash >> 57) as u8).max(1)
 }
 
+/// Compares all tags at once, because a loop over them would mispredict a branch.
+#[inline]
+fn list_matching_ways(tags: [u8; WAY_COUNT], hash: u64) -> impl Iterator<Item = usize> {
+    const LOW_BITS: u64 = u64::from_le_bytes([!REFERENCED_BIT; WAY_COUNT]);
+    let differences = (u64::from_le_bytes(tags) ^ u64::from_le_bytes([get_tag(hash); WAY_COUNT])) & LOW_BITS;
+    let mut matches = !(differences + LOW_BITS) & !LOW_BITS;
+    std::iter::from_fn(move || {
+        let way = (matches != 0).then(|| matches.trailing_zeros() as usize / 8)?;
+        matches &= matches - 1;
+        Some(way)
+    })
+}
+
+impl Slot {
+    fn get_key(&self) -> &[u8] {
+        &self.key[..self.key_length.into()]
+    }
+}
+
 impl RowCache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_set_count: max_bytes / SET_BYTES, ..Self::default() }
+    }
+
     pub fn is_cacheable(key: &[u8], entry: &Entry) -> bool {
         key.len() <= MAX_KEY_LENGTH && matches!(entry.value, Value::Location { .. })
     }
@@ -48,9 +75,24 @@ impl RowCache {
     #[inline]
     fn find_slot(&mut self, key: &[u8], hash: u64) -> Option<(&mut u8, &mut Slot)> {
         let set_index = self.get_set_index(hash);
-        let ways = self.tags.get_mut(set_index)?.iter_mut().zip(&mut self.slots[set_index * WAY_COUNT..]);
-        ways.filter(|(tag, _)| **tag & !REFERENCED_BIT == get_tag(hash))
-            .find(|(_, slot)| slot.key[..slot.key_length.into()] == *key)
+        let (tags, slots) = (self.tags.get_mut(set_index)?, &mut self.slots[set_index * WAY_COUNT..]);
+        let way = list_matching_ways(*tags, hash).find(|way| slots[*way].get_key() == key)?;
+        Some((&mut tags[way], &mut slots[way]))
+    }
+
+    #[inline]
+    pub fn prefetch_set(&self, hash: u64) {
+        if let Some(tags) = self.tags.get(self.get_set_index(hash)) {
+            prefetch_for_read(tags);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) {
+        let set_index = self.get_set_index(hash);
+        if let Some(way) = self.tags.get(set_index).and_then(|tags| list_matching_ways(*tags, hash).next()) {
+            prefetch_for_write(&self.slots[set_index * WAY_COUNT + way]);
+        }
     }
 
     #[inline]
@@ -72,23 +114,29 @@ impl RowCache {
         }
     }
 
-    /// Adds the current `entry` of `key`, which must be cacheable, within `max_bytes`.
-    pub fn fill(&mut self, key: &[u8], hash: u64, entry: &Entry, max_bytes: usize) {
+    /// Adds the current `entry` of `key`, which must be cacheable.
+    pub fn fill(&mut self, key: &[u8], hash: u64, entry: &Entry) {
         let mut slot =
             Slot { entry: entry.encode_fixed(), key_length: key.len() as u8, key: [0; MAX_KEY_LENGTH] };
         slot.key[..key.len()].copy_from_slice(key);
 
-        let max_set_count = max_bytes / SET_BYTES;
-        if self.fill_count >= self.growth_fill_count && self.tags.len() < max_set_count {
-            // The contents are discarded, because rehashing them would hold the shard's lock for longer.
-            let set_count = (self.tags.len() * 4).clamp(1, max_set_count);
-            let (tags, slots) = (vec![[EMPTY_TAG; WAY_COUNT]; set_count], vec![slot; set_count * WAY_COUNT]);
-            let growth_fill_count = slots.len() / 4 + (hash >> 16) as usize % slots.len();
-            *self = Self { tags, slots, fill_count: 0, growth_fill_count };
+        if self.fill_count >= self.growth_fill_count && self.tags.len() < self.max_set_count {
+            let set_count = (self.tags.len() * 2).clamp(1, self.max_set_count);
+            let tags = mem::replace(&mut self.tags, vec![[EMPTY_TAG; WAY_COUNT]; set_count]);
+            let slots = mem::replace(&mut self.slots, vec![slot; set_count * WAY_COUNT]);
+            self.fill_count = 0;
+            for (_, slot) in tags.as_flattened().iter().zip(slots).filter(|(tag, _)| **tag != EMPTY_TAG) {
+                self.add_slot(hash_key(slot.get_key()), slot);
+            }
+            let slot_count = self.slots.len();
+            self.growth_fill_count = slot_count * 3 / 8 + (hash >> 16) as usize % (slot_count / 4);
         }
-        if self.tags.is_empty() || self.find_slot(key, hash).is_some() {
-            return;
+        if !self.tags.is_empty() && self.find_slot(key, hash).is_none() {
+            self.add_slot(hash, slot);
         }
+    }
+
+    fn add_slot(&mut self, hash: u64, slot: Slot) {
         self.fill_count += 1;
         let set_index = self.get_set_index(hash);
         let tags = &mut self.tags[set_index];

@@ -11,6 +11,7 @@ mod log;
 mod manifest;
 pub mod metadata_file;
 mod pin;
+pub mod prefetch;
 mod queue;
 mod reader;
 mod record;

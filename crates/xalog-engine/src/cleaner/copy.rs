@@ -215,9 +215,12 @@ impl<'a> Copier<'a> {
     async fn look_up_rows(&self, rows: &[Row<'_>]) -> Result<Vec<Option<Entry>>, StoreError> {
         let mut entries = vec![None; rows.len()];
         let mut cold_keys = Vec::new();
-        for (index, row) in rows.iter().enumerate() {
-            match self.node.state.index.peek(&row.key, ReadMode::CachedOnly) {
-                Err(IndexError::WouldBlock) => cold_keys.push((index, row.key.clone())),
+        let keys: Vec<&[u8]> = rows.iter().map(|row| &*row.key).collect();
+        for (index, result) in
+            self.node.state.index.peek_all(&keys, ReadMode::CachedOnly).into_iter().enumerate()
+        {
+            match result {
+                Err(IndexError::WouldBlock) => cold_keys.push((index, rows[index].key.clone())),
                 result => entries[index] = result?,
             }
         }
@@ -226,15 +229,14 @@ impl<'a> Copier<'a> {
         let jobs = cold_keys.chunks(cold_keys.len().div_ceil(COLD_LOOKUP_PARALLELISM).max(1)).map(|chunk| {
             let (node, chunk) = (self.node.clone(), chunk.to_vec());
             self.node.environment.run_blocking(move || {
-                let look_up = |(index, key): (usize, Key)| {
-                    Ok((index, node.state.index.peek(&key, ReadMode::Blocking)?))
-                };
-                chunk.into_iter().map(look_up).collect::<Result<Vec<_>, StoreError>>()
+                let keys: Vec<&[u8]> = chunk.iter().map(|(_, key)| &**key).collect();
+                let results = node.state.index.peek_all(&keys, ReadMode::Blocking);
+                chunk.iter().map(|(index, _)| *index).zip(results).collect::<Vec<_>>()
             })
         });
         for results in join_all(jobs).await {
-            for (index, entry) in results.ok_or(LogError::Closed)?? {
-                entries[index] = entry;
+            for (index, entry) in results.ok_or(LogError::Closed)? {
+                entries[index] = entry?;
             }
         }
         Ok(entries)

@@ -1,6 +1,6 @@
 //! Points the index and the in-doubt branches at a published output, unless they have moved on.
 
-use xalog_index::{Entry, Generation, Value};
+use xalog_index::{Entry, Generation, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, LogError, file_system::ReadMode};
 
 use super::output::Relocation;
@@ -60,7 +60,13 @@ impl Node {
             _ => None,
         });
         let mut superseded_bytes = 0;
-        for ((key, entry, length), source) in values.zip(sources) {
+        let values: Vec<_> = values.collect();
+        for (index, (&(key, entry, length), source)) in values.iter().zip(sources).enumerate() {
+            if index % MAX_PREFETCHED_KEY_COUNT == 0 {
+                self.state
+                    .index
+                    .prefetch_keys(values[index..].iter().map(|(key, ..)| (key, KeyUse::Relocate)));
+            }
             let expected = Entry {
                 value: Value::Location { segment: source.segment.0, offset: source.offset, length },
                 ..entry

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use xalog_index::Key;
+use xalog_log::prefetch::prefetch_for_write;
 
 use self::{
     bucket::{Bucket, Fences, KeyHash},
@@ -95,6 +96,10 @@ impl LockTable {
 
     fn lock_bucket(&self, hash: KeyHash) -> MutexGuard<'_, Bucket> {
         self.buckets[hash.get_bucket_index(self.buckets.len())].0.lock()
+    }
+
+    pub fn prefetch_key(&self, key: &[u8]) {
+        prefetch_for_write(&self.buckets[KeyHash::from_key(key).get_bucket_index(self.buckets.len())]);
     }
 
     fn lock_sorted_ranges(&self) -> SortedRangeState<'_> {

@@ -184,7 +184,7 @@ impl Verifier<'_> {
         written: Entry,
         counts: &mut SegmentCounts,
     ) -> Result<bool, StoreError> {
-        let current = self.index.map(|index| index.peek(key, ReadMode::Blocking)).transpose()?.flatten();
+        let current = self.index.map(|index| index.get(key, ReadMode::Blocking)).transpose()?.flatten();
         if let Value::Location { offset, length, .. } = written.value {
             let is_live = current.is_some_and(|current| current.value == written.value);
             counts.value_count += 1;

@@ -1,5 +1,7 @@
 //! Data blocks: prefix-compressed records, then the offsets of the restart records, then their count.
 
+use xalog_log::prefetch::prefetch_for_read;
+
 use crate::{
     Entry,
     cache::Cacheable,
@@ -9,8 +11,7 @@ use crate::{
 
 /// Every this many records, a key is stored whole.
 const RESTART_INTERVAL: usize = 16;
-const CACHE_LINE_SIZE: usize = 64;
-const MAX_PREFETCHED_LINE_COUNT: usize = 40;
+const MAX_PREFETCHED_SIZE: usize = 2560;
 
 #[derive(Debug)]
 pub(crate) struct MalformedBlock;
@@ -105,14 +106,8 @@ impl Block {
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Entry>, MalformedBlock> {
-        // Independent loads overlap their cache misses, which the search would take one after another.
-        std::hint::black_box(
-            self.bytes
-                .iter()
-                .step_by(CACHE_LINE_SIZE)
-                .take(MAX_PREFETCHED_LINE_COUNT)
-                .fold(0, |sum, byte| sum ^ byte),
-        );
+        // The search would take its cache misses one after another.
+        prefetch_for_read(&self.bytes[..self.bytes.len().min(MAX_PREFETCHED_SIZE)]);
         let mut input = &self.bytes[self.find_restart(key)..self.records_length];
         // The length of the common prefix of `key` and the previous record, which is less than `key`.
         let mut matched_length = 0;

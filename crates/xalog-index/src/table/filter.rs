@@ -1,5 +1,7 @@
 //! A blocked Bloom filter: each key sets one bit in each 64-bit word of one cache line.
 
+use xalog_log::prefetch::prefetch_for_read;
+
 const BITS_PER_KEY: usize = 12;
 const LINE_SIZE: usize = 64;
 
@@ -37,6 +39,11 @@ impl Filter {
             Line(std::array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index])))
         };
         Some(Self(lines.iter().map(decode_line).collect()))
+    }
+
+    #[inline]
+    pub fn prefetch_line(&self, hash: u64) {
+        prefetch_for_read(&self.0[get_line_index(hash, self.0.len())]);
     }
 
     #[inline]

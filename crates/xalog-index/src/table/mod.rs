@@ -73,6 +73,11 @@ pub(crate) struct Partition {
 }
 
 impl Partition {
+    #[inline]
+    pub fn prefetch_filter(&self, hash: u64) {
+        self.filter.prefetch_line(hash);
+    }
+
     fn decode(bytes: Vec<u8>) -> Option<Self> {
         let StoredPartition { fences, filter } = postcard::from_bytes(&bytes).ok()?;
         Some(Self {
@@ -194,6 +199,7 @@ impl TableFile {
         storage.cache.get_or_load_shared(&self.root, 0, || self.read_root(storage, mode))
     }
 
+    #[inline]
     pub fn get(
         &self,
         storage: &Storage,
@@ -202,17 +208,47 @@ impl TableFile {
         mode: ReadMode,
         guard: &Guard,
     ) -> Result<Option<Entry>, IndexError> {
+        self.search_partition(
+            storage,
+            self.find_partition(storage, key, mode, guard)?,
+            key,
+            hash,
+            mode,
+            guard,
+        )
+    }
+
+    #[inline]
+    pub fn find_partition<'a>(
+        &'a self,
+        storage: &Storage,
+        key: &[u8],
+        mode: ReadMode,
+        guard: &'a Guard,
+    ) -> Result<&'a Partition, IndexError> {
         let cache = &storage.cache;
         let root = cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, mode))?;
         let index = root.fences.find_child(key);
-        let partition = cache.get_or_load(&root.partitions, index, guard, || {
+        cache.get_or_load(&root.partitions, index, guard, || {
             self.read_partition(storage, root.fences.extents[index], mode)
-        })?;
+        })
+    }
+
+    #[inline]
+    pub fn search_partition(
+        &self,
+        storage: &Storage,
+        partition: &Partition,
+        key: &[u8],
+        hash: u64,
+        mode: ReadMode,
+        guard: &Guard,
+    ) -> Result<Option<Entry>, IndexError> {
         if !partition.filter.may_contain(hash) {
             return Ok(None);
         }
         let index = partition.fences.find_child(key);
-        let block = cache.get_or_load(&partition.blocks, index, guard, || {
+        let block = storage.cache.get_or_load(&partition.blocks, index, guard, || {
             self.read_block(storage, partition.fences.extents[index], mode)
         })?;
         block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))

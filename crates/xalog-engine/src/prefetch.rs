@@ -1,0 +1,46 @@
+//! Starts the cache misses of a request's keys together, before it runs; see `journal/hot-path.md`.
+
+use smallvec::SmallVec;
+use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
+use xalog_proto::{Operation, operation::Kind};
+
+use crate::{
+    branch_id::BranchId,
+    engine::Node,
+    keys::to_row_key,
+    records::{Access, Vote},
+};
+
+impl Node {
+    /// Covers the leading `operations`, and the outcome of `id`.
+    pub fn prefetch_operations(&self, id: Option<&BranchId>, operations: &[Operation]) {
+        let mut keys = SmallVec::<[(Key, KeyUse); MAX_PREFETCHED_KEY_COUNT]>::new();
+        for operation in operations.iter().take(MAX_PREFETCHED_KEY_COUNT) {
+            let (key, key_use) = match &operation.kind {
+                Some(Kind::Get(get)) => (&get.key, KeyUse::GetValue),
+                Some(Kind::Add(add)) => (&add.key, KeyUse::GetValue),
+                Some(Kind::Check(check)) => (&check.key, KeyUse::GetValue),
+                Some(Kind::Put(put)) => (&put.key, KeyUse::GetEntry),
+                Some(Kind::Delete(delete)) => (&delete.key, KeyUse::GetEntry),
+                Some(Kind::Scan(_)) | None => continue,
+            };
+            if key.len() <= self.options.limits.max_key_bytes {
+                keys.push((to_row_key(key), key_use));
+            }
+        }
+        keys.iter().for_each(|(key, _)| self.locks.prefetch_key(key));
+        let outcome = id.map(|id| (id.as_key(), KeyUse::GetEntry));
+        self.state
+            .index
+            .prefetch_keys(outcome.into_iter().chain(keys.iter().map(|(key, key_use)| (&**key, *key_use))));
+    }
+
+    pub fn prefetch_decision(&self, vote: &Vote) {
+        let keys = &vote.keys[..vote.keys.len().min(MAX_PREFETCHED_KEY_COUNT)];
+        keys.iter().for_each(|locked| self.locks.prefetch_key(&locked.key));
+        let writes =
+            keys.iter().filter(|locked| matches!(locked.access, Access::Put { .. } | Access::Delete { .. }));
+        let written_keys = writes.map(|locked| &*locked.key).chain([vote.id.as_key()]);
+        self.state.index.prefetch_keys(written_keys.map(|key| (key, KeyUse::Insert)));
+    }
+}

@@ -1,0 +1,96 @@
+//! Looks up many keys together, one run at a time, so that their cache misses overlap.
+
+use xalog_log::file_system::ReadMode;
+use xalog_log::prefetch::prefetch_for_write;
+
+use crate::{
+    Entry, Index, IndexError,
+    key::{get_key_space, hash_key},
+    memtable::get_shard_index,
+    shard::MAX_PREFETCHED_KEY_COUNT,
+};
+
+/// The filter lines of this many keys stay in the first-level cache until they are tested.
+const GROUP_SIZE: usize = 64;
+
+#[derive(Clone, Copy)]
+struct Lookup<'a> {
+    key: &'a [u8],
+    hash: u64,
+    result_index: usize,
+}
+
+type LookupResult = Result<Option<Entry>, IndexError>;
+
+impl Index {
+    /// Like [`Self::get`] for each of `keys`, which are unlikely to be read again: it bypasses the row
+    /// cache.
+    pub fn peek_all(&self, keys: &[&[u8]], mode: ReadMode) -> Vec<LookupResult> {
+        let mut results: Vec<LookupResult> = keys.iter().map(|_| Ok(None)).collect();
+        for (keys, results) in keys.chunks(GROUP_SIZE).zip(results.chunks_mut(GROUP_SIZE)) {
+            let create_lookup = |(result_index, key)| Lookup { key, hash: hash_key(key), result_index };
+            let lookups: Vec<Lookup> = keys.iter().copied().enumerate().map(create_lookup).collect();
+            // The shards come first: an entry that has left one is in every later snapshot.
+            let lookups = self.search_shards(&lookups, results);
+            self.search_snapshot_for_all(lookups, results, mode);
+        }
+        results
+    }
+
+    /// Returns the lookups that found nothing.
+    fn search_shards<'a>(&self, lookups: &[Lookup<'a>], results: &mut [LookupResult]) -> Vec<Lookup<'a>> {
+        let mut remaining = Vec::with_capacity(lookups.len());
+        for group in lookups.chunks(MAX_PREFETCHED_KEY_COUNT) {
+            group.iter().for_each(|lookup| prefetch_for_write(&*self.shards[get_shard_index(lookup.hash)]));
+            for Lookup { hash, .. } in group {
+                self.lock_shard(*hash).memtable.prefetch_bucket(*hash, false);
+            }
+            for lookup in group {
+                match self.lock_shard(lookup.hash).memtable.get(lookup.key, lookup.hash) {
+                    None => remaining.push(*lookup),
+                    entry => results[lookup.result_index] = Ok(entry),
+                }
+            }
+        }
+        remaining
+    }
+
+    fn search_snapshot_for_all(
+        &self,
+        mut lookups: Vec<Lookup>,
+        results: &mut [LookupResult],
+        mode: ReadMode,
+    ) {
+        let mut is_unresolved = |lookup: &Lookup, result: LookupResult| {
+            results[lookup.result_index] = result;
+            matches!(results[lookup.result_index], Ok(None))
+        };
+        let snapshot = self.snapshot.load();
+        for memtable in &snapshot.frozen_memtables {
+            let get_shard = |lookup: &Lookup| &memtable.shards[get_shard_index(lookup.hash)];
+            lookups.iter().for_each(|lookup| get_shard(lookup).prefetch_bucket(lookup.hash, false));
+            lookups
+                .retain(|lookup| is_unresolved(lookup, Ok(get_shard(lookup).get(lookup.key, lookup.hash))));
+        }
+        for (key_space, tree) in &snapshot.trees {
+            let mut lookups: Vec<Lookup> =
+                lookups.extract_if(.., |lookup| get_key_space(lookup.key) == *key_space).collect();
+            for run in &tree.runs {
+                let guard = crossbeam_epoch::pin();
+                let find_partition = |Lookup { key, hash, .. }: &Lookup| {
+                    let file = &run.find_overlap(key, key)?.file;
+                    let partition = file.find_partition(&self.storage, key, mode, &guard);
+                    Some((file, partition.inspect(|partition| partition.prefetch_filter(*hash))))
+                };
+                let mut partitions = lookups.iter().map(find_partition).collect::<Vec<_>>().into_iter();
+                lookups.retain(|lookup| {
+                    let Some((file, partition)) = partitions.next().flatten() else { return true };
+                    let result = partition.and_then(|partition| {
+                        file.search_partition(&self.storage, partition, lookup.key, lookup.hash, mode, &guard)
+                    });
+                    is_unresolved(lookup, result)
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Hints that load cache lines early, so that the misses of independent lookups overlap.
+//!
+//! A hint neither faults nor changes any value, so every address is safe.
+
+use std::ptr;
+
+pub const CACHE_LINE_SIZE: usize = 64;
+
+#[inline(always)]
+fn prefetch_line<const IS_WRITE: bool>(address: usize) {
+    // SAFETY: these instructions access no memory and accept any address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        if IS_WRITE {
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nomem, nostack, preserves_flags));
+        } else {
+            std::arch::asm!("prefetcht0 [{}]", in(reg) address, options(nomem, nostack, preserves_flags));
+        }
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+#[inline(always)]
+fn prefetch_lines<const IS_WRITE: bool, T: ?Sized>(value: &T) {
+    let start = ptr::from_ref(value).addr();
+    let mut address = start - start % CACHE_LINE_SIZE;
+    while address < start + size_of_val(value) {
+        prefetch_line::<IS_WRITE>(address);
+        address += CACHE_LINE_SIZE;
+    }
+}
+
+#[inline(always)]
+pub fn prefetch_for_read<T: ?Sized>(value: &T) {
+    prefetch_lines::<false, T>(value);
+}
+
+/// Also takes the lines out of the other processors' caches.
+#[inline(always)]
+pub fn prefetch_for_write<T: ?Sized>(value: &T) {
+    prefetch_lines::<true, T>(value);
+}

@@ -1,5 +1,7 @@
 //! Runs one booking through the coordinator, with retries.
 
+use std::time::Instant;
+
 use xalog_coordinator::{Branch, Coordinator, Delivery, Retried, Transaction, TransactionError};
 
 use crate::workload::{Booking, BranchPlan, Workload};
@@ -13,8 +15,16 @@ pub enum Mode {
     Interactive,
 }
 
+pub struct FinishedBooking {
+    pub delivery: Delivery,
+    /// When the last vote arrived.
+    pub prepared_time: Instant,
+    /// When the decision was durable. A rollback is not logged, so it has `prepared_time`.
+    pub decided_time: Instant,
+}
+
 /// The inner error is a wrong answer from a node; the booking is then rolled back.
-type AttemptResult = anyhow::Result<Delivery>;
+type AttemptResult = anyhow::Result<FinishedBooking>;
 
 pub async fn run_booking(
     coordinator: &Coordinator,
@@ -62,5 +72,12 @@ async fn attempt_booking(
             transaction.prepare().await?
         }
     };
-    if booking.is_rollback { prepared.rollback().await } else { prepared.commit().await }.map(Ok)
+    let prepared_time = Instant::now();
+    let (decided_time, delivery) = if booking.is_rollback {
+        (prepared_time, prepared.rollback().await?)
+    } else {
+        let decided = prepared.log_commit().await?;
+        (Instant::now(), decided.deliver().await?)
+    };
+    Ok(Ok(FinishedBooking { delivery, prepared_time, decided_time }))
 }

@@ -19,7 +19,7 @@ use xalog_client::operation;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, Delivery, KeyQueues, Retried};
 
 use super::{
-    booking_runner::run_booking,
+    booking_runner::{FinishedBooking, run_booking},
     load::{LoadControl, LoadOptions, Pace, StartSignal},
     pacing::PreciseTimer,
     statistics::LoadStatistics,
@@ -190,6 +190,7 @@ impl LoadState {
 
     async fn run_and_record_booking(&self, intended_start: Duration) {
         let LoadThread { workload, options, .. } = &self.thread;
+        let actual_start = self.control.get_elapsed();
         let booking = self.generator.borrow_mut().generate_booking();
         let Retried { result, retry_count } =
             run_booking(&self.coordinator, workload, options.mode, &booking).await;
@@ -202,11 +203,19 @@ impl LoadState {
             statistics.ledgers[branch.node_index].record_committed_branch(branch);
         }
         let (message, is_fatal) = match result {
-            Ok(Ok(Delivery::Complete)) if is_committed => {
-                return self.record_commit(statistics, &booking, intended_start);
+            Ok(Ok(FinishedBooking { delivery: Delivery::Complete, prepared_time, decided_time })) => {
+                if !is_committed {
+                    return statistics.rolled_back_count += u64::from(is_measured);
+                }
+                let now = self.control.get_elapsed();
+                if is_measured {
+                    let [prepared, decided] =
+                        [prepared_time, decided_time].map(|time| time - self.control.get_start_time());
+                    statistics.record_stages([intended_start, actual_start, prepared, decided, now]);
+                }
+                return self.record_commit(statistics, &booking, intended_start, now);
             }
-            Ok(Ok(Delivery::Complete)) => return statistics.rolled_back_count += u64::from(is_measured),
-            Ok(Ok(Delivery::Pending)) => (
+            Ok(Ok(_)) => (
                 format!("a rollback met a node that was down, or a commit took over {DELIVERY_TIMEOUT:?}"),
                 false,
             ),
@@ -224,8 +233,13 @@ impl LoadState {
         statistics.first_failure.get_or_insert(message);
     }
 
-    fn record_commit(&self, statistics: &mut LoadStatistics, booking: &Booking, intended_start: Duration) {
-        let now = self.control.get_elapsed();
+    fn record_commit(
+        &self,
+        statistics: &mut LoadStatistics,
+        booking: &Booking,
+        intended_start: Duration,
+        now: Duration,
+    ) {
         self.control.committed_count.fetch_add(1, Relaxed);
         self.record_latency(statistics, booking, intended_start, now);
         if let Some(index) = self.get_interval_index(now).filter(|_| now < self.control.get_end()) {

@@ -1,13 +1,13 @@
 //! The figures of one run, as JSON and as text.
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     booking_runner::Mode,
     load::{LoadOptions, Pace},
-    statistics::{LatencySummary, LoadStatistics},
+    statistics::{LatencySummary, LoadStatistics, STAGE_NAMES},
 };
 use crate::{
     machine::{DeviceUsage, Machine},
@@ -37,6 +37,7 @@ pub struct BenchReport {
     pub branches_per_second: f64,
     pub hottest_key_updates_per_second: Option<f64>,
     pub cold_key_latency_ms: Option<LatencySummary>,
+    pub stage_latency_ms: BTreeMap<&'static str, LatencySummary>,
     pub nodes: Option<UsageReport>,
     pub generator: UsageReport,
     pub disk: Option<DeviceUsage>,
@@ -107,6 +108,7 @@ impl BenchReport {
         let total = statistics.sum_intervals();
         let get_rate = |count: u64| divide_rounded(count as f64, duration.as_secs_f64());
         let report_usage = |usage| UsageReport::new(usage, total.committed_count, duration);
+        let stage_latency_ms = statistics.summarize_stages();
         let is_skewed = workload.key_zipf_theta > 0.0;
         let hottest_key_update_count = statistics.hottest_key_update_counts.iter().copied().max();
         let has_cold_bookings = is_skewed && statistics.cold_key_latency.get_count() > 0;
@@ -137,6 +139,7 @@ impl BenchReport {
             branches_per_second: get_rate(statistics.committed_branch_count),
             hottest_key_updates_per_second: hottest_key_update_count.filter(|_| is_skewed).map(get_rate),
             cold_key_latency_ms: has_cold_bookings.then(|| statistics.cold_key_latency.summarize_latency()),
+            stage_latency_ms,
             nodes: measurements.node_usage.map(report_usage),
             generator: report_usage(measurements.generator_usage),
             disk: measurements.device_usage,
@@ -187,6 +190,9 @@ impl fmt::Display for BenchReport {
             format_args!("{bookings_per_second:.0} bookings/s, {branches_per_second:.0} branches/s"),
         )?;
         write_line("Latency", format_args!("{}", self.latency_ms))?;
+        for name in STAGE_NAMES {
+            write_line(&format!("  {name}"), format_args!("{}", self.stage_latency_ms[name]))?;
+        }
         if let Some(latency) = self.cold_key_latency_ms {
             write_line("No hot key", format_args!("{latency}"))?;
         }

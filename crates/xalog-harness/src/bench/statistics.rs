@@ -1,11 +1,14 @@
 //! Counts and latency histograms that add up over threads and processes.
 
-use std::{ops::AddAssign, time::Duration};
+use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::NodeLedger;
+
+/// The consecutive parts of a committed booking's latency. `docs/workloads.md` defines them.
+pub const STAGE_NAMES: [&str; 4] = ["start", "prepare", "decision", "commit"];
 
 /// Microseconds, to two significant digits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +96,8 @@ impl AddAssign for IntervalStatistics {
 pub struct LoadStatistics {
     pub intervals: Vec<IntervalStatistics>,
     pub cold_key_latency: LatencyHistogram,
+    /// Of committed bookings, in the order of [`STAGE_NAMES`].
+    pub stage_latencies: [LatencyHistogram; STAGE_NAMES.len()],
     pub committed_branch_count: u64,
     pub rolled_back_count: u64,
     pub retry_count: u64,
@@ -117,6 +122,20 @@ impl LoadStatistics {
         &mut self.intervals[index]
     }
 
+    /// `times` has the start of each stage, and then the end of the last.
+    pub fn record_stages(&mut self, times: [Duration; STAGE_NAMES.len() + 1]) {
+        for (latency, bounds) in self.stage_latencies.iter_mut().zip(times.windows(2)) {
+            latency.record_latency(bounds[1] - bounds[0]);
+        }
+    }
+
+    pub fn summarize_stages(&self) -> BTreeMap<&'static str, LatencySummary> {
+        STAGE_NAMES
+            .into_iter()
+            .zip(self.stage_latencies.iter().map(LatencyHistogram::summarize_latency))
+            .collect()
+    }
+
     pub fn sum_intervals(&self) -> IntervalStatistics {
         let mut total = IntervalStatistics::default();
         self.intervals.iter().for_each(|interval| total += interval.clone());
@@ -128,6 +147,10 @@ impl AddAssign for LoadStatistics {
     fn add_assign(&mut self, other: Self) {
         add_elements(&mut self.intervals, other.intervals);
         self.cold_key_latency += other.cold_key_latency;
+        self.stage_latencies
+            .iter_mut()
+            .zip(other.stage_latencies)
+            .for_each(|(total, addend)| *total += addend);
         self.committed_branch_count += other.committed_branch_count;
         self.rolled_back_count += other.rolled_back_count;
         self.retry_count += other.retry_count;

@@ -4,7 +4,7 @@
 //! would have had to wait for the next sync anyway. Large batches, slow disks and anything unusual
 //! are left to the writer thread, so that requests run while it syncs. See `journal/threading.md`.
 
-use std::time::Duration;
+use std::{future::poll_fn, task::Poll, time::Duration};
 
 use futures::FutureExt;
 
@@ -17,6 +17,27 @@ use crate::{
 const MAX_BODY_LENGTH: usize = 32 << 10;
 /// The longest that reads on the syncing thread should normally have to wait.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
+
+/// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,
+/// and two for a lock waiter that it wakes or a response that needs no sync.
+const RUN_QUEUE_PASS_COUNT: usize = 4;
+
+/// Lets the thread send its finished responses, and append the requests that have arrived.
+async fn run_arrived_requests() {
+    // This polls the sockets, but resumes before the tasks that their readers wake. Without the further
+    // passes, every request that arrived during one sync would miss the next.
+    tokio::task::yield_now().await;
+    let mut pass_count = 1;
+    poll_fn(|context| {
+        if pass_count == RUN_QUEUE_PASS_COUNT {
+            return Poll::Ready(());
+        }
+        pass_count += 1;
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
 
 impl Shared {
     /// Whether the queue is left to a waiter, rather than to the writer thread.
@@ -42,8 +63,7 @@ impl Shared {
 
     pub async fn sync_until_durable(&self, sequence: u64) -> Result<(), LogError> {
         while self.durable.get_sequence() < sequence {
-            // The thread first sends its finished responses, and runs the requests that have arrived.
-            tokio::task::yield_now().await;
+            run_arrived_requests().await;
             let handed_over = self.waiter_signal.notified();
             if self.durable.get_sequence() < sequence {
                 self.try_sync_inline();

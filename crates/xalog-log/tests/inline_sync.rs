@@ -1,0 +1,43 @@
+//! Which records share a sync, and when it starts, if waiters sync.
+
+use std::{path::Path, sync::Arc};
+
+use tokio::task::yield_now;
+use xalog_log::{
+    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+    simulated_disk::SimulatedDisk,
+    simulated_scheduler::{SimulatedScheduler, build_runtime},
+};
+
+fn append_record(log: &Log) -> u64 {
+    log.append(&RecordBuffer::from_metadata(vec![7; 20])).sequence
+}
+
+/// The writer thread syncs the first batch, because it opens the segment.
+async fn open_log(options: LogOptions) -> Arc<Log> {
+    let environment = SimulatedScheduler::new(1).create_environment(&SimulatedDisk::new(1));
+    create_log(&environment, Path::new("/log")).unwrap();
+    let options = LogOptions { syncs_inline: true, ..options };
+    let mut log = RecoveringLog::open(&environment, Path::new("/log"), options).unwrap();
+    log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+    let log = log.start().unwrap();
+    log.wait_until_durable(append_record(&log)).await.unwrap();
+    Arc::new(log)
+}
+
+#[test]
+fn request_that_is_read_by_one_task_and_executed_by_another_joins_the_next_sync() {
+    build_runtime().block_on(async {
+        let log = open_log(LogOptions::default()).await;
+        let (waiter_log, executor_log) = (log.clone(), log.clone());
+        let waiter =
+            tokio::spawn(async move { waiter_log.wait_until_durable(append_record(&waiter_log)).await });
+        // `yield_now` resumes when the sockets have been polled, as the task of a readable socket does.
+        let reader = tokio::spawn(async move {
+            yield_now().await;
+            tokio::spawn(async move { append_record(&executor_log) }).await.unwrap()
+        });
+        waiter.await.unwrap().unwrap();
+        assert_eq!(log.get_durable_sequence(), reader.await.unwrap());
+    });
+}

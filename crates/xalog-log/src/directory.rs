@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
 };
 
@@ -26,6 +26,7 @@ use crate::{
     reader::SegmentReader,
     scheduler::Environment,
     segment::{Location, SegmentId},
+    variants::VARIANTS,
 };
 
 const MAX_OPEN_FILE_COUNT: usize = 8192;
@@ -229,9 +230,13 @@ impl LogDirectory {
     }
 
     /// Lists the next head segment, of about `length` bytes. Only one thread may call this.
-    pub(crate) fn add_head_segment(&self, length: u32, is_cancelled: &AtomicBool) -> Result<(), LogError> {
+    pub(crate) fn add_head_segment(
+        &self,
+        length: u32,
+        pace_fill: &dyn Fn(usize) -> bool,
+    ) -> Result<(), LogError> {
         let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
-        let result = self.create_head_file(segment, length, is_cancelled).and_then(|length| {
+        let result = self.create_head_file(segment, length, pace_fill).and_then(|length| {
             self.update_manifest(|manifest| {
                 manifest.segments.insert(segment, length);
                 manifest.next_head_number += 1;
@@ -248,7 +253,7 @@ impl LogDirectory {
         &self,
         segment: SegmentId,
         mut length: u32,
-        is_cancelled: &AtomicBool,
+        pace_fill: &dyn Fn(usize) -> bool,
     ) -> Result<u32, LogError> {
         let file_system = &*self.environment.file_system;
         let path = self.get_segment_path(segment);
@@ -258,7 +263,7 @@ impl LogDirectory {
                 file_system.rename_file(&old_path, &path).with_path("rename", &old_path)?;
                 length = old_length;
             }
-            None => self.create_zero_filled_file(&path, length, is_cancelled)?,
+            None => self.create_zero_filled_file(&path, length, pace_fill)?,
         }
         file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
         Ok(length)
@@ -279,13 +284,21 @@ impl LogDirectory {
         &self,
         path: &Path,
         length: u32,
-        is_cancelled: &AtomicBool,
+        pace_fill: &dyn Fn(usize) -> bool,
     ) -> Result<(), LogError> {
         let file = self.environment.file_system.create_file(path).with_path("create", path)?;
+        if VARIANTS.segment_source == "appended" {
+            // A sparse file: each batch allocates its blocks, as an append would.
+            file.write_at(&[0], u64::from(length) - 1).with_path("write", path)?;
+            return file.sync().with_path("sync", path);
+        }
         file.allocate(length.into()).with_path("allocate", path)?;
-        let zeros = vec![0; BACKGROUND_WRITE_SIZE.min(length as usize)];
+        if VARIANTS.segment_source == "fallocated" {
+            return file.sync().with_path("sync", path);
+        }
+        let zeros = vec![0; VARIANTS.zero_fill_size.min(length as usize)];
         for offset in (0..length as usize).step_by(zeros.len()) {
-            if is_cancelled.load(Ordering::Acquire) {
+            if !pace_fill(zeros.len()) {
                 return Err(LogError::Closed);
             }
             file.write_at(&zeros[..zeros.len().min(length as usize - offset)], offset as u64)
@@ -328,7 +341,7 @@ impl LogDirectory {
             self.open_segments.remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
             let mut recyclable_files = self.recyclable_files.lock();
-            if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
+            if VARIANTS.segment_source == "recycled" && recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
                 recyclable_files.push((segment, length));
             } else {
                 drop(recyclable_files);

@@ -7,10 +7,12 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use futures::FutureExt;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     error::LogError,
     log::{Shared, WriterState},
+    variants::VARIANTS,
     writer::write_batch,
 };
 
@@ -63,7 +65,17 @@ impl Shared {
 
     pub async fn sync_until_durable(&self, sequence: u64) -> Result<(), LogError> {
         while self.durable.get_sequence() < sequence {
+            let start_time = (!self.sync_interval.is_zero()).then(|| self.state.lock().next_sync_time);
+            let start_time = start_time.filter(|time| *time > Instant::now());
             run_arrived_requests().await;
+            if let Some(start_time) = start_time.filter(|_| self.durable.get_sequence() < sequence) {
+                if VARIANTS.blocks_for_interval {
+                    std::thread::sleep(start_time.duration_since(Instant::now()));
+                } else {
+                    let _ = timeout_at(start_time, self.durable.wait_for(sequence)).await;
+                }
+                continue;
+            }
             let handed_over = self.waiter_signal.notified();
             if self.durable.get_sequence() < sequence {
                 self.try_sync_inline();
@@ -86,6 +98,8 @@ impl Shared {
             return self.writer_signal.notify_one();
         }
         let (batch, last_sequence) = state.begin_write(self).expect("the queue is not empty");
+        // Unused intervals allow one more sync at once, so a lone branch does not wait to commit.
+        state.next_sync_time = (state.next_sync_time + self.sync_interval).max(Instant::now());
         let mut head = state.head.take().expect("head_extent describes an open file");
         drop(state);
         let write = write_batch(self, &mut head, batch, last_sequence, true);

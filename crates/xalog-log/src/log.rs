@@ -11,7 +11,10 @@ use std::{
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 
 use crate::{
     batch::BLOCK_SIZE,
@@ -24,6 +27,7 @@ use crate::{
     replication::{LogTip, Replication},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
+    variants::VARIANTS,
     watermark::Watermark,
     writer::{self, HeadFile},
 };
@@ -66,6 +70,8 @@ pub(crate) struct WriterState {
     /// Its segment and length.
     pub head_extent: (SegmentId, u64),
     pub last_sync_latency: Duration,
+    /// No inline sync starts earlier.
+    pub next_sync_time: Instant,
     /// The batch that is being written or synced, with its start.
     pub unsynced_batch: Option<(Location, Arc<Vec<u8>>)>,
     /// Bytes written per second, lately.
@@ -96,6 +102,7 @@ pub(crate) struct Shared {
     pub is_out_of_space: AtomicBool,
     pub is_closing: AtomicBool,
     pub syncs_inline: bool,
+    pub sync_interval: Duration,
     pub writer_signal: Notify,
     /// A batch is left for a waiter to write.
     pub waiter_signal: Notify,
@@ -139,7 +146,7 @@ impl Log {
         let min_segment_size =
             max_segment_size.min(INITIAL_SEGMENT_SIZE) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
         if !directory.get_manifest().segments.contains_key(&end.next_batch.segment) {
-            directory.add_head_segment(min_segment_size as u32, &AtomicBool::new(false))?;
+            directory.add_head_segment(min_segment_size as u32, &|_| true)?;
         }
         let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
         let shared = Arc::new(Shared {
@@ -154,6 +161,7 @@ impl Log {
                 head: None,
                 head_extent: (end.next_batch.segment, 0),
                 last_sync_latency: Duration::ZERO,
+                next_sync_time: Instant::now(),
                 unsynced_batch: None,
                 write_rate: 0,
                 needs_marker: false,
@@ -171,7 +179,12 @@ impl Log {
             max_segment_size,
             is_out_of_space: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
-            syncs_inline: options.syncs_inline,
+            syncs_inline: options.syncs_inline || VARIANTS.coordinator_syncs_inline,
+            sync_interval: Duration::from_micros(if options.syncs_inline {
+                VARIANTS.sync_interval_us
+            } else {
+                0
+            }),
             writer_signal: Notify::new(),
             waiter_signal: Notify::new(),
             allocator_signal: Notify::new(),

@@ -16,6 +16,7 @@ use crate::{
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
+    variants::{DirectFile, VARIANTS},
 };
 
 /// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
@@ -39,8 +40,11 @@ pub(crate) struct HeadFile {
 impl HeadFile {
     fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
-        let file =
-            shared.directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+        let file = match &*VARIANTS.write_method {
+            "buffered" => shared.directory.environment.file_system.open_for_writing(&path),
+            method => DirectFile::open(&path, method == "io-uring"),
+        };
+        let file = file.with_path("open", &path)?;
         Ok(Self { segment, length: file.get_length().with_path("open", &path)?, path, file })
     }
 }
@@ -218,6 +222,19 @@ pub(crate) async fn write_batch(
     Ok(())
 }
 
+/// Returns whether to go on.
+fn pace_zero_fill(shared: &Shared, filled_length: usize) -> bool {
+    let state = shared.state.lock();
+    let (write_rate, open_number) = (state.write_rate, state.queue.get_open_segment().get_number());
+    drop(state);
+    let has_spare = shared.directory.get_manifest().next_head_number > open_number + 1;
+    if has_spare && write_rate > 0 && VARIANTS.zero_fill_pace > 0.0 {
+        let seconds = filled_length as f64 / (VARIANTS.zero_fill_pace * write_rate as f64);
+        std::thread::sleep(Duration::from_secs_f64(seconds.min(0.2)));
+    }
+    !shared.is_closing()
+}
+
 async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
     while !shared.is_closing() {
         let open_number = shared.state.lock().queue.get_open_segment().get_number();
@@ -237,7 +254,9 @@ async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         shared.directory.environment.yield_at("log.before_allocating_head").await;
         let directory = &shared.directory;
         let space = if next_number > open_number { directory.check_free_space(length) } else { Ok(()) };
-        match space.and_then(|()| directory.add_head_segment(length as u32, &shared.is_closing)) {
+        match space.and_then(|()| {
+            directory.add_head_segment(length as u32, &|length| pace_zero_fill(shared, length))
+        }) {
             Err(error) if error.is_storage_full() => {
                 shared.is_out_of_space.store(true, Ordering::Relaxed);
                 let _ = timeout(TIMER_INTERVAL, shared.allocator_signal.notified()).await;

@@ -3,7 +3,8 @@
 //! `docs/architecture.md` explains how the parts fit together.
 //!
 //! Mutexes are taken in this order: the segment table, branch shards (ascending), a branch's
-//! workspace, the lock table's sweep, one of its buckets, its range state.
+//! workspace, the lock table's sweep, one of its buckets, its range table, its partitions
+//! (ascending), its wide ranges.
 //! None is held across a wait for the disk.
 
 mod admission;

@@ -4,18 +4,21 @@
 //! waits for a shared lock on one conflicting key and then tries again, so it delays no other key.
 //!
 //! A key request locks one bucket. While ranges are being requested, the keys that have a writer are
-//! also kept in order beside the range locks, so that a range request locks no bucket at all.
+//! also kept in order beside the range locks, in partitions of the key space, so that a range
+//! request locks no bucket, and usually one partition.
 //! See `journal/lock-table.md`.
 
 mod bucket;
 mod key_lock;
-mod range_state;
+mod partitions;
+mod range_table;
 mod ranges;
 #[cfg(test)]
 mod tests;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use xalog_index::Key;
@@ -24,7 +27,7 @@ use xalog_log::prefetch::prefetch_for_write;
 use self::{
     bucket::{Bucket, Fences, KeyHash},
     key_lock::{KeyLock, Waiter},
-    range_state::{RangeAccess, RangeTable, SortedRangeState},
+    range_table::{KeyView, RangeTable},
 };
 use crate::{branch_id::BranchId, keys::KeyRange};
 
@@ -61,7 +64,7 @@ pub struct LockTable {
     buckets: Box<[CacheLine]>,
     ranges: RangeTable,
     /// The newest decision that released a range lock.
-    range_release_fence: AtomicU64,
+    range_release_fence: CachePadded<AtomicU64>,
 }
 
 impl Default for LockTable {
@@ -70,7 +73,7 @@ impl Default for LockTable {
     }
 }
 
-fn is_compatible(ranges: &RangeAccess<'_>, lock: &KeyLock, owner: &BranchId, mode: LockMode) -> bool {
+fn is_compatible(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId, mode: LockMode) -> bool {
     match mode {
         LockMode::Shared => lock.mode == LockMode::Shared || !lock.has_other_holder(owner),
         LockMode::Exclusive => {
@@ -81,7 +84,7 @@ fn is_compatible(ranges: &RangeAccess<'_>, lock: &KeyLock, owner: &BranchId, mod
 
 /// Whether `owner` has a lock on the key, directly or through a range. The key's waiters may then
 /// be waiting for `owner`, so it must not queue behind them.
-fn is_holder(ranges: &RangeAccess<'_>, lock: &KeyLock, owner: &BranchId) -> bool {
+fn is_holder(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId) -> bool {
     lock.has_holder(owner) || ranges.find_owner(&lock.key, |other| other == owner).is_some()
 }
 
@@ -90,7 +93,7 @@ impl LockTable {
         Self {
             buckets: (0..bucket_count).map(|_| CacheLine::default()).collect(),
             ranges: RangeTable::default(),
-            range_release_fence: AtomicU64::new(0),
+            range_release_fence: CachePadded::default(),
         }
     }
 
@@ -102,8 +105,8 @@ impl LockTable {
         prefetch_for_write(&self.buckets[KeyHash::from_key(key).get_bucket_index(self.buckets.len())]);
     }
 
-    fn lock_sorted_ranges(&self) -> SortedRangeState<'_> {
-        self.ranges.lock_sorted(self.buckets.iter().map(|line| line.0.lock()))
+    fn lock_each_bucket(&self) -> impl Iterator<Item = MutexGuard<'_, Bucket>> {
+        self.buckets.iter().map(|line| line.0.lock())
     }
 
     /// Must follow the request's check of the range locks.
@@ -119,30 +122,31 @@ impl LockTable {
         let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
         let lock = locks.find_or_insert_lock(hash, key);
         let had_writer = lock.has_writer();
-        let mut ranges = self.ranges.lock_for_key(had_writer || mode == LockMode::Exclusive);
-        let is_first_in_line = lock.waiters.is_empty() || is_holder(&ranges, lock, owner);
-        let acquisition = if is_first_in_line && is_compatible(&ranges, lock, owner, mode) {
-            lock.add_holder(owner, mode);
-            Acquisition::Granted(self.get_fence(fences, mode))
-        } else {
-            let is_upgrade = is_holder(&ranges, lock, owner);
-            // Two upgrades of one key wait for each other.
-            if !may_wait || (is_upgrade && lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade)) {
-                return Acquisition::Refused;
+        self.ranges.visit_key(key, had_writer || mode == LockMode::Exclusive, |ranges| {
+            let is_first_in_line = lock.waiters.is_empty() || is_holder(ranges, lock, owner);
+            let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode) {
+                lock.add_holder(owner, mode);
+                Acquisition::Granted(self.get_fence(fences, mode))
+            } else {
+                let is_upgrade = is_holder(ranges, lock, owner);
+                // Two upgrades of one key wait for each other.
+                if !may_wait || (is_upgrade && lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade)) {
+                    return Acquisition::Refused;
+                }
+                let (grant, receiver) = oneshot::channel();
+                let index = if is_upgrade { 0 } else { lock.waiters.len() };
+                lock.waiters.insert(index, Waiter { owner: owner.clone(), mode, is_upgrade, grant });
+                Acquisition::Queued(receiver)
+            };
+            if !had_writer && lock.has_writer() {
+                ranges.add_writer_key(key);
             }
-            let (grant, receiver) = oneshot::channel();
-            let index = if is_upgrade { 0 } else { lock.waiters.len() };
-            lock.waiters.insert(index, Waiter { owner: owner.clone(), mode, is_upgrade, grant });
-            Acquisition::Queued(receiver)
-        };
-        if !had_writer && lock.has_writer() {
-            ranges.add_writer_key(key);
-        }
-        acquisition
+            acquisition
+        })
     }
 
     /// Grants what the holders and range locks of a key that had a writer now permit.
-    fn grant_waiters(&self, ranges: &mut RangeAccess<'_>, fences: &Fences, lock: &mut KeyLock) {
+    fn grant_waiters(&self, ranges: &mut KeyView<'_>, fences: &Fences, lock: &mut KeyLock) {
         while lock
             .waiters
             .front()
@@ -176,7 +180,7 @@ impl LockTable {
             {
                 lock.waiters.remove(index);
             }
-            self.grant_waiters(&mut self.ranges.lock_for_key(true), fences, lock);
+            self.ranges.visit_key(key, true, |ranges| self.grant_waiters(ranges, fences, lock));
         }
         if lock.is_unused() {
             locks.remove_lock(hash, key);
@@ -191,18 +195,28 @@ impl LockTable {
         owner: &BranchId,
         has_key_lock: impl Fn(&Key) -> bool,
     ) -> Result<Fence, Key> {
-        self.lock_sorted_ranges().try_insert_range(range, owner, has_key_lock)
+        self.ranges.visit_range(
+            range,
+            || self.lock_each_bucket(),
+            |partitions, sweep_fence, needs_split| {
+                Ok(partitions.try_insert_range(range, owner, has_key_lock, needs_split)?.max(sweep_fence))
+            },
+        )
     }
 
     pub fn release_ranges(&self, ranges: &[KeyRange], owner: &BranchId, fence: Fence) {
         for range in ranges {
             self.range_release_fence.fetch_max(fence, Ordering::Release);
-            let writer_keys = self.lock_sorted_ranges().remove_range(range, owner);
+            let writer_keys = self.ranges.visit_range(
+                range,
+                || self.lock_each_bucket(),
+                |partitions, _, needs_split| partitions.remove_range(range, owner, needs_split),
+            );
             for key in writer_keys {
                 let hash = KeyHash::from_key(&key);
                 let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
                 if let Some(lock) = locks.find_lock(hash, &key).filter(|lock| !lock.waiters.is_empty()) {
-                    self.grant_waiters(&mut self.ranges.lock_for_key(true), fences, lock);
+                    self.ranges.visit_key(&key, true, |ranges| self.grant_waiters(ranges, fences, lock));
                 }
             }
         }
@@ -210,7 +224,7 @@ impl LockTable {
 
     /// Returns a branch other than `owner` whose lock on `key` blocks a request for `mode`, directly
     /// or through a queued writer. The one that did so may have finished since the request failed.
-    pub fn find_blocker(&self, key: &[u8], owner: &BranchId, mode: LockMode) -> Option<BranchId> {
+    pub fn find_blocker(&self, key: &Key, owner: &BranchId, mode: LockMode) -> Option<BranchId> {
         let hash = KeyHash::from_key(key);
         let mut bucket = self.lock_bucket(hash);
         let lock = bucket.locks.find_lock(hash, key).map(|lock| &*lock);
@@ -219,14 +233,14 @@ impl LockTable {
         }
         let is_blocker = |other: &BranchId| other != owner && other.is_branch();
         let holder = lock.and_then(|lock| lock.list_holders().find(|holder| is_blocker(holder)).cloned());
-        holder.or_else(|| self.ranges.lock_for_key(true).find_owner(key, is_blocker).cloned())
+        holder.or_else(|| self.ranges.visit_key(key, true, |ranges| ranges.find_owner(key, is_blocker)))
     }
 
     /// Returns each waiting request's key and owner, in queue order for each key.
     pub fn list_waiters(&self) -> Vec<(Key, BranchId)> {
         let mut waiters = Vec::new();
-        for line in &self.buckets {
-            for lock in line.0.lock().locks.list_locks() {
+        for bucket in self.lock_each_bucket() {
+            for lock in bucket.locks.list_locks() {
                 waiters.extend(lock.waiters.iter().map(|waiter| (lock.key.clone(), waiter.owner.clone())));
             }
         }

@@ -28,20 +28,20 @@ impl Node {
     }
 }
 
-/// Returns the nodes before and after the lock, and drops the lock itself.
-fn split_tree(tree: Tree, range: &KeyRange, owner: &BranchId) -> (Tree, Tree) {
+/// Returns the nodes that `compare` finds less and those that it finds greater. Drops an equal one.
+fn split_tree(tree: Tree, compare: &mut impl FnMut(&Node) -> Ordering) -> (Tree, Tree) {
     let Some(mut node) = tree else { return (None, None) };
-    match node.compare_with(range, owner) {
+    match compare(&node) {
         Ordering::Equal => (node.left, node.right),
         Ordering::Less => {
             let after;
-            (node.right, after) = split_tree(node.right.take(), range, owner);
+            (node.right, after) = split_tree(node.right.take(), compare);
             node.update_max_end();
             (Some(node), after)
         }
         Ordering::Greater => {
             let before;
-            (before, node.left) = split_tree(node.left.take(), range, owner);
+            (before, node.left) = split_tree(node.left.take(), compare);
             node.update_max_end();
             (before, Some(node))
         }
@@ -65,14 +65,10 @@ fn join_trees(before: Tree, after: Tree) -> Tree {
     Some(root)
 }
 
-fn find_in_tree<'a>(
-    tree: &'a Tree,
-    key: &[u8],
-    predicate: &impl Fn(&BranchId) -> bool,
-) -> Option<&'a BranchId> {
+fn find_in_tree<'a>(tree: &'a Tree, key: &[u8], predicate: &impl Fn(&BranchId) -> bool) -> Option<&'a Node> {
     let node = tree.as_ref().filter(|node| key < &node.max_end[..])?;
     if node.range.contains(key) && predicate(&node.owner) {
-        return Some(&node.owner);
+        return Some(node);
     }
     find_in_tree(&node.left, key, predicate)
         .or_else(|| (&node.range.start[..] <= key).then(|| find_in_tree(&node.right, key, predicate))?)
@@ -90,7 +86,7 @@ impl RangeLocks {
     }
 
     pub fn insert(&mut self, range: &KeyRange, owner: &BranchId) {
-        self.insertion_count += 1;
+        self.insertion_count = self.insertion_count.wrapping_add(1);
         let priority =
             crc32c::crc32c(&self.insertion_count.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes());
         let node = Node {
@@ -101,18 +97,40 @@ impl RangeLocks {
             left: None,
             right: None,
         };
-        let (before, after) = split_tree(self.root.take(), range, owner);
+        let (before, after) = split_tree(self.root.take(), &mut |node| node.compare_with(range, owner));
         self.root = join_trees(join_trees(before, Some(Box::new(node))), after);
     }
 
-    pub fn remove(&mut self, range: &KeyRange, owner: &BranchId) {
-        let (before, after) = split_tree(self.root.take(), range, owner);
+    /// Returns whether the lock was present.
+    pub fn remove(&mut self, range: &KeyRange, owner: &BranchId) -> bool {
+        let mut last_ordering = None;
+        let (before, after) =
+            split_tree(self.root.take(), &mut |node| *last_ordering.insert(node.compare_with(range, owner)));
         self.root = join_trees(before, after);
+        last_ordering == Some(Ordering::Equal)
+    }
+
+    /// Returns the locks that start at or after `key`, and moves the others that contain it to `crossing`.
+    pub fn split_off(&mut self, key: &Key, crossing: &mut Self) -> Self {
+        let (before, after) =
+            split_tree(self.root.take(), &mut |node| node.range.start.cmp(key).then(Ordering::Greater));
+        self.root = before;
+        while let Some(node) = find_in_tree(&self.root, key, &|_| true) {
+            let (range, owner) = (node.range.clone(), node.owner.clone());
+            self.remove(&range, &owner);
+            crossing.insert(&range, &owner);
+        }
+        Self { root: after, insertion_count: !self.insertion_count }
+    }
+
+    /// Every lock of `other` starts after every lock of `self`.
+    pub fn append(&mut self, other: Self) {
+        self.root = join_trees(self.root.take(), other.root);
     }
 
     /// Returns an owner that satisfies `predicate` and has a range that contains `key`.
     pub fn find_owner(&self, key: &[u8], predicate: impl Fn(&BranchId) -> bool) -> Option<&BranchId> {
-        find_in_tree(&self.root, key, &predicate)
+        find_in_tree(&self.root, key, &predicate).map(|node| &node.owner)
     }
 }
 
@@ -136,8 +154,7 @@ mod tests {
                 locks.insert(&range, &owner);
                 expected.insert((range, owner.clone()));
             } else {
-                locks.remove(&range, &owner);
-                expected.remove(&(range, owner.clone()));
+                assert_eq!(locks.remove(&range, &owner), expected.remove(&(range, owner.clone())));
             }
             let key = crate::keys::to_row_key(&[random.random_range(0..44)]);
             assert_eq!(

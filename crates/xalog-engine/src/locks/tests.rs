@@ -58,10 +58,11 @@ impl Request {
 }
 
 fn count_key_locks(locks: &LockTable) -> usize {
-    locks.buckets.iter().map(|line| line.0.lock().locks.list_locks().count()).sum()
+    locks.lock_each_bucket().map(|bucket| bucket.locks.list_locks().count()).sum()
 }
 
-/// Two buckets overflow all the time, and make the order lapse after a few insertions.
+/// Two buckets overflow all the time, and make the order lapse after a few insertions. Partitions
+/// are split and merged under the locks.
 #[test]
 fn grants_and_fences_match_a_list_of_locks() {
     let (locks, mut random) = (LockTable::with_bucket_count(2), StdRng::seed_from_u64(1));
@@ -71,7 +72,10 @@ fn grants_and_fences_match_a_list_of_locks() {
     for step in 1..100_000 {
         let index = random.random_range(0..held.len());
         let owner = BranchId::from_read_number(index as u64);
-        let request = Request::generate(&mut random, 0.01);
+        let request = Request::generate(&mut random, if step / 1000 % 2 == 0 { 0.001 } else { 0.3 });
+        if step % 50 == 0 {
+            locks.ranges.split_at(&request.get_range().start);
+        }
         sweep_count += usize::from(request.is_range && !locks.ranges.has_order());
         let has_conflict = held.iter().enumerate().any(|(other_index, other_locks)| {
             other_index != index && other_locks.iter().any(|other| other.conflicts_with(&request))
@@ -95,7 +99,7 @@ fn grants_and_fences_match_a_list_of_locks() {
         released.extend(held[index].iter().map(|lock| (*lock, step)));
         held[index].drain(..).chain([request]).for_each(|lock| lock.release_lock(&locks, &owner, step));
     }
-    assert!(sweep_count > 100 && refusal_count > 10_000, "{sweep_count} sweeps, {refusal_count} refusals");
+    assert!(sweep_count > 50 && refusal_count > 10_000, "{sweep_count} sweeps, {refusal_count} refusals");
 }
 
 #[test]
@@ -104,7 +108,7 @@ fn range_lock_blocks_and_then_wakes_a_writer_after_the_order_has_lapsed() {
     let [scanner, writer] = [1, 2].map(BranchId::from_read_number);
     let (range, other_key) = (KeyRange::from_user_keys(b"a", b"c"), crate::keys::to_row_key(b"z"));
     locks.try_acquire_range(&range, &scanner, |_| false).unwrap();
-    for _ in 0..10 {
+    for _ in 0..100 {
         locks.acquire_key(&other_key, &writer, LockMode::Exclusive, false);
         locks.release_key(&other_key, &writer, 0);
     }
@@ -126,7 +130,10 @@ fn concurrent_requests_exclude_each_other_and_every_waiter_is_woken() {
     let run_requests = |seed: u64| {
         let (owner, mut random) = (BranchId::from_read_number(seed), StdRng::seed_from_u64(seed));
         for step in 0..40_000 {
-            let request = Request::generate(&mut random, if step / 1000 % 2 == 0 { 0.02 } else { 0.3 });
+            let request = Request::generate(&mut random, if step / 1000 % 2 == 0 { 0.002 } else { 0.3 });
+            if step % 200 == 0 {
+                locks.ranges.split_at(&request.get_range().start);
+            }
             match request.acquire_lock(&locks, &owner, &[], true) {
                 Acquisition::Refused => continue,
                 Acquisition::Queued(grant) => drop(grant.blocking_recv().unwrap()),

@@ -1,8 +1,8 @@
 //! A log that receives finished batches of another log, at the same locations.
 //!
-//! Recovery relies on every batch being written after all earlier ones are synced. A follower that
-//! lags writes many at once, so it first syncs their extent to the group file. Opening the log cuts
-//! an incomplete group off at its first damaged batch, which restores the rule.
+//! Recovery relies on every batch being written after all earlier ones are synced. A follower writes
+//! all that have arrived at once, so it first syncs their extent to the group file. Opening the log
+//! cuts an incomplete group off at its first damaged batch, which restores the rule.
 
 use std::{
     collections::BTreeMap,

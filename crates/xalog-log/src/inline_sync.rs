@@ -50,7 +50,8 @@ impl Shared {
             && batch.start.segment == segment
             && batch.get_end_offset(0) as u64 <= file_length
             && state.last_sync_latency <= MAX_SYNC_LATENCY
-            && self.replication.get().is_none()
+            // A task that waits for a mirror's confirmation does not return to write later records.
+            && state.unconfirmed.is_empty()
             && !self.is_closing()
     }
 

@@ -39,7 +39,9 @@ pub use queue::Appended;
 pub use reader::{Batch, SegmentReader};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use recovery::{LogEnd, RecoveringLog, TornTail};
-pub use replication::{ACCEPTED_LOSS_PROPERTY, LogTip, Replicator};
+pub use replication::{
+    ACCEPTED_LOSS_PROPERTY, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, Replicator,
+};
 pub use scheduler::Environment;
 pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};

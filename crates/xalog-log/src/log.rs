@@ -24,7 +24,7 @@ use crate::{
     queue::{Appended, BatchQueue},
     record::RecordBuffer,
     recovery::LogEnd,
-    replication::{LogTip, Replication},
+    replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
     variants::VARIANTS,
@@ -74,6 +74,8 @@ pub(crate) struct WriterState {
     pub next_sync_time: Instant,
     /// The batch that is being written or synced, with its start.
     pub unsynced_batch: Option<(Location, Arc<Vec<u8>>)>,
+    /// Always empty without a replicator.
+    pub unconfirmed: UnconfirmedBatches,
     /// Bytes written per second, lately.
     pub write_rate: u64,
     /// The last batch has records, so no later header records its sync yet.
@@ -163,6 +165,7 @@ impl Log {
                 last_sync_latency: Duration::ZERO,
                 next_sync_time: Instant::now(),
                 unsynced_batch: None,
+                unconfirmed: UnconfirmedBatches::default(),
                 write_rate: 0,
                 needs_marker: false,
                 synced_end: end.next_batch,
@@ -208,7 +211,8 @@ impl Log {
         if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
             shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         }
-        let wakes_writer = state.is_writer_idle && !state.is_writing && !shared.is_left_to_waiters(&state);
+        let wakes_writer =
+            state.is_writer_idle && state.can_begin_write() && !shared.is_left_to_waiters(&state);
         state.is_writer_idle &= !wakes_writer;
         drop(state);
         if wakes_writer {

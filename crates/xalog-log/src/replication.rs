@@ -1,9 +1,12 @@
 //! What copying a log needs from it: its tip, a hook in the writer, and raw batches.
 //! `docs/mirror.md` describes the protocol that uses them.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use futures::future::BoxFuture;
@@ -13,13 +16,19 @@ use crate::{
     batch::{BLOCK_SIZE, BatchHeader},
     directory::LogDirectory,
     error::LogError,
-    log::{Log, Shared},
+    log::Log,
     segment::{Location, SegmentId},
 };
 
 /// The manifest property of a store whose operator accepted the loss of commits. Its value is an
 /// incarnation counter above every one of the lost history, from which new incarnations count.
 pub const ACCEPTED_LOSS_PROPERTY: &str = "accepted_loss";
+
+/// The writer takes no batch while this many are unconfirmed. A startup relies on the value to tell
+/// which records of a damaged log may have been acknowledged, so a release must not lower it.
+pub const MAX_UNCONFIRMED_BATCH_COUNT: usize = 32;
+/// The same for their bytes, which bounds the memory of a replicator's queue.
+pub const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 
 /// The last batch of a log. An incarnation writes each location once, so two logs that have a batch
 /// of the same incarnation at the same location are identical up to there.
@@ -53,10 +62,10 @@ impl Location {
 
 /// Keeps other copies of the log.
 pub trait Replicator: Send + Sync {
-    /// Called before the batch that ends at `tip` is written. Must not block.
+    /// Called before the batch that ends at `tip` is written, and after all earlier ones are synced
+    /// here. Must not block. The batch is durable once it is synced too, and [`Log::confirm_batches`]
+    /// has covered it.
     fn send_batch(&self, tip: LogTip, bytes: &[u8]);
-    /// Called once that batch is synced here. It is durable when this returns.
-    fn wait_for_copy(&self, tip: LogTip) -> BoxFuture<'_, ()>;
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
 }
@@ -71,19 +80,46 @@ impl Replication {
         self.sent_sequence.store(tip.sequence, Ordering::SeqCst);
         self.replicator.send_batch(tip, bytes);
     }
+}
 
-    /// Closing the log abandons a batch that no mirror has confirmed.
-    pub async fn wait_for_copy(&self, shared: &Shared, tip: LogTip) -> Result<(), LogError> {
-        let closing = async {
-            while !shared.is_closing() {
-                shared.writer_signal.notified().await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.replicator.wait_for_copy(tip) => Ok(()),
-            () = closing => Err(LogError::Closed),
+/// The batches that are synced here, but that the replicator has not confirmed.
+#[derive(Default)]
+pub(crate) struct UnconfirmedBatches {
+    /// The tip after each batch, and its length.
+    batches: VecDeque<(LogTip, usize)>,
+    byte_count: usize,
+    /// May be ahead of the local sync by one batch.
+    confirmed_tip: Option<LogTip>,
+}
+
+impl UnconfirmedBatches {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.batches.len() >= MAX_UNCONFIRMED_BATCH_COUNT || self.byte_count >= MAX_UNCONFIRMED_BYTES
+    }
+
+    /// Returns whether the batch is unconfirmed. If not, it is durable.
+    pub fn add_synced_batch(&mut self, tip: LogTip, length: usize) -> bool {
+        let is_unconfirmed = self.confirmed_tip < Some(tip);
+        if is_unconfirmed {
+            self.batches.push_back((tip, length));
+            self.byte_count += length;
         }
+        is_unconfirmed
+    }
+
+    /// Returns the last sequence number that the confirmation makes durable.
+    fn remove_through(&mut self, confirmed_tip: LogTip) -> Option<u64> {
+        self.confirmed_tip = self.confirmed_tip.max(Some(confirmed_tip));
+        let mut sequence = None;
+        while let Some((tip, length)) = self.batches.pop_front_if(|(tip, _)| *tip <= confirmed_tip) {
+            self.byte_count -= length;
+            sequence = Some(tip.sequence);
+        }
+        sequence
     }
 }
 
@@ -92,6 +128,20 @@ impl Log {
     pub fn set_replicator(&self, replicator: Arc<dyn Replicator>) {
         let sent_sequence = AtomicU64::new(self.get_end_position().sequence);
         self.0.replication.get_or_init(|| Replication { replicator, sent_sequence });
+    }
+
+    /// Reports that another copy has every batch up to `tip`.
+    pub fn confirm_batches(&self, tip: LogTip) {
+        let mut state = self.0.state.lock();
+        let was_full = state.unconfirmed.is_full();
+        let durable_sequence = state.unconfirmed.remove_through(tip);
+        if was_full && state.can_begin_write() {
+            self.0.hand_over(&state);
+        }
+        drop(state);
+        if let Some(sequence) = durable_sequence {
+            self.0.durable.advance_to(sequence);
+        }
     }
 
     pub fn get_replicator(&self) -> Option<&dyn Replicator> {

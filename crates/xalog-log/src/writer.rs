@@ -96,13 +96,14 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
         let next_batch = {
             let mut state = shared.state.lock();
             let is_closing = shared.is_closing();
-            if state.has_failed {
+            // Closing the log abandons the batches that wait for a mirror.
+            if state.has_failed || (is_closing && state.unconfirmed.is_full()) {
                 return Err(LogError::Closed);
             }
-            if is_closing && state.needs_marker && state.queue.is_empty() {
+            if is_closing && state.is_marker_due() && state.queue.is_empty() {
                 state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
             }
-            let next_batch = if state.is_writing {
+            let next_batch = if !state.can_begin_write() {
                 None
             } else if shared.is_left_to_waiters(&state) {
                 shared.hand_over(&state);
@@ -130,6 +131,15 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
 }
 
 impl WriterState {
+    pub fn can_begin_write(&self) -> bool {
+        !self.is_writing && !self.unconfirmed.is_full()
+    }
+
+    /// In a mirrored log, a marker also records that a mirror has confirmed every batch before it.
+    fn is_marker_due(&self) -> bool {
+        self.needs_marker && !self.is_writing && self.unconfirmed.is_empty()
+    }
+
     /// Takes the oldest batch, with the last sequence number that its sync makes durable.
     pub fn begin_write(&mut self, shared: &Shared) -> Option<(BatchBuilder, u64)> {
         let (batch, last_sequence) = self.queue.pop_batch(|segment| shared.get_segment_length(segment))?;
@@ -186,8 +196,7 @@ pub(crate) async fn write_batch(
     if end_offset > head.length {
         extend_head(shared, head, end_offset).await?;
     }
-    let (tip, replication) =
-        (compute_tip(shared, &batch, last_sequence), shared.replication.get().filter(|_| !is_inline));
+    let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
     let bytes = Arc::new(batch.finish(shared.directory.identity.salt, shared.incarnation));
     shared.state.lock().unsynced_batch = Some((tip.last_batch, bytes.clone()));
     if let Some(replication) = replication {
@@ -202,23 +211,24 @@ pub(crate) async fn write_batch(
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);
     yield_at("log.after_sync").await;
-    {
+    let is_unconfirmed = {
         let mut state = shared.state.lock();
         state.pending_bytes -= body_length as u64;
         shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         state.statistics.record_batch(bytes.len(), latency);
         state.unsynced_batch = None;
+        let length = bytes.len();
         state.queue.spare_buffer = Arc::into_inner(bytes)
             .filter(|bytes| bytes.capacity() <= MAX_REUSED_BUFFER_SIZE)
             .unwrap_or_default();
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
         state.tip = Some(tip);
         state.last_sync_latency = latency;
+        replication.is_some() && state.unconfirmed.add_synced_batch(tip, length)
+    };
+    if !is_unconfirmed {
+        shared.durable.advance_to(last_sequence);
     }
-    if let Some(replication) = replication {
-        replication.wait_for_copy(shared, tip).await?;
-    }
-    shared.durable.advance_to(last_sequence);
     Ok(())
 }
 
@@ -288,7 +298,7 @@ async fn run_timer(shared: Arc<Shared>) {
             // Closing a batch also flushes records for which no inline waiter came.
             if is_idle
                 && state.queue.get_only_batch().is_some()
-                && (state.needs_marker || !state.queue.is_empty())
+                && (state.is_marker_due() || !state.queue.is_empty())
             {
                 state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
                 shared.writer_signal.notify_one();

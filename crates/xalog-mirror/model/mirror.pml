@@ -6,6 +6,10 @@
  * does not crash its predecessor runs beside it, as after a pause or a partition. A call takes
  * effect at any time after it is sent, also after its sender has crashed.
  *
+ * The writer is pipelined: it sends a batch once the one before is on its own disk, and any number
+ * may be unconfirmed. A mirror's group is consecutive steps of one batch each, because a crash cuts
+ * an incomplete group back to whole batches.
+ *
  * Each -DWITHOUT_* removes one rule, and must make the check fail.
  */
 #ifndef MAX_LENGTH
@@ -20,6 +24,7 @@
 #define EPOCH(log) (counter[log & 3] * 4 + (log & 3))
 #define IS_LATER(a, b) (EPOCH(a) > EPOCH(b) || (EPOCH(a) == EPOCH(b) && LENGTH(a) > LENGTH(b)))
 #define MAX(a, b) (a > b -> a : b)
+#define MIN(a, b) (a < b -> a : b)
 #ifdef WITHOUT_EPOCH_ORDER
 #define IS_BETTER(a, b) (LENGTH(a) > LENGTH(b))
 #else
@@ -80,11 +85,18 @@ inline fence_mirror(m) {
 #define MAY_FENCE_AGAIN(m) (counter[promised[1 - m]] <= counter[self])
 #endif
 #ifdef WITHOUT_LOCAL_SYNC
-#define IS_SYNCED 1
+#define SYNCED_LENGTH LENGTH(sent)
 #else
-#define IS_SYNCED (disk[self] == sent)
+#define SYNCED_LENGTH LENGTH(disk[self])
 #endif
-#define IS_CONFIRMED(m) (is_counting[m] && confirmed[m] == LENGTH(sent))
+#define CONFIRMED_LENGTH MAX(is_counting[0] * confirmed[0], is_counting[1] * confirmed[1])
+#ifdef WITHOUT_CONFIRMATION_BOUND
+/* The confirmation of one batch also releases the later ones. */
+#define RELEASED_LENGTH SYNCED_LENGTH
+#else
+#define RELEASED_LENGTH MIN(SYNCED_LENGTH, CONFIRMED_LENGTH)
+#endif
+#define DURABLE_LOG PREFIX(sent, durable_length)
 
 proctype node(byte self) {
   short sent = disk[self];
@@ -118,16 +130,16 @@ proctype node(byte self) {
   }
   d_step { !has_crashed[self] && LENGTH(sent) < MAX_LENGTH -> sent = sent * 4 + self; disk[self] = sent }
   do
-  :: d_step { !has_crashed[self] && durable_length == LENGTH(sent) && durable_length < MAX_LENGTH -> sent = sent * 4 + self }
+  :: d_step { !has_crashed[self] && disk[self] == sent && LENGTH(sent) < MAX_LENGTH -> sent = sent * 4 + self }
   :: d_step { !has_crashed[self] && disk[self] != sent -> disk[self] = sent }
   SERVE_MIRROR(0)
   SERVE_MIRROR(1)
   :: d_step {
-       !has_crashed[self] && durable_length < LENGTH(sent) && IS_SYNCED && (IS_CONFIRMED(0) || IS_CONFIRMED(1));
-       durable_length = LENGTH(sent);
+       !has_crashed[self] && durable_length < SYNCED_LENGTH && durable_length < CONFIRMED_LENGTH;
+       durable_length = RELEASED_LENGTH;
        /* All that is acknowledged forms one history. */
-       assert(CONTAINS(sent, acknowledged) || CONTAINS(acknowledged, sent));
-       if :: CONTAINS(sent, acknowledged) -> acknowledged = sent :: else fi;
+       assert(CONTAINS(DURABLE_LOG, acknowledged) || CONTAINS(acknowledged, DURABLE_LOG));
+       if :: CONTAINS(DURABLE_LOG, acknowledged) -> acknowledged = DURABLE_LOG :: else fi;
        /* No stale read is answered. */
        assert(stale_read_length == 0 || stale_read_length >= durable_length)
      }

@@ -2,12 +2,13 @@
 //! packets where a message on a stream takes one.
 
 use std::{
+    future::ready,
     path::Path,
     sync::{Arc, LazyLock},
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Status, Streaming, transport::Channel};
@@ -21,7 +22,7 @@ use self::generated::{
 };
 use crate::{
     error::{MirrorError, Result},
-    protocol::{Call, Peer, Reply, Request, Response, Transport},
+    protocol::{Call, Peer, Reply, Response, Transport},
 };
 
 mod generated {
@@ -44,6 +45,29 @@ fn start_runtime(name: &str, thread_count: usize) -> Runtime {
 
 fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xalog_log::LogError> {
     metadata_file::decode(&frame.header, Path::new("the message"))
+}
+
+fn encode_call(Call { epoch, request, data }: Call) -> Frame {
+    Frame { header: metadata_file::encode(&(epoch, request)).into(), data }
+}
+
+fn decode_call(frame: Frame) -> Result<Call, Status> {
+    let (epoch, request) =
+        decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    Ok(Call { epoch, request, data: frame.data })
+}
+
+fn encode_reply(reply: Reply) -> Frame {
+    let (result, data) = match reply {
+        Ok((response, data)) => (Ok(response), data),
+        Err(error) => (Err(error.into_remote()), Bytes::new()),
+    };
+    Frame { header: metadata_file::encode(&result).into(), data }
+}
+
+fn decode_reply(frame: Result<Frame, Status>) -> Reply {
+    let frame = frame.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?;
+    Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
 }
 
 #[derive(Clone)]
@@ -77,6 +101,13 @@ impl Transport for GrpcTransport {
     }
 }
 
+fn open_stream(
+    mut client: ReplicationClient<Channel>,
+    requests: impl futures::Stream<Item = Frame> + Send + 'static,
+) -> BoxFuture<'static, Result<Streaming<Frame>, Status>> {
+    Box::pin(async move { Ok(client.call(requests).await?.into_inner()) })
+}
+
 type Stream = (mpsc::UnboundedSender<Frame>, Streaming<Frame>);
 
 #[derive(Clone)]
@@ -87,7 +118,7 @@ struct GrpcPeer {
 }
 
 impl GrpcPeer {
-    async fn exchange_frames(mut self, request: Frame) -> Result<Frame, Status> {
+    async fn exchange_frames(self, request: Frame) -> Result<Frame, Status> {
         let idle_stream = self.idle_streams.lock().pop();
         // If sending fails, reading the response reports why.
         let (sender, mut responses) = match idle_stream {
@@ -98,7 +129,7 @@ impl GrpcPeer {
             None => {
                 let (sender, requests) = mpsc::unbounded();
                 let _ = sender.unbounded_send(request);
-                (sender, self.client.call(requests).await?.into_inner())
+                (sender, open_stream(self.client, requests).await?)
             }
         };
         let response =
@@ -109,14 +140,13 @@ impl GrpcPeer {
 }
 
 impl Peer for GrpcPeer {
-    fn call(&self, Call { epoch, request, data }: Call) -> BoxFuture<'static, Reply> {
-        let request = Frame { header: metadata_file::encode(&(epoch, request)).into(), data };
-        let exchange = self.clone().exchange_frames(request);
-        Box::pin(async move {
-            let frame =
-                exchange.await.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?;
-            Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
-        })
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        self.clone().exchange_frames(encode_call(call)).map(decode_reply).boxed()
+    }
+
+    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
+        let responses = open_stream(self.client.clone(), calls.map(encode_call));
+        responses.try_flatten_stream().map(decode_reply).boxed()
     }
 }
 
@@ -137,16 +167,6 @@ pub fn create_service(peer: Arc<dyn Peer>) -> ReplicationServer<GrpcService> {
     ReplicationServer::new(GrpcService(peer)).max_decoding_message_size(MAX_MESSAGE_SIZE)
 }
 
-async fn answer_frame(peer: Arc<dyn Peer>, frame: Frame) -> Result<Frame, Status> {
-    let (epoch, request): (u64, Request) =
-        decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
-    let (result, data) = match peer.call(Call { epoch, request, data: frame.data }).await {
-        Ok((response, data)) => (Ok(response), data),
-        Err(error) => (Err(error.into_remote()), Bytes::new()),
-    };
-    Ok(Frame { header: metadata_file::encode(&result).into(), data })
-}
-
 #[tonic::async_trait]
 impl Replication for GrpcService {
     type CallStream = BoxStream<'static, Result<Frame, Status>>;
@@ -155,9 +175,12 @@ impl Replication for GrpcService {
         &self,
         call: tonic::Request<Streaming<Frame>>,
     ) -> Result<tonic::Response<Self::CallStream>, Status> {
-        let peer = self.0.clone();
-        Ok(tonic::Response::new(
-            call.into_inner().and_then(move |frame| answer_frame(peer.clone(), frame)).boxed(),
-        ))
+        // The first bad frame ends the calls, and its status follows their replies.
+        let (status_sender, status) = mpsc::unbounded();
+        let calls = call.into_inner().scan(status_sender, |status_sender, frame| {
+            ready(frame.and_then(decode_call).map_err(|status| status_sender.unbounded_send(status)).ok())
+        });
+        let replies = self.0.clone().stream_calls(calls.boxed()).map(encode_reply);
+        Ok(tonic::Response::new(replies.map(Ok).chain(status.take(1).map(Err)).boxed()))
     }
 }

@@ -3,15 +3,19 @@
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{
+    StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 use xalog_engine::StoreError;
-use xalog_log::{Environment, LogError};
+use xalog_log::{Environment, LogError, MAX_UNCONFIRMED_BATCH_COUNT};
 
 use crate::{
     error::{MirrorError, Result, fail},
-    protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
+    protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
     replica::Replica,
     scrub::{list_used_segments, scrub_segments},
     state::{ReplicaState, Role},
@@ -167,6 +171,37 @@ impl Peer for MirrorPeer {
             run_blocking(&environment, move || mirror.handle(call)).await
         })
     }
+
+    /// The appends that arrive during one sync share the next.
+    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
+        let answer_calls = move |(call, call_count)| {
+            let reply = self.call(call);
+            async move { stream::repeat(reply.await).take(call_count) }
+        };
+        let merged_calls = calls.ready_chunks(MAX_UNCONFIRMED_BATCH_COUNT).map(merge_appends);
+        merged_calls.flat_map(stream::iter).then(answer_calls).flatten().boxed()
+    }
+}
+
+/// Whether both calls are appends of one epoch, and `next` starts where `call` ends, in the same segment.
+fn is_contiguous(call: &Call, next: &Call) -> bool {
+    let get_start = |call: &Call| match call.request {
+        Request::Append { previous, .. } => Some(previous.next_batch),
+        _ => None,
+    };
+    get_start(call).zip(get_start(next)).is_some_and(|(start, next_start)| {
+        (call.epoch, start.segment) == (next.epoch, next_start.segment)
+            && start.offset as usize + call.data.len() == next_start.offset as usize
+    })
+}
+
+/// Turns each run of contiguous appends into one call. Returns each call with the number that it replaces.
+fn merge_appends(calls: Vec<Call>) -> Vec<(Call, usize)> {
+    let merge_run = |run: &[Call]| {
+        let data = concatenate_batches(run.iter().map(|call| call.data.clone()).collect());
+        (Call { data, ..run[0].clone() }, run.len())
+    };
+    calls.chunk_by(is_contiguous).map(merge_run).collect()
 }
 
 fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {

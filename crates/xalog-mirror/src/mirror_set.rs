@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use xalog_engine::Engine;
-use xalog_log::{LogTip, Replicator, SegmentId};
+use xalog_log::{LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
 
 use crate::{
     condition::Watched,
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A mirror that lags further is sent batches from the disk.
-const MAX_QUEUE_BYTES: usize = 16 << 20;
+const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -72,12 +72,21 @@ impl SetState {
             && self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version)
     }
 
-    fn is_confirmed(&self, tip: LogTip) -> bool {
-        self.list_members().any(|(_, mirror)| mirror.confirmed_tip >= Some(tip) && self.is_counting(mirror))
+    /// The furthest that a mirror which counts has confirmed.
+    fn get_confirmed_tip(&self) -> Option<LogTip> {
+        let counting_mirrors = self.list_members().filter(|(_, mirror)| self.is_counting(mirror));
+        counting_mirrors.filter_map(|(_, mirror)| mirror.confirmed_tip).max()
+    }
+
+    /// No batch up to the returned tip has to wait for a mirror.
+    fn get_released_tip(&self) -> Option<LogTip> {
+        if self.membership.members.is_empty() { Some(self.sent_tip) } else { self.get_confirmed_tip() }
     }
 
     fn is_drop_complete(&self, mirror: &MirrorState) -> bool {
-        mirror.dropped_at.is_some_and(|tip| self.is_confirmed(tip) || self.list_members().next().is_none())
+        mirror
+            .dropped_at
+            .is_some_and(|tip| self.get_confirmed_tip() >= Some(tip) || self.list_members().next().is_none())
     }
 
     /// The members and dropped addresses that the node's state file should hold.
@@ -140,13 +149,6 @@ impl Replicator for Hook {
         });
     }
 
-    fn wait_for_copy(&self, tip: LogTip) -> BoxFuture<'_, ()> {
-        Box::pin(
-            self.state
-                .wait_until(move |state| state.membership.members.is_empty() || state.is_confirmed(tip)),
-        )
-    }
-
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
         let (responder, result) = oneshot::channel();
         let _ = self.repair_requests.send((segment, responder));
@@ -202,6 +204,7 @@ impl MirrorSet {
         let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
         engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));
         let set = Arc::new(Self { node: node.clone(), store: store.clone(), engine, state });
+        set.spawn_task(set.clone().report_confirmations());
         set.spawn_task(set.clone().maintain_membership(stored));
         set.spawn_task(set.clone().serve_repairs(repair_receiver));
         set.spawn_task(set.clone().scrub_log());
@@ -229,6 +232,13 @@ impl MirrorSet {
     pub fn get_tip(&self) -> LogTip {
         let synced_tip = self.engine.get_log().get_tip();
         synced_tip.max(self.state.lock().sent_tip)
+    }
+
+    pub async fn wait_for_copy(&self, tip: LogTip) {
+        let is_copied = move |state: &SetState| {
+            state.membership.members.is_empty() || state.get_confirmed_tip() >= Some(tip)
+        };
+        self.state.wait_until(is_copied).await;
     }
 
     pub fn create_fence(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
@@ -291,6 +301,18 @@ impl MirrorSet {
             last_error: mirror.session_error.clone().or_else(|| mirror.checkpoint_error.clone()),
         };
         state.mirrors.iter().map(describe).collect()
+    }
+
+    /// Runs on the thread of the sessions, so a confirmation wakes only the threads of its requests.
+    async fn report_confirmations(self: Arc<Self>) {
+        let mut reported_tip = None;
+        loop {
+            self.state.wait_until(move |state| state.get_released_tip() > reported_tip).await;
+            reported_tip = reported_tip.max(self.state.lock().get_released_tip());
+            if let Some(tip) = reported_tip {
+                self.engine.get_log().confirm_batches(tip);
+            }
+        }
     }
 
     /// Makes each change of the membership durable here, and only then effective.

@@ -218,14 +218,14 @@ impl MirroredNode {
         if !statuses.is_empty() {
             self.start_mirror_set(&store, &statuses);
         }
+        let set = store.get_mirror_set();
         *self.store.lock() = Some(store);
-        let log = engine.get_log();
-        if let Some(replicator) = log.get_replicator() {
+        if let Some(set) = set {
             tokio::select! {
                 biased;
                 // The caller learns of it from the engine.
                 _ = engine.wait_for_failure() => {}
-                () = replicator.wait_for_copy(log.get_tip()) => {}
+                () = set.wait_for_copy(engine.get_log().get_tip()) => {}
             }
         }
         Ok(engine)

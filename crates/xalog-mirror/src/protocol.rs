@@ -1,12 +1,15 @@
 //! The messages, and the transport that carries them. A transport may lose, delay, duplicate and
-//! reorder calls.
+//! reorder calls. Only the calls of one stream keep their order.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
-use xalog_log::{Environment, Identity, Incarnation, Location, LogError, LogTip, StoreId};
+use xalog_log::{
+    Environment, Identity, Incarnation, Location, LogError, LogTip, MAX_UNCONFIRMED_BATCH_COUNT,
+    MAX_UNCONFIRMED_BYTES, StoreId,
+};
 
 use crate::error::{MirrorError, Result};
 pub use crate::{
@@ -31,7 +34,8 @@ pub enum Request {
     Admit {
         tip: LogTip,
     },
-    /// The data is batches of one segment.
+    /// The data is batches of one segment. The response has the tip after them, or a later one if
+    /// they were synced together with the next calls of their stream.
     Append {
         previous: LogTip,
         segment_size: u64,
@@ -129,8 +133,14 @@ pub struct Call {
 
 pub type Reply = Result<(Response, Bytes)>;
 
-pub trait Peer: Send + Sync {
+pub trait Peer: Send + Sync + 'static {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply>;
+
+    /// Answers `calls` in their order. A transport sends each without waiting for earlier replies,
+    /// and ends the replies with an error if it loses a message.
+    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
+        calls.then(move |call| self.call(call)).boxed()
+    }
 }
 
 pub trait Transport: Send + Sync {
@@ -220,5 +230,52 @@ impl Link {
         let Snapshot { identity, tip, .. } = *snapshot;
         let request = Request::ListMissingFiles { identity, tip, files: snapshot.files.clone() };
         expect_response!(self.send(request, Bytes::new()), Response::MissingFiles(files) => files)
+    }
+}
+
+/// Copies only if there are several.
+pub(crate) fn concatenate_batches(batches: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(batches).map_or_else(|batches| batches.concat().into(), |[bytes]| bytes)
+}
+
+/// Appends that are sent without waiting for the replies to earlier ones.
+pub(crate) struct AppendStream {
+    epoch: u64,
+    calls: mpsc::UnboundedSender<Call>,
+    replies: BoxStream<'static, Reply>,
+    /// The data lengths of the calls that have no reply yet.
+    pending_lengths: VecDeque<usize>,
+}
+
+impl AppendStream {
+    pub fn open(link: &Link) -> Self {
+        let (calls, receiver) = mpsc::unbounded();
+        let replies = link.peer.clone().stream_calls(receiver.boxed());
+        Self { epoch: link.epoch, calls, replies, pending_lengths: VecDeque::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending_lengths.is_empty()
+    }
+
+    /// The limits are the writer's, so only a mirror that is slower than another one reaches them first.
+    pub fn is_full(&self) -> bool {
+        self.pending_lengths.len() >= MAX_UNCONFIRMED_BATCH_COUNT
+            || self.pending_lengths.iter().sum::<usize>() >= MAX_UNCONFIRMED_BYTES
+    }
+
+    pub fn send_batches(&mut self, previous: LogTip, segment_size: u64, data: Bytes) {
+        self.pending_lengths.push_back(data.len());
+        let request = Request::Append { previous, segment_size };
+        // If sending fails, the next reply reports why.
+        let _ = self.calls.unbounded_send(Call { epoch: self.epoch, request, data });
+    }
+
+    /// Returns the tip that the peer has synced. Cancelling it loses no reply.
+    pub async fn receive_tip(&mut self) -> Result<LogTip> {
+        let reply = self.replies.next().await;
+        self.pending_lengths.pop_front();
+        let reply = reply.unwrap_or_else(|| Err(MirrorError::Unreachable("the stream has ended".into())));
+        expect_response!(std::future::ready(reply), Response::Tip(tip) => tip)
     }
 }

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use xalog_log::{
     Environment, FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError,
-    LogTip, MANIFEST_FILE_NAME, Manifest, SegmentId, StoreId, batch::BatchHeader, metadata_file,
+    LogTip, MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId,
+    batch::BatchHeader, metadata_file,
 };
 
 use crate::{
@@ -186,17 +187,31 @@ impl Replica {
         self.get_manifest().map(|manifest| manifest.store_id).or_else(|| Some(read_identity()?.store_id))
     }
 
-    /// Finds the last batch with records that a damaged copy still shows.
-    pub fn find_last_header(&self) -> Option<BatchHeader> {
+    /// Finds the last batch of a node's damaged copy whose predecessors were certainly confirmed: the
+    /// marker of an idle log, or the first of as many batches as can be unconfirmed at a time.
+    pub fn find_last_settled_header(&self) -> Option<BatchHeader> {
         let Identity { salt, .. } = self.read_metadata(IDENTITY_FILE_NAME)?;
         let directory = &self.files.log_directory;
         let names = self.files.environment.file_system.list_directory(directory).ok()?;
         let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
-        segments.into_iter().rev().filter(|segment| segment.is_head()).find_map(|segment| {
-            let mut reader =
-                self.files.open_segment(directory.join(segment.to_string()), segment, salt).ok()?;
-            reader.scan_headers().rfind(|header| header.body_length > 0)
-        })
+        let list_headers = |segment: SegmentId| {
+            let path = directory.join(segment.to_string());
+            Some(self.files.open_segment(path, segment, salt).ok()?.scan_headers().collect::<Vec<_>>())
+        };
+        let head_segments = segments.into_iter().filter(|segment| segment.is_head());
+        let mut headers = head_segments.filter_map(list_headers).flatten().rev().peekable();
+        let mut batch_count = 0;
+        loop {
+            let header = headers.next()?;
+            batch_count += usize::from(header.body_length > 0);
+            // The first batch of an incarnation and the last of a segment can be empty too.
+            let is_idle_marker = header.body_length == 0
+                && !header.ends_segment
+                && headers.peek().is_some_and(|previous| previous.incarnation == header.incarnation);
+            if is_idle_marker || batch_count == MAX_UNCONFIRMED_BATCH_COUNT {
+                return Some(header);
+            }
+        }
     }
 
     /// Runs the requests that read or change the copy. The caller has checked their epoch.

@@ -3,14 +3,14 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use xalog_engine::StoreError;
 use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 
 use crate::{
     error::{MirrorError, Result, fail},
     mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
-    protocol::{Link, ReplicaStatus, Request, run_blocking},
+    protocol::{AppendStream, Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
     transfer::{Pace, Transfer, TransferProgress},
 };
@@ -34,6 +34,17 @@ impl MirrorSet {
                 let message = format!("another node has replaced this one: mirror {address}: {reason}");
                 self.engine.get_log().fail_with(LogError::Fenced(message));
             }
+        }
+    }
+}
+
+/// Returns once a mirror that has confirmed `tip` no longer answers as it did then.
+async fn watch_idle_mirror(link: &Link, tip: LogTip) -> Result<Infallible> {
+    loop {
+        sleep(HEARTBEAT_INTERVAL).await;
+        let status = link.call_for_status(Request::GetStatus).await?;
+        if (status.promised_epoch, status.tip) != (link.epoch, Some(tip)) {
+            fail!(Unreachable, "its log or its promise has changed");
         }
     }
 }
@@ -189,52 +200,60 @@ impl Session<'_> {
         Ok(fenced)
     }
 
-    /// Sends all that the mirror lacks in one call, so a slower mirror syncs less often than the node.
-    async fn stream_batches(&self, link: &Link, mut tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
+    /// Sends each batch as soon as the writer has it, without waiting for the replies to earlier ones.
+    async fn stream_batches(&self, link: &Link, tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
         let (set, log) = (self.set, self.set.engine.get_log());
-        let mut pin = Some(pin);
+        let (mut stream, mut pin) = (AppendStream::open(link), Some(pin));
+        let (mut sent_tip, mut confirmed_tip) = (tip, tip);
         loop {
-            let mut is_near = false;
-            set.state.modify(|state| {
-                is_near = tip >= state.sent_tip
-                    || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
-                if let Some(mirror) = state.mirrors.get_mut(self.address) {
-                    (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
-                    mirror.is_ready |= is_near;
-                }
-                state.trim_queue();
-            });
+            let is_near = self.record_confirmation(confirmed_tip);
             pin.take_if(|_| is_near);
-            if timeout(HEARTBEAT_INTERVAL, set.state.wait_until(move |state| state.sent_tip > tip))
-                .await
-                .is_err()
-            {
-                // Not awaited alone: a batch that arrives meanwhile would wait for two round trips.
-                tokio::select! {
-                    biased;
-                    () = set.state.wait_until(move |state| state.sent_tip > tip) => {}
-                    status = link.call_for_status(Request::GetStatus) => match status? {
-                        status if (status.promised_epoch, status.tip) == (link.epoch, Some(tip)) => continue,
-                        _ => fail!(Unreachable, "its log or its promise has changed"),
-                    }
+            let has_batch = move |state: &SetState| state.sent_tip > sent_tip;
+            tokio::select! {
+                biased;
+                () = set.state.wait_until(has_batch), if !stream.is_full() => {}
+                error = watch_idle_mirror(link, confirmed_tip), if stream.is_idle() => return error,
+                tip = stream.receive_tip(), if !stream.is_idle() => {
+                    confirmed_tip = tip?;
+                    continue;
                 }
             }
-            let batches = match self.take_queued_batches(tip) {
-                Some(batches) => batches,
-                None => {
-                    pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
-                    let (directory, end) = (log.get_directory().clone(), log.get_tip().next_batch);
-                    let job =
-                        move || Ok(directory.read_batches(tip.next_batch, end, MAX_CHUNK_SIZE as usize)?);
-                    run_blocking(&set.node.environment, job).await?.into()
-                }
-            };
-            tip = link.append_batches(tip, log.get_target_segment_size(), batches).await?;
+            if let Some((batches, tip)) = self.take_queued_batches(sent_tip) {
+                stream.send_batches(sent_tip, log.get_target_segment_size(), batches);
+                sent_tip = tip;
+                continue;
+            }
+            pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
+            let (directory, end) = (log.get_directory().clone(), log.get_tip().next_batch);
+            let job =
+                move || Ok(directory.read_batches(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?);
+            let batches = run_blocking(&set.node.environment, job).await?;
+            stream.send_batches(sent_tip, log.get_target_segment_size(), batches.into());
+            // Only the last reply says where these batches end.
+            while !stream.is_idle() {
+                confirmed_tip = stream.receive_tip().await?;
+            }
+            sent_tip = confirmed_tip;
         }
     }
 
-    /// Returns `None` if the batch after `tip` has left the queue. It is then synced on the disk.
-    fn take_queued_batches(&self, tip: LogTip) -> Option<Bytes> {
+    /// Returns whether the queue has all batches after `tip`.
+    fn record_confirmation(&self, tip: LogTip) -> bool {
+        self.set.state.modify(|state| {
+            let is_near = tip >= state.sent_tip
+                || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
+            if let Some(mirror) = state.mirrors.get_mut(self.address) {
+                (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
+                mirror.is_ready |= is_near;
+            }
+            state.trim_queue();
+            is_near
+        })
+    }
+
+    /// Returns the batches after `tip` that are in one segment, and the tip after them. Returns `None`
+    /// if the first has left the queue. It is then synced on the disk.
+    fn take_queued_batches(&self, tip: LogTip) -> Option<(Bytes, LogTip)> {
         let state = self.set.state.lock();
         let index =
             state.queue.binary_search_by_key(&tip.next_batch, |(queued, _)| queued.last_batch).ok()?;
@@ -242,9 +261,9 @@ impl Session<'_> {
             .queue
             .range(index..)
             .take_while(|(queued, _)| queued.last_batch.segment == tip.next_batch.segment);
-        let mut batches: Vec<Bytes> = same_segment.map(|(_, bytes)| bytes.clone()).collect();
+        let (tips, batches): (Vec<LogTip>, Vec<Bytes>) = same_segment.cloned().unzip();
         drop(state);
-        if batches.len() == 1 { batches.pop() } else { Some(batches.concat().into()) }
+        Some((concatenate_batches(batches), *tips.last()?))
     }
 
     /// Sends each new membership, and admits the mirror once it is a member that has caught up.

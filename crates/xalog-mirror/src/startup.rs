@@ -191,7 +191,8 @@ impl Startup<'_> {
                 ),
             }
         }
-        // A mirror is at most one batch ahead of the disk of the latest node, and never an epoch.
+        // The writer sends a batch only after it has synced the one before. So a mirror is at most one
+        // batch ahead of the disk of the latest node, and never an epoch.
         let own_tip = self.replica.get_tip();
         let is_old = statuses.values().filter_map(|status| status.tip).any(|tip| {
             own_tip.is_none_or(|own| {
@@ -216,7 +217,7 @@ impl Startup<'_> {
     fn check_histories(&self, statuses: &Statuses) -> Result<()> {
         let directory = &self.replica.files.data_directory;
         if let Some(damage) = self.replica.get_damage()
-            && let Some(header) = self.replica.find_last_header()
+            && let Some(header) = self.replica.find_last_settled_header()
             && let Some(best) = statuses.values().filter_map(|status| status.tip).max()
             && best.incarnation <= header.incarnation
             && best.sequence + 1 < header.first_sequence

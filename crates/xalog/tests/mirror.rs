@@ -2,7 +2,14 @@
 
 mod support;
 
-use std::{fs, os::unix::fs::FileExt, path::Path, time::Duration};
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::Path,
+    process::Command,
+    time::Duration,
+};
 
 use support::*;
 use tokio::time::timeout;
@@ -198,6 +205,81 @@ async fn a_damaged_value_is_repaired_by_the_read_that_finds_it() {
     fs::File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset as u64).unwrap();
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
     assert_eq!(find_value(), Some(offset));
+}
+
+fn damage_manifest(process: &LocalNode) {
+    fs::write(process.data_directory.join("log/manifest"), "damaged").unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_node_whose_last_batches_no_mirror_confirmed_is_repaired() {
+    let (mut node, _) = start_cluster(1, 1);
+    let client = node.create_client();
+    fill_store(&client).await;
+    node.process.mirrors[0].kill().unwrap();
+    for index in 0..2 * xalog_log::MAX_UNCONFIRMED_BATCH_COUNT {
+        let key = format!("unconfirmed-{index}");
+        assert!(timeout(Duration::from_millis(10), try_put(&client, &key, "value")).await.is_err());
+    }
+    drop(client);
+    node.process.kill().unwrap();
+    damage_manifest(&node.process);
+    node.process.mirrors[0].start().unwrap();
+    check_store(&node.crash_and_restart()).await;
+}
+
+#[tokio::test]
+async fn a_damaged_node_is_not_overwritten_from_a_mirror_that_was_rolled_back() {
+    let (mut node, _) = start_cluster(1, 1);
+    let (client, old_directory) = (node.create_client(), node.directory.path().join("old-mirror"));
+    fill_store(&client).await;
+    let mirror = &mut node.process.mirrors[0];
+    mirror.kill().unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([&mirror.data_directory, &old_directory])
+            .status()
+            .unwrap()
+            .success()
+    );
+    mirror.start().unwrap();
+    // More than can be unconfirmed, so the result does not depend on a marker.
+    for _ in 0..=xalog_log::MAX_UNCONFIRMED_BATCH_COUNT {
+        try_put(&client, "row", "newer").await.unwrap();
+    }
+    node.process.kill().unwrap();
+    damage_manifest(&node.process);
+    let mirror = &mut node.process.mirrors[0];
+    mirror.kill().unwrap();
+    mirror.data_directory = old_directory;
+    mirror.start().unwrap();
+    assert!(node.process.start().unwrap_err().to_string().contains("the mirrors end at record"));
+}
+
+#[tokio::test]
+async fn connections_cannot_take_the_file_descriptors_that_a_mirror_needs() {
+    let (mut node, _) = start_cluster(1, 1);
+    let script_path = node.directory.path().join("xalog-with-few-descriptors");
+    fs::write(&script_path, format!("#!/bin/sh\nulimit -n 256\nexec '{EXECUTABLE}' \"$@\"\n")).unwrap();
+    fs::set_permissions(&script_path, PermissionsExt::from_mode(0o755)).unwrap();
+    let metrics_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (client, mirror) = (node.create_client(), &mut node.process.mirrors[0]);
+    mirror.executable = script_path;
+    mirror.serve_arguments.push(format!("--metrics-listen={metrics_address}"));
+    mirror.restart().unwrap();
+    fill_store(&client).await;
+
+    let addresses = [metrics_address, mirror.get_endpoint()];
+    let open_sockets = |address| (0..300).map(move |_| TcpStream::connect(address).unwrap());
+    let sockets: Vec<_> = addresses.iter().flat_map(open_sockets).collect();
+    // Each of these fills a segment, so the mirror has to open files.
+    for _ in 0..20 {
+        timeout(LONG_TIMEOUT, try_put(&client, "key", vec![7; 60_000])).await.unwrap().unwrap();
+    }
+    drop(sockets);
+    mirror.check_process().unwrap();
+    check_store(&client).await;
 }
 
 #[tokio::test]

@@ -1,4 +1,5 @@
-//! A network that delays, loses, duplicates and reorders calls, and cuts links.
+//! A network that delays, loses, duplicates and reorders calls, and cuts links. The calls of a stream
+//! keep their order, and a loss ends the stream.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,7 +7,12 @@ use std::{
     time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::{
+    StreamExt,
+    channel::mpsc,
+    future::{BoxFuture, ready},
+    stream::{self, BoxStream},
+};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
@@ -20,6 +26,8 @@ use xalog_mirror::{
     MirrorError,
     protocol::{Call, Peer, Reply, Transport},
 };
+
+const MAX_MESSAGES_IN_TRANSIT: usize = 64;
 
 /// One life of a process on a disk.
 #[derive(Clone)]
@@ -78,9 +86,12 @@ impl Network {
         Arc::new(Connection { network: self.clone(), sender: sender.clone(), address: String::new() })
     }
 
+    fn find_listener(&self, address: &str) -> Option<(Host, Arc<dyn Peer>)> {
+        self.0.lock().listeners.get(address).cloned().filter(|(host, _)| host.is_alive())
+    }
+
     async fn deliver_call(&self, address: &str, call: Call) -> Option<Reply> {
-        let (host, peer) =
-            self.0.lock().listeners.get(address).cloned().filter(|(host, _)| host.is_alive())?;
+        let (host, peer) = self.find_listener(address)?;
         tokio::select! {
             biased;
             () = host.wait_for_crash() => None,
@@ -115,6 +126,21 @@ impl Connection {
         is_sent && !is_lost
     }
 
+    /// Delivers `messages` in order until one is lost, also after their sender has gone.
+    fn relay_messages<T: Send + 'static>(&self, messages: BoxStream<'static, T>) -> BoxStream<'static, T> {
+        let (connection, (sender, receiver)) = (self.clone(), mpsc::unbounded());
+        let send_message = move |message| {
+            let connection = connection.clone();
+            async move { connection.send_message().await.then_some(message) }
+        };
+        let arrivals = messages
+            .map(send_message)
+            .buffered(MAX_MESSAGES_IN_TRANSIT)
+            .scan((), |(), message| ready(message));
+        tokio::spawn(arrivals.map(Ok).forward(sender));
+        receiver.boxed()
+    }
+
     /// A copy of the call may arrive much later, at whichever process then has the address.
     fn schedule_duplicate(&self, call: &Call) {
         let state = &mut *self.network.0.lock();
@@ -129,6 +155,11 @@ impl Connection {
     }
 }
 
+async fn report_loss() -> Reply {
+    sleep(Duration::from_millis(20)).await;
+    Err(MirrorError::Unreachable("no response".into()))
+}
+
 impl Peer for Connection {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
         let connection = self.clone();
@@ -140,9 +171,23 @@ impl Peer for Connection {
             {
                 return reply;
             }
-            sleep(Duration::from_millis(20)).await;
-            Err(MirrorError::Unreachable("no response".into()))
+            report_loss().await
         })
+    }
+
+    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
+        let Some((host, peer)) = self.network.find_listener(&self.address) else {
+            return stream::once(report_loss()).boxed();
+        };
+        let connection = self.clone();
+        let calls =
+            self.relay_messages(calls.inspect(move |call| connection.schedule_duplicate(call)).boxed());
+        let process = host.clone();
+        let replies = peer
+            .stream_calls(calls)
+            .take_while(move |_| ready(process.is_alive()))
+            .take_until(async move { host.wait_for_crash().await });
+        self.relay_messages(replies.boxed()).chain(stream::once(report_loss())).boxed()
     }
 }
 

@@ -11,7 +11,7 @@ use xalog_mirror::{Mirror, MirroredNode, grpc::create_service, protocol::MirrorP
 use crate::{
     admission::Pools,
     metrics::{Metric, list_metrics},
-    prometheus::{MetricList, encode_collector},
+    prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
     transport::start_transport,
 };
@@ -42,7 +42,7 @@ pub async fn run_mirror(
         tracing::info!(%address, "serving /metrics and /health");
         let router =
             Router::new().route("/metrics", get(get_metrics)).route("/health", get(async || "mirror\n"));
-        tokio::spawn(axum::serve(listener, router.with_state(mirror.clone())).into_future());
+        tokio::spawn(serve_router(listener, router.with_state(mirror.clone())));
     }
     let router = server
         .initial_stream_window_size(WINDOW_SIZE)

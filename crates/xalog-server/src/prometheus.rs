@@ -31,7 +31,11 @@ const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; ch
 
 pub(crate) async fn serve_http(listener: TcpListener, node: Arc<Node>) -> std::io::Result<()> {
     let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
-    axum::serve(BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR), router.with_state(node)).await
+    serve_router(listener, router.with_state(node)).await
+}
+
+pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::io::Result<()> {
+    axum::serve(BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR), router).await
 }
 
 async fn get_health(State(node): State<Arc<Node>>) -> impl IntoResponse {

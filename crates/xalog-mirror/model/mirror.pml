@@ -94,13 +94,27 @@ inline fence_mirror(m) {
 /* The confirmation of one batch also releases the later ones. */
 #define RELEASED_LENGTH SYNCED_LENGTH
 #else
-#define RELEASED_LENGTH MIN(SYNCED_LENGTH, CONFIRMED_LENGTH)
+#define RELEASED_LENGTH MIN(SYNCED_LENGTH, reported_length)
 #endif
 #define DURABLE_LOG PREFIX(sent, durable_length)
 
+inline acknowledge_batches() {
+  if
+  :: durable_length < SYNCED_LENGTH && durable_length < reported_length ->
+     durable_length = RELEASED_LENGTH;
+     /* All that is acknowledged forms one history. */
+     assert(CONTAINS(DURABLE_LOG, acknowledged) || CONTAINS(acknowledged, DURABLE_LOG));
+     if :: CONTAINS(DURABLE_LOG, acknowledged) -> acknowledged = DURABLE_LOG :: else fi;
+     /* No stale read is answered. */
+     assert(stale_read_length == 0 || stale_read_length >= durable_length)
+  :: else
+  fi
+}
+
 proctype node(byte self) {
   short sent = disk[self];
-  byte source, durable_length, confirmed[2];
+  /* The writer keeps a reported confirmation, even if that mirror stops counting before the local sync. */
+  byte source, reported_length, durable_length, confirmed[2];
   bit is_counting[2];
   /* Of a read that began when an acknowledged batch was missing here: the batches sent by then. */
   byte stale_read_length;
@@ -130,19 +144,11 @@ proctype node(byte self) {
   }
   d_step { !has_crashed[self] && LENGTH(sent) < MAX_LENGTH -> sent = sent * 4 + self; disk[self] = sent }
   do
-  :: d_step { !has_crashed[self] && disk[self] == sent && LENGTH(sent) < MAX_LENGTH -> sent = sent * 4 + self }
-  :: d_step { !has_crashed[self] && disk[self] != sent -> disk[self] = sent }
+  :: d_step { !has_crashed[self] && durable_length > 0 && disk[self] == sent && LENGTH(sent) < MAX_LENGTH -> sent = sent * 4 + self }
+  :: d_step { !has_crashed[self] && disk[self] != sent -> disk[self] = sent; acknowledge_batches() }
   SERVE_MIRROR(0)
   SERVE_MIRROR(1)
-  :: d_step {
-       !has_crashed[self] && durable_length < SYNCED_LENGTH && durable_length < CONFIRMED_LENGTH;
-       durable_length = RELEASED_LENGTH;
-       /* All that is acknowledged forms one history. */
-       assert(CONTAINS(DURABLE_LOG, acknowledged) || CONTAINS(acknowledged, DURABLE_LOG));
-       if :: CONTAINS(DURABLE_LOG, acknowledged) -> acknowledged = DURABLE_LOG :: else fi;
-       /* No stale read is answered. */
-       assert(stale_read_length == 0 || stale_read_length >= durable_length)
-     }
+  :: d_step { !has_crashed[self] && reported_length < CONFIRMED_LENGTH -> reported_length = CONFIRMED_LENGTH; acknowledge_batches() }
   :: d_step {
        !has_crashed[self] && durable_length > 0 && stale_read_length == 0 && !CONTAINS(sent, acknowledged);
        stale_read_length = LENGTH(sent);

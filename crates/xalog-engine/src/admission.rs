@@ -57,7 +57,7 @@ impl MemoryCharge {
         let missing_bytes = (self.used_bytes + byte_count).saturating_sub(self.reserved_bytes);
         if missing_bytes > 0 {
             let step = missing_bytes + RESERVATION_STEP;
-            let total = admission.memory_bytes.fetch_add(step, Ordering::Relaxed) + step;
+            let total = admission.usage.memory_bytes.fetch_add(step, Ordering::Relaxed) + step;
             let limit = limits.max_branch_memory_bytes;
             if total > limit {
                 admission.release_memory(step);
@@ -79,15 +79,22 @@ fn estimate_vote_memory(vote: &Vote) -> usize {
     BRANCH_OVERHEAD + vote.coordinator_context.len() + lock_bytes
 }
 
+/// A prepare writes all of these, so they share one cache line.
+#[derive(Default)]
+pub struct Usage {
+    pub memory_bytes: AtomicUsize,
+    prepared_count: AtomicUsize,
+    /// What new values may still take on the volume. The monitor renews it.
+    pub writable_bytes: AtomicI64,
+}
+
 #[derive(Default)]
 pub struct Admission {
-    /// Every branch writes the three padded counters, and reads the flags.
-    pub memory_bytes: CachePadded<AtomicUsize>,
-    pub prepared_count: CachePadded<AtomicUsize>,
+    /// Padded, because every branch reads the flags.
+    pub usage: CachePadded<Usage>,
     /// Free space on the volume at the monitor's last check.
     pub available_bytes: AtomicU64,
-    /// What new values may still take on the volume. The monitor renews it.
-    pub writable_bytes: CachePadded<AtomicI64>,
+
     /// Only the reserve is left.
     pub is_storage_full: AtomicBool,
     /// Checkpoints, index compaction or the cleaner are behind.
@@ -99,26 +106,27 @@ pub struct Admission {
 impl Admission {
     pub fn release_memory(&self, byte_count: usize) {
         if byte_count > 0 {
-            self.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            self.usage.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
         }
     }
 
     /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
     pub fn add_prepared(&self, vote: &Vote, reserved_bytes: usize, max_count: usize) -> Result<(), Refusal> {
-        let count = self.prepared_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let count = self.usage.prepared_count.fetch_add(1, Ordering::Relaxed) + 1;
         if count > max_count {
-            self.prepared_count.fetch_sub(1, Ordering::Relaxed);
+            self.usage.prepared_count.fetch_sub(1, Ordering::Relaxed);
             let message =
                 format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
             return Err(Refusal::new(ErrorCode::Overloaded, message));
         }
-        self.memory_bytes
+        self.usage
+            .memory_bytes
             .fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Ordering::Relaxed);
         Ok(())
     }
 
     pub fn remove_prepared(&self, vote: &Vote) {
-        self.prepared_count.fetch_sub(1, Ordering::Relaxed);
+        self.usage.prepared_count.fetch_sub(1, Ordering::Relaxed);
         self.release_memory(estimate_vote_memory(vote));
     }
 }
@@ -147,9 +155,9 @@ impl Node {
         self.check_storage(stores_values)?;
         let byte_count = byte_count as i64;
         if stores_values
-            && self.admission.writable_bytes.fetch_sub(byte_count, Ordering::Relaxed) < byte_count
+            && self.admission.usage.writable_bytes.fetch_sub(byte_count, Ordering::Relaxed) < byte_count
         {
-            self.admission.writable_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            self.admission.usage.writable_bytes.fetch_add(byte_count, Ordering::Relaxed);
             return Err(refuse_storage_full());
         }
         Ok(())

@@ -26,9 +26,13 @@ impl BranchId {
             branch_qualifier,
             &length,
         ];
-        let mut bytes = smallvec::SmallVec::<[u8; 160]>::new();
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        Self(bytes[..].into())
+        // A release bound may be one byte longer than an ID.
+        let (mut bytes, mut length) = ([0; PREFIX_LENGTH + 2 * MAX_PART_LENGTH + 2], 0);
+        for part in parts {
+            bytes[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        Self(bytes[..length].into())
     }
 
     pub(crate) fn from_request(xid: Option<&Xid>) -> Result<Self, Refusal> {

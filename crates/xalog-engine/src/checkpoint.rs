@@ -20,7 +20,7 @@ use crate::{
     branches::PreparedBranch,
     engine::Node,
     error::StoreError,
-    released::{OutcomeFilter, ReleasedRanges},
+    released::ReleasedRanges,
     segments::SegmentTable,
     trigger::{Trigger, answer_requests},
 };
@@ -31,6 +31,10 @@ const COMPACTION_THREAD_COUNT: usize = 2;
 const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// At high rates a checkpoint waits for this time, or for that many intervals of log. Fewer and larger
+/// flushes leave fewer runs to search and to merge, and a restart at such a rate may take longer.
+const MIN_INTERVAL: Duration = Duration::from_millis(700);
+const MAX_STRETCH_FACTOR: u64 = 2;
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
 
@@ -129,7 +133,8 @@ impl Node {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
-        self.get_backlog_factor() >= 1
+        self.get_backlog_factor() >= MAX_STRETCH_FACTOR
+            || (self.get_backlog_factor() >= 1 && has_waited(MIN_INTERVAL))
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
@@ -161,14 +166,14 @@ impl Node {
 
             state.index.freeze();
             let prepared = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
-            let (position, released) = (self.log.get_end_position(), state.released.read().clone());
+            let (position, released) = (self.log.get_end_position(), state.read_released().clone());
             let log_bytes = self.get_log_bytes();
             segments.collect_changes(shards);
             (position, log_bytes, segments.to_snapshot(), released, prepared)
         };
         self.environment.yield_at("checkpoint.after_cut").await;
         self.log.wait_until_durable(position.sequence).await?;
-        let filter = OutcomeFilter { released: released.clone(), expiry_unix_s: self.get_outcome_expiry() };
+        let filter = self.create_outcome_filter(released.clone());
         state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
         self.checkpointer.compaction_trigger.wake_workers();
         self.environment.yield_at("checkpoint.after_flush").await;
@@ -218,10 +223,7 @@ impl Node {
                 sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 continue;
             }
-            let filter = OutcomeFilter {
-                released: self.checkpointer.get_published().released.clone(),
-                expiry_unix_s: self.get_outcome_expiry(),
-            };
+            let filter = self.create_outcome_filter(self.checkpointer.get_published().released.clone());
             match self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry)) {
                 Ok(true) => {}
                 Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await,

@@ -217,7 +217,7 @@ impl Node {
             start: Key::from(first.get_transaction_key()),
             end: Key::from(end.get_transaction_key()),
         };
-        if !self.state.released.read().covers(&range) {
+        if !self.state.read_released().covers(&range) {
             self.release_range(&first, range)?;
         }
         Ok(self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {})))
@@ -243,7 +243,7 @@ impl Node {
             }
         }
         let (range_count, is_merged) = {
-            let released = self.state.released.read();
+            let released = self.state.read_released();
             (released.get_range_count() + 1, released.touches(&range))
         };
         let limit = self.options.limits.max_released_range_count;

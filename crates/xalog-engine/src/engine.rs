@@ -23,6 +23,7 @@ use crate::{
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node},
     refusal::Refusal,
+    released::{OutcomeFilter, ReleasedRanges},
     reserve::Reserve,
     state::State,
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
@@ -143,6 +144,10 @@ impl Node {
     /// Outcomes from before this time, in Unix seconds, count as unknown.
     pub fn get_outcome_expiry(&self) -> u32 {
         self.options.get_outcome_expiry(&self.environment)
+    }
+
+    pub fn create_outcome_filter(&self, released: Arc<ReleasedRanges>) -> OutcomeFilter {
+        OutcomeFilter { released, expiry_unix_s: self.get_outcome_expiry() }
     }
 
     pub fn reply_at_log_end(&self, response: Response) -> Reply {

@@ -118,7 +118,7 @@ impl Node {
         self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
         self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let writable_bytes = available_bytes as i64 - (reserve_size + self.log.get_pending_bytes()) as i64;
-        self.admission.writable_bytes.store(writable_bytes, Ordering::Relaxed);
+        self.admission.usage.writable_bytes.store(writable_bytes, Ordering::Relaxed);
         // The margin is for a record that is refused because it would cross the threshold.
         let is_full = self.reserve.get_length() == 0 || available_bytes < reserve_size + reserve_size / 16;
         match (self.admission.is_storage_full.swap(is_full, Ordering::Relaxed), is_full) {

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
+use xalog_log::prefetch::prefetch_for_write;
 use xalog_proto::{Operation, operation::Kind};
 
 use crate::{
@@ -29,6 +30,7 @@ impl Node {
             }
         }
         keys.iter().for_each(|(key, _)| self.locks.prefetch_key(key));
+        prefetch_for_write(&*self.admission.usage);
         let outcome = id.map(|id| (id.as_key(), KeyUse::GetEntry));
         self.state
             .index

@@ -233,7 +233,7 @@ impl Node {
         if let Some(known) = shard.find_branch(id) {
             return Some(known);
         }
-        if self.state.released.read().find_range(id.get_transaction_key()).is_some() {
+        if self.state.read_released().find_range(id.get_transaction_key()).is_some() {
             return Some(Known::Released);
         }
         let index = &self.state.index;

@@ -155,7 +155,7 @@ fn assemble_node(
         log_bytes: 0,
         file_length: checkpoint_length,
         time: Instant::now(),
-        released: state.released.read().clone(),
+        released: state.read_released().clone(),
         index_pin: state.index.pin_state(),
     };
     Ok(Node {

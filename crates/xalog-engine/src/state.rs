@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use crossbeam_utils::CachePadded;
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
+use parking_lot::{Mutex, MutexGuard};
 use xalog_index::{Entry, Index, Key, Value};
 use xalog_log::{Location, SegmentId};
 
@@ -21,7 +21,8 @@ pub struct State {
     pub branches: BranchTable,
     pub segments: Mutex<SegmentTable>,
     /// Written only while every branch shard is locked.
-    pub released: CachePadded<RwLock<Arc<ReleasedRanges>>>,
+    /// Every new branch reads it, and a sharded lock keeps that on the reader's own cache line.
+    released: ShardedLock<Arc<ReleasedRanges>>,
 }
 
 impl State {
@@ -38,7 +39,11 @@ impl State {
                 .prepared
                 .get_or_insert_with(branch.vote.id.clone(), || branch);
         }
-        Self { index, branches, segments: Mutex::new(segments), released: RwLock::new(released).into() }
+        Self { index, branches, segments: Mutex::new(segments), released: ShardedLock::new(released) }
+    }
+
+    pub fn read_released(&self) -> ShardedLockReadGuard<'_, Arc<ReleasedRanges>> {
+        self.released.read().expect("a panic aborts the process")
     }
 
     /// The table comes first. It is held for a time that grows with the segment count, and waiting for
@@ -83,7 +88,7 @@ impl State {
     }
 
     pub fn apply_release(&self, range: KeyRange) {
-        Arc::make_mut(&mut self.released.write()).insert(range);
+        Arc::make_mut(&mut self.released.write().expect("a panic aborts the process")).insert(range);
     }
 }
 

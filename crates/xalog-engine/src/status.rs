@@ -19,7 +19,6 @@ use crate::{
     engine::Node,
     keys::{KeyRange, to_user_key},
     records::{Access, LockedKey, Outcome},
-    released::OutcomeFilter,
     segments::Availability,
 };
 
@@ -254,10 +253,7 @@ impl Node {
                 .chain(oldest_prepare_time)
                 .min();
         }
-        let filter = OutcomeFilter {
-            released: self.state.released.read().clone(),
-            expiry_unix_s: self.get_outcome_expiry(),
-        };
+        let filter = self.create_outcome_filter(self.state.read_released().clone());
         let manifest = self.log.get_manifest();
         let (space, damaged_segment_count) = {
             let (mut table, shards) = self.state.lock_segments_and_shards();
@@ -283,7 +279,7 @@ impl Node {
                 + outcome_counts[Outcome::RolledBackUnknown as usize],
             read_only_count: outcome_counts[Outcome::ReadOnly as usize],
             released_range_count: filter.released.get_range_count() as u64,
-            branch_memory_bytes: self.admission.memory_bytes.load(Ordering::Relaxed) as u64,
+            branch_memory_bytes: self.admission.usage.memory_bytes.load(Ordering::Relaxed) as u64,
             lock_wait_count: load(&counters.lock_wait_count),
             lock_conflict_count: load(&counters.lock_conflict_count),
             log_bytes: manifest.segments.values().map(|length| u64::from(*length)).sum::<u64>()

@@ -5,13 +5,14 @@ use xalog_log::prefetch::prefetch_for_write;
 
 use crate::{
     Entry, Index, IndexError,
-    key::{get_key_space, hash_key},
+    key::{compare_keys, get_key_space, hash_key},
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
+    table::{FoundPartition, Table},
 };
 
 /// The filter lines of this many keys stay in the first-level cache until they are tested.
-const GROUP_SIZE: usize = 64;
+const GROUP_SIZE: usize = 256;
 
 #[derive(Clone, Copy)]
 struct Lookup<'a> {
@@ -72,15 +73,30 @@ impl Index {
             lookups
                 .retain(|lookup| is_unresolved(lookup, Ok(get_shard(lookup).get(lookup.key, lookup.hash))));
         }
+        // Neighbouring keys share partitions and blocks.
+        lookups.sort_by(|left, right| compare_keys(left.key, right.key));
         for (key_space, tree) in &snapshot.trees {
             let mut lookups: Vec<Lookup> =
                 lookups.extract_if(.., |lookup| get_key_space(lookup.key) == *key_space).collect();
             for run in &tree.runs {
                 let guard = crossbeam_epoch::pin();
+                let mut previous: Option<(&Table, FoundPartition)> = None;
                 let find_partition = |Lookup { key, hash, .. }: &Lookup| {
-                    let file = &run.find_overlap(key, key)?.file;
-                    let partition = file.find_partition(&self.storage, key, mode, &guard);
-                    Some((file, partition.inspect(|partition| partition.prefetch_filter(*hash))))
+                    let is_covering = |(table, found): &(&Table, FoundPartition)| {
+                        found.covers_later_key(key) && compare_keys(key, &table.last_key).is_le()
+                    };
+                    let (table, found) = match previous.filter(is_covering) {
+                        Some((table, found)) => (table, Ok(found)),
+                        None => {
+                            let table = run.find_overlap(key, key)?;
+                            (table, table.file.find_partition(&self.storage, key, mode, &guard))
+                        }
+                    };
+                    if let Ok(found) = found {
+                        found.partition.prefetch_filter(*hash);
+                        previous = Some((table, found));
+                    }
+                    Some((&table.file, found.map(|found| found.partition)))
                 };
                 let mut partitions = lookups.iter().map(find_partition).collect::<Vec<_>>().into_iter();
                 lookups.retain(|lookup| {

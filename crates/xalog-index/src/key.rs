@@ -11,17 +11,24 @@ use std::{
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+const INLINE_SIZE: usize = 40;
+
 /// A byte string that is stored inline up to 40 bytes. It compares and hashes as its slice.
-#[derive(Default, PartialEq, Eq)]
-pub struct Key(SmallVec<[u8; 40]>);
+#[derive(Default)]
+pub struct Key(SmallVec<[u8; INLINE_SIZE]>);
 
 impl Key {
+    #[inline]
     pub fn from_parts(parts: &[&[u8]]) -> Self {
-        let mut bytes = SmallVec::with_capacity(parts.iter().map(|part| part.len()).sum());
-        for part in parts {
-            bytes.extend_from_slice(part);
+        if parts.iter().map(|part| part.len()).sum::<usize>() > INLINE_SIZE {
+            return Self(parts.concat().into());
         }
-        Self(bytes)
+        let (mut bytes, mut length) = ([0; INLINE_SIZE], 0);
+        for part in parts {
+            bytes[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        Self(SmallVec::from_buf_and_len(bytes, length))
     }
 }
 
@@ -63,10 +70,19 @@ impl AsRef<[u8]> for Key {
     }
 }
 
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        are_keys_equal(self, other)
+    }
+}
+
+impl Eq for Key {}
+
 impl Ord for Key {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (**self).cmp(other)
+        compare_keys(self, other)
     }
 }
 
@@ -97,7 +113,7 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        serde_bytes::ByteBuf::deserialize(deserializer).map(|bytes| Self::from(bytes.as_slice()))
+        <&[u8]>::deserialize(deserializer).map(Self::from)
     }
 }
 
@@ -130,6 +146,11 @@ pub(crate) fn get_common_prefix_length(left: &[u8], right: &[u8]) -> usize {
 pub(crate) fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     let length = get_common_prefix_length(left, right);
     left.get(length).cmp(&right.get(length))
+}
+
+#[inline]
+pub(crate) fn are_keys_equal(left: &[u8], right: &[u8]) -> bool {
+    left.len() == right.len() && get_common_prefix_length(left, right) == left.len()
 }
 
 /// Returns the first 8 bytes, zero-padded, as an integer. Unequal results order as the strings do.

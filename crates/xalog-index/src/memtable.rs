@@ -5,7 +5,7 @@ use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{
     Entry, Key,
-    key::{abbreviate_key, compare_keys, get_common_prefix_length},
+    key::{abbreviate_key, are_keys_equal, compare_keys, get_common_prefix_length},
 };
 
 pub(crate) const SHARD_COUNT: usize = 32;
@@ -121,7 +121,7 @@ impl Shard {
 
     #[inline]
     fn find_record(&self, key: &[u8], hash: u64) -> Option<usize> {
-        self.find_offset(hash, |offset| self.get_key(offset) == key)
+        self.find_offset(hash, |offset| are_keys_equal(self.get_key(offset), key))
     }
 
     fn add_bucket(&mut self, bucket: Bucket) {

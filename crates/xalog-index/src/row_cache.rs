@@ -3,7 +3,10 @@
 use std::mem;
 use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
-use crate::{Entry, Value, key::hash_key};
+use crate::{
+    Entry, Value,
+    key::{are_keys_equal, hash_key},
+};
 
 const WAY_COUNT: usize = 8;
 const MAX_KEY_LENGTH: usize = 38;
@@ -76,7 +79,7 @@ impl RowCache {
     fn find_slot(&mut self, key: &[u8], hash: u64) -> Option<(&mut u8, &mut Slot)> {
         let set_index = self.get_set_index(hash);
         let (tags, slots) = (self.tags.get_mut(set_index)?, &mut self.slots[set_index * WAY_COUNT..]);
-        let way = list_matching_ways(*tags, hash).find(|way| slots[*way].get_key() == key)?;
+        let way = list_matching_ways(*tags, hash).find(|way| are_keys_equal(slots[*way].get_key(), key))?;
         Some((&mut tags[way], &mut slots[way]))
     }
 

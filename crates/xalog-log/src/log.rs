@@ -21,6 +21,7 @@ use crate::{
     directory::LogDirectory,
     error::LogError,
     manifest::{Incarnation, StoreId},
+    prefetch::prefetch_for_write,
     queue::{Appended, BatchQueue},
     record::RecordBuffer,
     recovery::LogEnd,
@@ -204,6 +205,8 @@ impl Log {
     /// Orders the record in the log. Never waits for I/O.
     pub fn append(&self, record: &RecordBuffer) -> Appended {
         let shared = &*self.0;
+        // The mutex and the queue span several lines, which the last appender has in its cache.
+        prefetch_for_write(&*shared.state);
         let mut state = shared.state.lock();
         let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
         let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;

@@ -18,7 +18,7 @@ use std::{
 use axum::extract::State;
 use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::task::{JoinSet, coop};
-use tokio_util::sync::WaitForCancellationFutureOwned;
+use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::Reply;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
@@ -113,6 +113,8 @@ struct MultiplexStream {
     durable_sequence: u64,
     /// Waits for the first of `held_replies`.
     durable_waiter: Option<DurableWaiter>,
+    /// The memory of the last request that did not wait, which is still in the processor's cache.
+    spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
 }
 
@@ -127,6 +129,7 @@ impl MultiplexStream {
             held_replies: VecDeque::new(),
             durable_sequence: engine.get_durable_sequence(),
             durable_waiter: None,
+            spare_future: None,
             recorder: node.request_metrics.create_recorder(),
             session: Arc::new(Session {
                 engine,
@@ -150,10 +153,20 @@ impl MultiplexStream {
         let admission = self.pending_budgets.admit_request(&mut request);
         let read = copy_read(&request);
         let session = self.session.clone();
-        let mut reply = Box::pin(async move { session.handle_request(request).await });
+        let future = async move { session.handle_request(request).await };
+        let mut reply = match self.spare_future.take() {
+            Some(mut reply) => {
+                reply.set(future);
+                reply
+            }
+            None => ReusableBoxFuture::new(future),
+        };
         // A pending future is polled again by its task, so this poll needs no waker.
         match reply.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(reply) => self.hold_reply(self.session.reserve_reply(header, reply)),
+            Poll::Ready(result) => {
+                self.spare_future = Some(reply);
+                self.hold_reply(self.session.reserve_reply(header, result));
+            }
             Poll::Pending => {
                 if starts_branch && self.session.engine.is_throttled() {
                     // A pipelined load is paused here, long before the engine would have to refuse it.

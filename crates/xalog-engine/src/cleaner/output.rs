@@ -132,14 +132,18 @@ impl<'a> Output<'a> {
     }
 
     fn flush_rows(&mut self) -> Result<(), LogError> {
-        let PendingRows { rows, payload, sources, .. } = mem::take(&mut self.pending_rows);
-        if rows.is_empty() {
+        if self.pending_rows.rows.is_empty() {
             return Ok(());
         }
+        let PendingRows { rows, mut payload, sources, .. } = mem::take(&mut self.pending_rows);
+        self.pending_rows.rows.reserve(rows.len());
+        self.pending_rows.sources.reserve(sources.len());
         let metadata =
             postcard::to_allocvec(&LogRecord::Rows(rows)).expect("encoding into memory cannot fail");
         let mut record = RecordBuffer::from_metadata(metadata.clone());
         record.extend_payload(&payload);
+        payload.clear();
+        self.pending_rows.payload = payload;
         let payload = self.append_record(&record, 0)?.advance_by(record.get_payload_offset());
         self.relocations.push(Relocation::Rows { metadata, payload, sources });
         Ok(())

@@ -278,10 +278,7 @@ impl Node {
         }
 
         let horizon = self.log.get_end_position().sequence + 1;
-        let filter = OutcomeFilter {
-            released: self.state.released.read().clone(),
-            expiry_unix_s: self.get_outcome_expiry(),
-        };
+        let filter = self.create_outcome_filter(self.state.read_released().clone());
         table.collect_changes(shards);
 
         let manifest = self.log.get_manifest();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::key::{abbreviate_key, find_partition_point, get_common_prefix_length};
+use crate::key::{abbreviate_key, compare_keys, find_partition_point, get_common_prefix_length};
 
 /// Locates a block and identifies its contents. A parent stores the checksums of its children, so a
 /// block of another table, or of another offset, fails its check.
@@ -67,16 +67,29 @@ impl Fences {
     /// Returns the index of the last child whose fence is at most `key`, or 0.
     #[inline]
     pub fn find_child(&self, key: &[u8]) -> usize {
-        let Some(suffix) = key.strip_prefix(&*self.prefix) else {
-            return if key < &*self.prefix { 0 } else { self.extents.len() - 1 };
-        };
+        let length = get_common_prefix_length(key, &self.prefix);
+        if length < self.prefix.len() {
+            return if key.get(length) < self.prefix.get(length) { 0 } else { self.extents.len() - 1 };
+        }
+        let suffix = &key[length..];
         let abbreviation = abbreviate_key(suffix);
         let mut end = self.abbreviations.partition_point(|other| *other <= abbreviation);
         if end > 0 && self.abbreviations[end - 1] == abbreviation {
             let start = self.abbreviations[..end].partition_point(|other| *other < abbreviation);
-            end = find_partition_point(start, end, |index| self.get_suffix(index) <= suffix);
+            end = find_partition_point(start, end, |index| {
+                compare_keys(self.get_suffix(index), suffix).is_le()
+            });
         }
         end.saturating_sub(1)
+    }
+
+    /// Whether `key` is less than every key of the children after `index`. It may be false anyway.
+    #[inline]
+    pub fn is_before_next_child(&self, index: usize, key: &[u8]) -> bool {
+        let length = self.prefix.len();
+        index + 1 == self.extents.len()
+            || (get_common_prefix_length(key, &self.prefix) == length
+                && compare_keys(&key[length..], self.get_suffix(index + 1)).is_lt())
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -94,6 +94,21 @@ impl Cacheable for Partition {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct FoundPartition<'a> {
+    pub partition: &'a Partition,
+    root: &'a Root,
+    index: usize,
+}
+
+impl FoundPartition<'_> {
+    /// Whether the partition is also the one for `key`, which follows the key that it was found for.
+    #[inline]
+    pub fn covers_later_key(&self, key: &[u8]) -> bool {
+        self.root.fences.is_before_next_child(self.index, key)
+    }
+}
+
 /// What the index state records of a table file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct FileMetadata {
@@ -210,7 +225,7 @@ impl TableFile {
     ) -> Result<Option<Entry>, IndexError> {
         self.search_partition(
             storage,
-            self.find_partition(storage, key, mode, guard)?,
+            self.find_partition(storage, key, mode, guard)?.partition,
             key,
             hash,
             mode,
@@ -225,13 +240,14 @@ impl TableFile {
         key: &[u8],
         mode: ReadMode,
         guard: &'a Guard,
-    ) -> Result<&'a Partition, IndexError> {
+    ) -> Result<FoundPartition<'a>, IndexError> {
         let cache = &storage.cache;
         let root = cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, mode))?;
         let index = root.fences.find_child(key);
-        cache.get_or_load(&root.partitions, index, guard, || {
+        let partition = cache.get_or_load(&root.partitions, index, guard, || {
             self.read_partition(storage, root.fences.extents[index], mode)
-        })
+        })?;
+        Ok(FoundPartition { partition, root, index })
     }
 
     #[inline]

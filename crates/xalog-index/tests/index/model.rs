@@ -1,7 +1,9 @@
 //! Seeded random operations, checked against a `BTreeMap`.
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_index::{Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, PinnedState, Value};
+use xalog_index::{
+    Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState, Value,
+};
 use xalog_log::{
     file_system::ReadMode,
     simulated_disk::{Fault, IoKind, SimulatedDisk},
@@ -158,6 +160,20 @@ impl Simulation {
         }
     }
 
+    fn check_peek_all(&mut self) {
+        let keys: Vec<Key> = (0..self.random.random_range(0..300)).map(|_| self.generate_key()).collect();
+        self.index.prefetch_keys(keys.iter().map(|key| (key, KeyUse::Relocate)));
+        let key_slices: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
+        for mode in [ReadMode::CachedOnly, ReadMode::Blocking] {
+            for (key, result) in keys.iter().zip(self.index.peek_all(&key_slices, mode)) {
+                if mode == ReadMode::Blocking || !matches!(result, Err(IndexError::WouldBlock)) {
+                    let expected = self.model.get(key).copied().filter(|entry| self.is_visible(entry));
+                    assert_eq!(result.unwrap().filter(|entry| self.is_visible(entry)), expected, "{key:?}");
+                }
+            }
+        }
+    }
+
     fn check_replace(&mut self) {
         if self.observations.is_empty() {
             return;
@@ -262,7 +278,8 @@ impl Simulation {
             match self.random.random_range(0..1000) {
                 0..500 => self.insert_entry(),
                 500..504 if self.delete_probability > 0.0 => self.delete_range(),
-                500..730 => self.check_get(),
+                500..720 => self.check_get(),
+                720..730 => self.check_peek_all(),
                 730..780 => self.check_replace(),
                 780..870 => self.check_scan(),
                 870..890 => {

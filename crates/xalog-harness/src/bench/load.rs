@@ -42,6 +42,8 @@ pub struct LoadOptions {
     pub max_in_flight: Option<usize>,
     /// Each coordinator keeps one transaction of its own prepared on the first node for the whole run.
     pub has_stalled_transaction: bool,
+    /// The first coordinator samples the lock hold time, before the run and during it.
+    pub measures_hold_time: bool,
 }
 
 impl LoadOptions {
@@ -57,6 +59,7 @@ impl LoadOptions {
             tls: None,
             max_in_flight: None,
             has_stalled_transaction: false,
+            measures_hold_time: false,
         }
     }
 
@@ -67,7 +70,7 @@ impl LoadOptions {
         let branch_count = (workload.nodes_per_booking.min + workload.nodes_per_booking.max) as f64 / 2.0;
         let peak_factor = if workload.load.has_bursts() { workload.load.burst_factor.max(1.0) } else { 1.0 };
         let thread_demand = match self.pace {
-            Pace::Rate(rate) => rate / BRANCH_RATE_PER_THREAD,
+            Pace::Rate(rate) => rate * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD,
             Pace::Concurrency(concurrency) => concurrency as f64 / BRANCHES_IN_FLIGHT_PER_THREAD,
         };
         let max_count = thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(12);
@@ -75,6 +78,16 @@ impl LoadOptions {
             ((thread_demand * branch_count * peak_factor).ceil() as usize).clamp(1, max_count);
         self.coordinator_count.unwrap_or(default_count)
     }
+}
+
+/// A generator thread's time for one branch, relative to a branch of `fleet.toml`.
+fn estimate_branch_cost(workload: &Workload) -> f64 {
+    let mix = workload.branch;
+    let row_count = mix.scans as f64 * f64::from(mix.scan_rows);
+    let operation_count = (mix.reads + mix.updates + mix.inserts + mix.deletes) as f64;
+    let value_length = (workload.value_bytes.min + workload.value_bytes.max) as f64 / 2.0;
+    let byte_count = (row_count + (mix.reads + mix.inserts) as f64) * value_length;
+    ((operation_count + row_count / 2.0) / 6.0 + byte_count / 32_768.0).max(1.0)
 }
 
 /// Shared by the threads of one run. Times are relative to the start of the warm-up.

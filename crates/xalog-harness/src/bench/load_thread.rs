@@ -20,6 +20,7 @@ use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, Delivery, KeyQu
 
 use super::{
     booking_runner::{FinishedBooking, run_booking},
+    hold_time::{measure_idle_hold_times, measure_loaded_hold_times},
     load::{LoadControl, LoadOptions, Pace, StartSignal},
     pacing::PreciseTimer,
     statistics::LoadStatistics,
@@ -70,13 +71,22 @@ impl LoadThread {
             let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;
             let result = async {
                 resolve_transactions(&coordinator).await?;
+                let mut idle_hold_times = Default::default();
+                if self.measures_hold_time() {
+                    idle_hold_times = measure_idle_hold_times(&coordinator, &self.workload).await;
+                }
                 let _ = ready.send(());
-                self.run_bookings(coordinator.clone(), start.await?).await
+                let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
+                Ok(LoadStatistics { idle_hold_times, ..statistics })
             }
             .await;
             coordinator.close().await;
             result
         })
+    }
+
+    fn measures_hold_time(&self) -> bool {
+        self.options.measures_hold_time && self.thread_index == 0
     }
 
     async fn run_bookings(self, coordinator: Coordinator, signal: StartSignal) -> Result<LoadStatistics> {
@@ -98,6 +108,14 @@ impl LoadThread {
             coordinator,
             thread: self,
         });
+        let sampler = state.thread.measures_hold_time().then(|| {
+            let state = state.clone();
+            spawn_local(async move {
+                let LoadState { thread, coordinator, control, .. } = &*state;
+                measure_loaded_hold_times(coordinator, &thread.workload, control, thread.options.warm_up)
+                    .await
+            })
+        });
         match state.thread.options.pace {
             Pace::Rate(rate) => state.run_open_loop(rate).await?,
             Pace::Concurrency(concurrency) => state.run_closed_loop(concurrency).await,
@@ -106,6 +124,9 @@ impl LoadThread {
             transaction.rollback().await?;
         }
         let mut statistics = state.statistics.take();
+        if let Some(sampler) = sampler {
+            statistics.loaded_hold_times = sampler.await?;
+        }
         if let Err(error) = resolve_transactions(&state.coordinator).await {
             statistics.fatal_error.get_or_insert(error.to_string());
         }

@@ -3,6 +3,7 @@
 pub mod booking_runner;
 pub mod dataset;
 pub mod group;
+mod hold_time;
 pub mod ledger;
 pub mod load;
 mod load_thread;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     booking_runner::Mode,
     load::{LoadOptions, Pace},
-    statistics::{LatencySummary, LoadStatistics, STAGE_NAMES},
+    statistics::{LatencyHistogram, LatencySummary, LoadStatistics, STAGE_NAMES},
 };
 use crate::{
     machine::{DeviceUsage, Machine},
@@ -36,6 +36,8 @@ pub struct BenchReport {
     pub first_failure: Option<String>,
     pub branches_per_second: f64,
     pub hottest_key_updates_per_second: Option<f64>,
+    pub idle_key_bound: Option<KeyBound>,
+    pub loaded_key_bound: Option<KeyBound>,
     pub cold_key_latency_ms: Option<LatencySummary>,
     pub stage_latency_ms: BTreeMap<&'static str, LatencySummary>,
     pub nodes: Option<UsageReport>,
@@ -45,6 +47,26 @@ pub struct BenchReport {
     pub audit: AuditReport,
     pub machine: Machine,
     pub per_second: TimeSeries,
+}
+
+/// The highest rate of updates to one key that a lock hold time permits.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct KeyBound {
+    pub hold_time_ms: f64,
+    pub updates_per_second: f64,
+    /// The hottest key's rate, divided by the bound.
+    pub share_reached: f64,
+}
+
+impl KeyBound {
+    fn new(hold_times: &LatencyHistogram, hottest_key_rate: Option<f64>) -> Option<Self> {
+        let hold_time_ms = hold_times.summarize_latency().p50;
+        hottest_key_rate.filter(|_| hold_times.get_count() > 0).map(|rate| Self {
+            hold_time_ms,
+            updates_per_second: divide_rounded(1e3, hold_time_ms),
+            share_reached: divide_rounded(rate * hold_time_ms, 1e3),
+        })
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -111,6 +133,7 @@ impl BenchReport {
         let stage_latency_ms = statistics.summarize_stages();
         let is_skewed = workload.key_zipf_theta > 0.0;
         let hottest_key_update_count = statistics.hottest_key_update_counts.iter().copied().max();
+        let hottest_key_rate = hottest_key_update_count.filter(|_| is_skewed).map(get_rate);
         let has_cold_bookings = is_skewed && statistics.cold_key_latency.get_count() > 0;
         statistics
             .intervals
@@ -137,7 +160,9 @@ impl BenchReport {
             unstarted_count: statistics.unstarted_count,
             first_failure: statistics.first_failure,
             branches_per_second: get_rate(statistics.committed_branch_count),
-            hottest_key_updates_per_second: hottest_key_update_count.filter(|_| is_skewed).map(get_rate),
+            hottest_key_updates_per_second: hottest_key_rate,
+            idle_key_bound: KeyBound::new(&statistics.idle_hold_times, hottest_key_rate),
+            loaded_key_bound: KeyBound::new(&statistics.loaded_hold_times, hottest_key_rate),
             cold_key_latency_ms: has_cold_bookings.then(|| statistics.cold_key_latency.summarize_latency()),
             stage_latency_ms,
             nodes: measurements.node_usage.map(report_usage),
@@ -198,6 +223,18 @@ impl fmt::Display for BenchReport {
         }
         if let Some(rate) = self.hottest_key_updates_per_second {
             write_line("Hottest key", format_args!("{rate:.0} updates/s"))?;
+        }
+        for (bound, condition) in [(self.idle_key_bound, "idle"), (self.loaded_key_bound, "under this load")]
+        {
+            if let Some(KeyBound { hold_time_ms, updates_per_second: rate, share_reached }) = bound {
+                let percent = 100.0 * share_reached;
+                write_line(
+                    "",
+                    format_args!(
+                        "{percent:.0}% of {rate:.0}/s: a lock is held for {hold_time_ms:.2} ms {condition}"
+                    ),
+                )?;
+            }
         }
         write_line(
             "Bookings",

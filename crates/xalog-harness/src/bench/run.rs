@@ -109,6 +109,7 @@ impl Bench {
         // A coordinator remembers its stores, so another set of stores gets other coordinators.
         let stores_checksum = crc32c::crc32c(&self.store_ids.concat());
         let coordinator_directory = directory.join(format!("coordinators-{stores_checksum:08x}"));
+        let load = &LoadOptions { measures_hold_time: workload.key_zipf_theta > 0.0, ..load.clone() };
         let mut generator = LoadGenerator::open(workload, endpoints, coordinator_directory, load).await?;
 
         eprintln!("Loading {} rows on each of {} nodes", workload.keys_per_node, self.nodes.len());

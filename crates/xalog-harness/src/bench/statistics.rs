@@ -98,6 +98,8 @@ pub struct LoadStatistics {
     pub cold_key_latency: LatencyHistogram,
     /// Of committed bookings, in the order of [`STAGE_NAMES`].
     pub stage_latencies: [LatencyHistogram; STAGE_NAMES.len()],
+    pub idle_hold_times: LatencyHistogram,
+    pub loaded_hold_times: LatencyHistogram,
     pub committed_branch_count: u64,
     pub rolled_back_count: u64,
     pub retry_count: u64,
@@ -151,6 +153,8 @@ impl AddAssign for LoadStatistics {
             .iter_mut()
             .zip(other.stage_latencies)
             .for_each(|(total, addend)| *total += addend);
+        self.idle_hold_times += other.idle_hold_times;
+        self.loaded_hold_times += other.loaded_hold_times;
         self.committed_branch_count += other.committed_branch_count;
         self.rolled_back_count += other.rolled_back_count;
         self.retry_count += other.retry_count;

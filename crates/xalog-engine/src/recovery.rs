@@ -165,6 +165,7 @@ fn assemble_node(
         log,
         state,
         locks,
+        deferred_releases: Default::default(),
         admission,
         reserve,
         checkpointer: Checkpointer::new(published),

@@ -3,19 +3,18 @@
 use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
-use tokio::time::timeout;
 use xalog_client::{ClientError, ResponseFuture};
 use xalog_proto::{
-    BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
+    BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
+    Response,
 };
 
 use crate::{
     Coordinator, Decision, TransactionError,
-    coordinator::Shared,
     decision::build_decision_request,
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
     key_order::KeyOrder,
-    key_queue::KeyClaims,
+    schedule::Schedule,
     store::{Store, Stream},
 };
 
@@ -84,14 +83,14 @@ pub(crate) struct BranchSet {
     pub handles: SmallVec<[BranchHandle; 4]>,
     /// The transaction is committed or left undecided, so dropping this value must not end it.
     pub keeps_entry: bool,
-    pub key_claims: KeyClaims,
+    pub schedule: Schedule,
 }
 
 impl Drop for BranchSet {
     fn drop(&mut self) {
         let shared = self.coordinator.get_shared();
         if self.keeps_entry {
-            return shared.key_queues.release_keys(&mut self.key_claims);
+            return self.schedule.finish(shared);
         }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.
@@ -99,7 +98,7 @@ impl Drop for BranchSet {
             drop(self.send_decision(Decision::Rollback));
         }
         let shared = self.coordinator.get_shared();
-        shared.key_queues.release_keys(&mut self.key_claims);
+        self.schedule.finish(shared);
         shared.table.lock_shard(self.id).finish_transaction(self.id);
     }
 }
@@ -128,7 +127,7 @@ impl BranchSet {
         };
         let responses = open_indexes.map(send_request).collect();
         // The next transaction's requests follow the decision, so they need not wait for its response.
-        self.coordinator.get_shared().key_queues.release_keys(&mut self.key_claims);
+        self.schedule.finish(self.coordinator.get_shared());
         responses
     }
 
@@ -169,16 +168,11 @@ impl BranchSet {
     }
 
     /// Only for the first call, whose branches are in the order of the handles.
-    async fn claim_keys(&mut self, branches: &[Branch], priority: u64) -> Result<(), TransactionError> {
-        let Shared { key_queues, options, .. } = self.coordinator.get_shared();
-        let hashes = key_queues
-            .hash_exclusive_keys(branches, (0..branches.len()).map(|index| self.get_store(index).key));
-        if key_queues.try_claim_keys(&mut self.key_claims, &hashes, priority) {
-            return Ok(());
-        }
-        let claim =
-            timeout(options.lock_timeout, key_queues.claim_keys(&mut self.key_claims, &hashes, priority));
-        Box::pin(claim).await.map_err(|_| TransactionError::KeyTimeout(options.lock_timeout))
+    async fn wait_for_turn(&mut self, branches: &[Branch], priority: u64) -> Result<(), TransactionError> {
+        let shared = self.coordinator.get_shared();
+        let stores = (0..branches.len()).map(|index| self.get_store(index).key);
+        let key_uses = shared.key_queues.list_key_uses(branches, stores);
+        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await
     }
 
     fn build_context(&self) -> Vec<u8> {
@@ -196,14 +190,14 @@ impl BranchSet {
         let handle_indexes = self.add_participants(&branches).await?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
-            self.claim_keys(&branches, options.priority).await?;
+            self.wait_for_turn(&branches, options.priority).await?;
         }
-        let defaults = &self.coordinator.get_shared().options;
+        let shared = self.coordinator.get_shared();
         let (is_ordered, lock_timeout) = match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
-            None if options.is_contended || self.handles.len() == 1 => (true, defaults.lock_timeout),
-            None => (false, defaults.parallel_lock_timeout),
+            None if options.is_contended || self.handles.len() == 1 => (true, shared.options.lock_timeout),
+            None => (false, shared.load_control.get_parallel_lock_timeout(&shared.options)),
         };
         let mut send_execute =
             |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
@@ -266,6 +260,7 @@ impl BranchSet {
             PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default(), response }
         };
         let requests = (0..self.handles.len()).map(send_prepare).collect();
+        self.schedule.release_shared_keys(self.coordinator.get_shared());
         self.collect_responses(requests, &mut []).await
     }
 
@@ -304,6 +299,7 @@ impl BranchSet {
                     if let ClientError::Node(error) = &mut source {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
+                        self.schedule.has_conflict = error.code() == ErrorCode::LockConflict;
                         if error.state() == BranchState::RolledBack {
                             handle.status = BranchStatus::Finished;
                         }

@@ -19,6 +19,7 @@ use crate::{
     decision_log::{LoggedState, Record, open_log, replay_log},
     id::choose_epoch,
     key_queue::KeyQueues,
+    load_control::{LoadControl, run_load_control},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     node::{Node, run_node},
     release::run_release_timer,
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     pub durable: Watermark,
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
+    pub load_control: LoadControl,
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
@@ -185,6 +187,7 @@ impl Coordinator {
         let shared = Arc::new(Shared {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
+            load_control: LoadControl::default(),
             options,
             durable: Watermark::new(log.get_durable_sequence()),
             log,
@@ -199,6 +202,7 @@ impl Coordinator {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
+        tasks.spawn(run_load_control(shared.clone()));
         tasks.spawn(relay_durable_sequence(shared.clone()));
         if let Some(interval) = shared.options.release_interval {
             tasks.spawn(run_release_timer(shared.clone(), interval));

@@ -1,6 +1,6 @@
 //! Phase two: logs a decision and delivers it.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use tokio::{
     sync::oneshot,
@@ -149,16 +149,28 @@ impl PreparedTransaction {
             return Err(TransactionError::Closed);
         }
         if branch_set.handles.iter().all(|handle| handle.status == BranchStatus::Finished) {
-            return Ok(DecidedTransaction { branch_set, is_undelivered: false });
+            return Ok(DecidedTransaction {
+                branch_set,
+                is_undelivered: false,
+                sync_latency: Duration::ZERO,
+            });
         }
         branch_set.keeps_entry = true;
-        let decided = DecidedTransaction { branch_set, is_undelivered: true };
+        // This transaction needs no further lock, so waiting for it on a node is safe. The next one
+        // on a hot key prepares its other branches meanwhile, and its vote shares this commit's sync.
+        if !crate::trial::TRIAL.hands_over_with_decision {
+            branch_set.schedule.finish(branch_set.coordinator.get_shared());
+        }
+        let start_time = Instant::now();
+        let mut decided =
+            DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };
         let log_sequence = decided.append_commit();
         let shared = decided.branch_set.coordinator.get_shared();
         if let Err(error) = shared.durable.wait_for(log_sequence).await {
             shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }
+        decided.sync_latency = start_time.elapsed();
         Ok(decided)
     }
 }
@@ -169,6 +181,8 @@ pub struct DecidedTransaction {
     branch_set: BranchSet,
     /// This value, not recovery, is responsible for delivery.
     is_undelivered: bool,
+    /// How long the commit record took to become durable.
+    sync_latency: Duration,
 }
 
 impl Drop for DecidedTransaction {
@@ -250,7 +264,9 @@ impl DecidedTransaction {
         let id = self.branch_set.id;
         if is_complete {
             self.is_undelivered = false;
-            self.branch_set.coordinator.get_shared().table.lock_shard(id).finish_transaction(id);
+            let shared = self.branch_set.coordinator.get_shared();
+            shared.table.lock_shard(id).finish_transaction(id);
+            shared.load_control.record_commit_latency(self.sync_latency + start_time.elapsed());
             return Ok(Delivery::Complete);
         }
         // Resending, and everything heuristic, is recovery's job.

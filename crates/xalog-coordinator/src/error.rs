@@ -61,7 +61,9 @@ pub enum TransactionError {
     #[error("node {node_index} is unavailable: {reason}")]
     Unavailable { node_index: usize, reason: String },
     /// Nothing was sent. The code is `LOCK_CONFLICT`, as if a node had refused.
-    #[error("other transactions of this process held a key for the whole lock timeout of {0:?}")]
+    #[error(
+        "waited in the coordinator for other transactions of this process for the whole lock timeout of {0:?}"
+    )]
     KeyTimeout(Duration),
     /// The transaction is rolled back.
     #[error("{0}")]

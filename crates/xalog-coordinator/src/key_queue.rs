@@ -1,42 +1,85 @@
-//! Orders this process's transactions that write the same keys, before any node sees them.
+//! Orders this process's transactions that conflict on a key, before any node sees them.
 //!
 //! A transaction that waits on one node keeps its locks on the others, which stalls their waiters
 //! and can deadlock. Here it waits holding nothing, and starts when all of its keys are free. This
 //! is only scheduling: the nodes' locks still provide isolation. See `journal/coordinator-hot-keys.md`.
+//!
+//! Whoever frees a key tries its waiters' other keys for them. So a hot key is never idle while a
+//! task wakes up only to find another of its keys taken.
 
 use std::{
     collections::{VecDeque, hash_map},
     fmt,
     hash::BuildHasher,
+    sync::Arc,
     time::Instant,
 };
 
 use foldhash::{HashMap, quality::RandomState};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use xalog_proto::{Operation, operation::Kind};
 
 use crate::{Branch, StoreKey};
 
+#[cfg(test)]
+mod tests;
+
 const SHARD_COUNT: u64 = 256;
 /// A call with more operations is a bulk load, whose keys would cost more to track than they save.
-const MAX_OPERATION_COUNT: usize = 256;
+const MAX_OPERATION_COUNT: usize = 4096;
 /// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
 const MAX_YIELDING_WAIT_COUNT: u32 = 16;
 
-/// Hashes of (store, key), sorted and distinct.
-pub(crate) type KeyHashes = SmallVec<[u64; 12]>;
+/// A hash of (store, key) whose lowest bit is set for shared access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct KeyUse(u64);
+
+impl KeyUse {
+    fn new(key_id: u64, is_shared: bool) -> Self {
+        Self(key_id << 1 | u64::from(is_shared))
+    }
+
+    fn get_key_id(self) -> u64 {
+        self.0 >> 1
+    }
+
+    fn is_shared(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// Ascending, with each key once.
+pub(crate) type KeyUses = SmallVec<[KeyUse; 12]>;
+
+/// Keys whose first waiter may be able to proceed.
+type FreedKeys = SmallVec<[u64; 4]>;
 
 struct Waiter {
     priority: u64,
-    grant: oneshot::Sender<()>,
+    key_use: KeyUse,
+    claims: Arc<Mutex<Claims>>,
 }
 
-/// A key is claimed while it has an entry.
+/// Exists while the key has a holder or a waiter.
+#[derive(Default)]
+struct KeyState {
+    holder_count: u32,
+    is_shared: bool,
+    /// By priority.
+    waiters: VecDeque<Waiter>,
+}
+
+impl KeyState {
+    fn is_compatible(&self, key_use: KeyUse) -> bool {
+        self.holder_count == 0 || (self.is_shared && key_use.is_shared())
+    }
+}
+
 #[derive(Default)]
 #[repr(align(128))]
-struct Shard(Mutex<HashMap<u64, VecDeque<Waiter>>>);
+struct Shard(Mutex<HashMap<u64, KeyState>>);
 
 /// Coordinators that use the same nodes from one process should share one value.
 pub struct KeyQueues {
@@ -45,22 +88,39 @@ pub struct KeyQueues {
     shards: Box<[Shard]>,
 }
 
-/// One transaction's keys. Its owner must pass it to [`KeyQueues::release_keys`], also after it has
-/// dropped the future of [`KeyQueues::claim_keys`].
-#[derive(Default)]
-pub(crate) struct KeyClaims {
-    claimed: KeyHashes,
-    awaited: Option<(u64, oneshot::Receiver<()>)>,
+/// The progress of a transaction that had to wait. Its mutex is taken before a shard's.
+pub(crate) struct Claims {
+    key_uses: KeyUses,
+    priority: u64,
+    /// The transaction holds this many of `key_uses`, from the first on.
+    claimed_count: usize,
+    awaited_key_id: u64,
+    wait_count: u32,
+    /// `None` once every key is claimed, or the transaction has given up.
+    completion: Option<oneshot::Sender<()>>,
 }
 
-fn get_exclusive_key(operation: &Operation) -> Option<&[u8]> {
-    match operation.kind.as_ref()? {
-        Kind::Get(get) if get.for_update => Some(&get.key),
-        Kind::Put(put) => Some(&put.key),
-        Kind::Delete(delete) => Some(&delete.key),
-        Kind::Add(add) => Some(&add.key),
-        Kind::Get(_) | Kind::Check(_) | Kind::Scan(_) => None,
-    }
+/// One transaction's keys. Its owner must pass it to [`KeyQueues::release_keys`], even while it waits.
+#[derive(Default)]
+pub(crate) enum KeyClaims {
+    #[default]
+    None,
+    Immediate(KeyUses),
+    Queued(Arc<Mutex<Claims>>),
+}
+
+/// Returns the key and whether the operation shares it. How far a scan reaches is not known in
+/// advance, so it counts as a read of its first key.
+pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
+    let key = match operation.kind.as_ref()? {
+        Kind::Get(get) => (&get.key[..], !get.for_update),
+        Kind::Put(put) => (&put.key[..], false),
+        Kind::Delete(delete) => (&delete.key[..], false),
+        Kind::Add(add) => (&add.key[..], false),
+        Kind::Check(check) => (&check.key[..], true),
+        Kind::Scan(scan) => (&scan.start_key[..], true),
+    };
+    Some(key)
 }
 
 impl Default for KeyQueues {
@@ -86,190 +146,169 @@ impl KeyQueues {
     }
 
     /// `stores` has the store of each branch.
-    pub(crate) fn hash_exclusive_keys(
+    pub(crate) fn list_key_uses(
         &self,
         branches: &[Branch],
         stores: impl Iterator<Item = StoreKey>,
-    ) -> KeyHashes {
-        let mut hashes = KeyHashes::new();
+    ) -> KeyUses {
+        let mut key_uses = KeyUses::new();
         if branches.iter().map(|branch| branch.operations.len()).sum::<usize>() <= MAX_OPERATION_COUNT {
             for (branch, store) in branches.iter().zip(stores) {
-                let keys = branch.operations.iter().filter_map(get_exclusive_key);
-                hashes.extend(keys.map(|key| self.hasher.hash_one((u64::from_ne_bytes(store.0), key))));
+                key_uses.extend(
+                    branch
+                        .operations
+                        .iter()
+                        .filter_map(get_locked_key)
+                        .filter(|key| !key.1 || !crate::trial::TRIAL.has_only_exclusive_keys)
+                        .map(|(key, is_shared)| {
+                            KeyUse::new(self.hasher.hash_one((u64::from_ne_bytes(store.0), key)), is_shared)
+                        }),
+                );
             }
         }
-        hashes.sort_unstable();
-        hashes.dedup();
-        hashes
+        // An exclusive use sorts before a shared one of the same key, and so remains.
+        key_uses.sort_unstable();
+        key_uses.dedup_by_key(|key_use| key_use.get_key_id());
+        key_uses
     }
 
-    fn get_shard(&self, hash: u64) -> &Shard {
-        &self.shards[(hash % SHARD_COUNT) as usize]
+    fn lock_shard(&self, key_id: u64) -> MutexGuard<'_, HashMap<u64, KeyState>> {
+        self.shards[(key_id % SHARD_COUNT) as usize].0.lock()
     }
 
-    /// Claims the key, or joins its queue and returns the grant.
-    fn claim_key(&self, hash: u64, priority: u64) -> Option<oneshot::Receiver<()>> {
-        let mut shard = self.get_shard(hash).0.lock();
-        let waiters = match shard.entry(hash) {
-            hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
-            hash_map::Entry::Vacant(vacant) => {
-                vacant.insert(VecDeque::new());
-                return None;
+    /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
+    /// to that key's queue. Returns the number claimed.
+    fn claim_prefix(&self, key_uses: &[KeyUse], priority: u64, claims: Option<&Arc<Mutex<Claims>>>) -> usize {
+        let claim_key = |&&key_use: &&KeyUse| {
+            let mut shard = self.lock_shard(key_use.get_key_id());
+            let state = shard.entry(key_use.get_key_id()).or_default();
+            let index = state.waiters.partition_point(|waiter| waiter.priority < priority);
+            let is_granted = index == 0 && state.is_compatible(key_use);
+            if is_granted {
+                state.holder_count += 1;
+                state.is_shared = key_use.is_shared();
+            } else if let Some(claims) = claims {
+                state.waiters.insert(index, Waiter { priority, key_use, claims: claims.clone() });
             }
+            is_granted
         };
-        // Without this, waiters that timed out would pile up behind a stalled transaction.
-        while waiters.pop_front_if(|waiter| waiter.grant.is_closed()).is_some() {}
-        let (grant, receiver) = oneshot::channel();
-        waiters
-            .insert(waiters.partition_point(|waiter| waiter.priority < priority), Waiter { priority, grant });
-        Some(receiver)
+        key_uses.iter().take_while(claim_key).count()
     }
 
-    /// Passes the key to its oldest waiter.
-    fn release_key(&self, hash: u64) {
-        let mut shard = self.get_shard(hash).0.lock();
-        let hash_map::Entry::Occupied(mut entry) = shard.entry(hash) else { return };
-        while let Some(waiter) = entry.get_mut().pop_front() {
-            if waiter.grant.send(()).is_ok() {
-                return;
+    fn unclaim_keys(&self, key_uses: &[KeyUse], freed_keys: &mut FreedKeys) {
+        for key_id in key_uses.iter().map(|key_use| key_use.get_key_id()) {
+            let mut shard = self.lock_shard(key_id);
+            let hash_map::Entry::Occupied(mut entry) = shard.entry(key_id) else {
+                unreachable!("it is held")
+            };
+            entry.get_mut().holder_count -= 1;
+            match entry.get() {
+                KeyState { holder_count: 0, waiters, .. } if waiters.is_empty() => drop(entry.remove()),
+                KeyState { holder_count: 0, .. } => freed_keys.push(key_id),
+                _ => {}
             }
         }
-        entry.remove();
     }
 
-    /// Claims `hashes` in order up to the first key that is taken, and joins that key's queue.
-    /// Returns whether every key is claimed.
-    pub(crate) fn try_claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) -> bool {
-        for &hash in hashes {
-            if !claims.claimed.contains(&hash) {
-                match self.claim_key(hash, priority) {
-                    None => claims.claimed.push(hash),
-                    Some(grant) => {
-                        claims.awaited = Some((hash, grant));
-                        return false;
-                    }
-                }
+    /// Claims the remaining keys of a transaction that is in no queue, or queues it for one of them.
+    fn advance_claims(&self, shared_claims: &Arc<Mutex<Claims>>, freed_keys: &mut FreedKeys) {
+        let claims = &mut *shared_claims.lock();
+        let Some(completion) = claims.completion.take() else { return };
+        let remaining = &claims.key_uses[claims.claimed_count..];
+        claims.claimed_count += self.claim_prefix(remaining, claims.priority, Some(shared_claims));
+        let Some(awaited) = claims.key_uses.get(claims.claimed_count) else {
+            // If the receiver is gone, its owner is about to release the keys.
+            let _ = completion.send(());
+            return;
+        };
+        claims.completion = Some(completion);
+        claims.awaited_key_id = awaited.get_key_id();
+        claims.wait_count += 1;
+        // Only keys below the awaited one are ever kept, so the waits cannot form a cycle.
+        if claims.wait_count <= MAX_YIELDING_WAIT_COUNT {
+            self.unclaim_keys(&claims.key_uses[..std::mem::take(&mut claims.claimed_count)], freed_keys);
+        }
+    }
+
+    fn pop_compatible_waiter(&self, key_id: u64) -> Option<Waiter> {
+        let mut shard = self.lock_shard(key_id);
+        let hash_map::Entry::Occupied(mut entry) = shard.entry(key_id) else { return None };
+        let state = entry.get_mut();
+        let is_compatible = state.waiters.front().is_some_and(|waiter| state.is_compatible(waiter.key_use));
+        let waiter = state.waiters.pop_front_if(|_| is_compatible);
+        if state.holder_count == 0 && state.waiters.is_empty() {
+            entry.remove();
+        }
+        waiter
+    }
+
+    fn serve_waiters(&self, mut freed_keys: FreedKeys) {
+        while let Some(key_id) = freed_keys.pop() {
+            while let Some(waiter) = self.pop_compatible_waiter(key_id) {
+                self.advance_claims(&waiter.claims, &mut freed_keys);
             }
         }
-        true
     }
 
-    /// Continues after `try_claim_keys` has failed, until every key is claimed.
-    pub(crate) async fn claim_keys(&self, claims: &mut KeyClaims, hashes: &[u64], priority: u64) {
-        let mut wait_count = 0;
-        while let Some((awaited_hash, grant)) = &mut claims.awaited {
-            wait_count += 1;
-            // Only keys below the awaited one are ever kept, so the waits cannot form a cycle.
-            let kept_bound = if wait_count > MAX_YIELDING_WAIT_COUNT { *awaited_hash } else { 0 };
-            claims.claimed.retain(|&mut hash| {
-                if hash >= kept_bound {
-                    self.release_key(hash);
-                }
-                hash < kept_bound
-            });
-            grant.await.expect("a waiter is dropped only after its receiver");
-            claims.claimed.push(*awaited_hash);
-            claims.awaited = None;
-            self.try_claim_keys(claims, hashes, priority);
+    /// Returns a receiver if the transaction must wait. It wakes when every key is claimed.
+    pub(crate) fn claim_keys(
+        &self,
+        key_uses: KeyUses,
+        priority: u64,
+    ) -> (KeyClaims, Option<oneshot::Receiver<()>>) {
+        let claimed_count = self.claim_prefix(&key_uses, priority, None);
+        if claimed_count == key_uses.len() {
+            return (KeyClaims::Immediate(key_uses), None);
         }
+        let (sender, receiver) = oneshot::channel();
+        let completion = Some(sender);
+        let claims =
+            Claims { key_uses, priority, claimed_count, awaited_key_id: 0, wait_count: 0, completion };
+        let (claims, mut freed_keys) = (Arc::new(Mutex::new(claims)), FreedKeys::new());
+        self.advance_claims(&claims, &mut freed_keys);
+        self.serve_waiters(freed_keys);
+        (KeyClaims::Queued(claims), Some(receiver))
     }
 
-    pub(crate) fn release_keys(&self, claims: &mut KeyClaims) {
-        if let Some((hash, mut grant)) = claims.awaited.take() {
-            grant.close();
-            if grant.try_recv().is_ok() {
-                self.release_key(hash);
+    /// For a transaction that is not waiting.
+    pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
+        let key_uses = match std::mem::take(key_claims) {
+            KeyClaims::None => return,
+            KeyClaims::Immediate(key_uses) => key_uses,
+            KeyClaims::Queued(claims) => std::mem::take(&mut claims.lock().key_uses),
+        };
+        let (shared, exclusive) = key_uses.into_iter().partition(|key_use| key_use.is_shared());
+        *key_claims = KeyClaims::Immediate(exclusive);
+        self.release_keys(&mut KeyClaims::Immediate(shared));
+    }
+
+    /// Also ends a wait. May be repeated.
+    pub(crate) fn release_keys(&self, key_claims: &mut KeyClaims) {
+        let mut freed_keys = FreedKeys::new();
+        match std::mem::take(key_claims) {
+            KeyClaims::None => {}
+            KeyClaims::Immediate(key_uses) => self.unclaim_keys(&key_uses, &mut freed_keys),
+            KeyClaims::Queued(shared_claims) => {
+                let claims = &mut *shared_claims.lock();
+                if claims.completion.take().is_some() {
+                    self.remove_waiter(claims, &shared_claims);
+                    // Readers may have been waiting only for this writer.
+                    freed_keys.push(claims.awaited_key_id);
+                }
+                self.unclaim_keys(&claims.key_uses[..claims.claimed_count], &mut freed_keys);
             }
         }
-        claims.claimed.drain(..).for_each(|hash| self.release_key(hash));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::{
-        pin::pin,
-        sync::{
-            Arc,
-            atomic::{AtomicBool, Ordering},
-        },
-    };
-
-    use futures::FutureExt;
-    use rand::{Rng, SeedableRng, rngs::StdRng, seq::index::sample};
-
-    use super::*;
-
-    fn count_claimed_keys(queues: &KeyQueues) -> usize {
-        queues.shards.iter().map(|shard| shard.0.lock().len()).sum()
+        self.serve_waiters(freed_keys);
     }
 
-    #[test]
-    fn waiting_transaction_holds_no_other_key() {
-        let queues = KeyQueues::default();
-        let [mut holder, mut waiter, mut bystander] = [(); 3].map(|()| KeyClaims::default());
-        assert!(queues.try_claim_keys(&mut holder, &[2], 0));
-        assert!(!queues.try_claim_keys(&mut waiter, &[1, 2], 1));
-        let mut claim = pin!(queues.claim_keys(&mut waiter, &[1, 2], 1));
-        assert_eq!(claim.as_mut().now_or_never(), None);
-        assert!(queues.try_claim_keys(&mut bystander, &[1], 2));
-        queues.release_keys(&mut holder);
-        assert_eq!(claim.as_mut().now_or_never(), None);
-        queues.release_keys(&mut bystander);
-        assert_eq!(claim.now_or_never(), Some(()));
-    }
-
-    #[test]
-    fn transaction_gets_two_keys_that_are_never_free_together() {
-        let queues = KeyQueues::default();
-        let mut holders = [(); 2].map(|()| KeyClaims::default());
-        let mut waiter = KeyClaims::default();
-        assert!(
-            queues.try_claim_keys(&mut holders[0], &[0], 9)
-                && queues.try_claim_keys(&mut holders[1], &[1], 9)
-        );
-        assert!(!queues.try_claim_keys(&mut waiter, &[0, 1], 1));
-        let mut claim = pin!(queues.claim_keys(&mut waiter, &[0, 1], 1));
-        let is_claimed = (0..4 * u64::from(MAX_YIELDING_WAIT_COUNT)).any(|step| {
-            let holder = &mut holders[step as usize % 2];
-            queues.release_keys(holder);
-            let is_claimed = claim.as_mut().now_or_never().is_some();
-            queues.try_claim_keys(holder, &[step % 2], 9);
-            is_claimed
-        });
-        assert!(is_claimed);
-    }
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-    async fn claims_are_exclusive_and_cancelled_waits_leak_nothing() {
-        let queues = Arc::new(KeyQueues::default());
-        let is_in_use: Arc<[AtomicBool; 6]> = Arc::default();
-        let tasks = (0..16).map(|seed| {
-            let (queues, is_in_use) = (queues.clone(), is_in_use.clone());
-            tokio::spawn(async move {
-                let mut random = StdRng::seed_from_u64(seed);
-                for priority in 0..500 {
-                    let mut hashes: Vec<u64> =
-                        sample(&mut random, 6, 3).iter().map(|index| index as u64).collect();
-                    hashes.sort_unstable();
-                    let mut claims = KeyClaims::default();
-                    if queues.try_claim_keys(&mut claims, &hashes, priority) || random.random_bool(0.8) {
-                        queues.claim_keys(&mut claims, &hashes, priority).await;
-                        assert!(
-                            hashes.iter().all(|&hash| !is_in_use[hash as usize].swap(true, Ordering::SeqCst))
-                        );
-                        tokio::task::yield_now().await;
-                        hashes
-                            .iter()
-                            .for_each(|&hash| is_in_use[hash as usize].store(false, Ordering::SeqCst));
-                    } else {
-                        tokio::task::yield_now().await;
-                    }
-                    queues.release_keys(&mut claims);
-                }
-            })
-        });
-        futures::future::try_join_all(tasks).await.unwrap();
-        assert_eq!(count_claimed_keys(&queues), 0);
+    /// The waiter is absent if another thread has just popped it.
+    fn remove_waiter(&self, claims: &Claims, shared_claims: &Arc<Mutex<Claims>>) {
+        let mut shard = self.lock_shard(claims.awaited_key_id);
+        let Some(KeyState { waiters, .. }) = shard.get_mut(&claims.awaited_key_id) else { return };
+        let start = waiters.partition_point(|waiter| waiter.priority < claims.priority);
+        let mut candidates = waiters.range(start..).take_while(|waiter| waiter.priority == claims.priority);
+        if let Some(offset) = candidates.position(|waiter| Arc::ptr_eq(&waiter.claims, shared_claims)) {
+            waiters.remove(start + offset);
+        }
     }
 }

@@ -19,7 +19,8 @@ pub struct CoordinatorOptions {
     pub release_interval: Option<Duration>,
     /// The default policy's lock timeout where waiting cannot cause a deadlock across nodes.
     pub lock_timeout: Duration,
-    /// The default policy's lock timeout where it can.
+    /// The default policy's least lock timeout where it can. While commits are slow, it grows to three
+    /// times their latency, but not beyond 100 ms or `lock_timeout`.
     pub parallel_lock_timeout: Duration,
     /// Shared with other coordinators of this process, so that their transactions wait for each
     /// other here instead of on the nodes.

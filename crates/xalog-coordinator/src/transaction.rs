@@ -12,6 +12,7 @@ use crate::{
     branches::{BranchSet, BranchStatus, ExecuteOptions},
     decision::{Acknowledgement, build_decision_request, roll_back_branches},
     id::TransactionId,
+    key_queue::get_locked_key,
 };
 
 const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,7 +34,7 @@ impl Transaction {
             id,
             handles: Default::default(),
             keeps_entry: false,
-            key_claims: Default::default(),
+            schedule: Default::default(),
         };
         Self {
             owner: coordinator.get_id(),
@@ -118,12 +119,21 @@ impl Transaction {
     }
 
     /// Sends each branch with its prepare in one request. Branches started earlier are prepared too.
+    ///
+    /// If at least half of a first call's branches only read, the default policy sends the prepares
+    /// in a second round trip. Those branches then vote read-only, and hold their locks across no sync.
     pub async fn execute_and_prepare(
         mut self,
         branches: Vec<Branch>,
     ) -> Result<(PreparedTransaction, BranchResults), TransactionError> {
         let mut branch_set = self.take_branch_set()?;
-        let results = branch_set.execute_branches(branches, Completion::Prepare, self.options).await?;
+        let is_default_first_call = self.options.lock_policy.is_none() && branch_set.handles.is_empty();
+        let is_deferred = is_default_first_call && is_mostly_read_only(&branches);
+        let completion = if is_deferred { Completion::Unspecified } else { Completion::Prepare };
+        let results = branch_set.execute_branches(branches, completion, self.options).await?;
+        if is_deferred {
+            branch_set.prepare_branches().await?;
+        }
         Ok((PreparedTransaction::new(branch_set), results))
     }
 
@@ -167,6 +177,12 @@ impl Transaction {
         branch_set.handles[0].status = BranchStatus::Finished;
         Ok(results)
     }
+}
+
+fn is_mostly_read_only(branches: &[Branch]) -> bool {
+    let is_read = |operation| get_locked_key(operation).is_some_and(|(_, is_shared)| is_shared);
+    let read_only_count = branches.iter().filter(|branch| branch.operations.iter().all(is_read)).count();
+    100 * read_only_count >= branches.len() * crate::trial::TRIAL.min_read_only_percent
 }
 
 /// Any other refusal may be the answer to one of two copies of the request, and the other copy may

@@ -1,7 +1,7 @@
 use futures::future::try_join_all;
 use xalog_client::operation;
 use xalog_coordinator::*;
-use xalog_proto::ErrorCode;
+use xalog_proto::{BranchState::*, ErrorCode};
 
 use crate::cluster::*;
 
@@ -113,4 +113,60 @@ async fn ordered_call_reports_results_and_errors_in_the_callers_order() {
         transaction.execute(0, vec![operation::check("d", None), operation::get("a")]).await.unwrap_err();
     let TransactionError::Node { source, .. } = error else { panic!("{error}") };
     assert_eq!(source.get_node_error().unwrap().operation_index, Some(0));
+}
+
+fn build_reads(node_index: usize, key: &str) -> Branch {
+    Branch { node_index, operations: vec![operation::get(key)] }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reader_and_writer_of_one_coordinator_wait_for_each_other_before_any_node_sees_them() {
+    let cluster = Cluster::start(2).await;
+    let coordinator =
+        cluster.open_with(CoordinatorOptions { lock_timeout: SHORT_WAIT, ..build_options() }).await;
+    let mut readers = [coordinator.begin(), coordinator.begin()];
+    for reader in &mut readers {
+        reader.execute_branches(vec![build_reads(1, "read")]).await.unwrap();
+    }
+    let _writer = prepare_puts(&coordinator, [1], "written").await;
+    for branches in [build_puts(0..2, "read"), vec![build_reads(0, "written"), build_reads(1, "written")]] {
+        let error = coordinator.begin().execute_and_commit(branches).await.unwrap_err();
+        assert!(matches!(error, TransactionError::KeyTimeout(_)), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_shot_read_only_branch_keeps_its_locks_until_its_siblings_have_theirs_and_no_longer() {
+    let cluster = Cluster::start(2).await;
+    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
+    let coordinator = cluster.open_with(options).await;
+    let mut blocker = coordinator.begin();
+    blocker.set_lock_policy(LockPolicy::Parallel { lock_timeout: TIMEOUT });
+    blocker.execute_branches(build_puts([1], "k")).await.unwrap();
+
+    let transaction = coordinator.begin();
+    let xid = transaction.get_xid();
+    let branches = [vec![build_reads(0, "k")], build_puts([1], "k")].concat();
+    let preparation = tokio::spawn(transaction.execute_and_prepare(branches));
+    cluster.wait_for_states(&xid, &[Active, Active]).await;
+    blocker.rollback().await.unwrap();
+    let (prepared, _) = preparation.await.unwrap().unwrap();
+    assert_eq!(cluster.list_states(&xid).await, [ReadOnly, Prepared]);
+    commit_puts(&coordinator, [0], "k").await;
+    assert_eq!(prepared.commit().await.unwrap(), Delivery::Complete);
+    assert_eq!(cluster.list_states(&xid).await, [ReadOnly, Committed]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn next_writer_of_a_key_prepares_its_other_branches_before_the_commit_is_sent() {
+    let cluster = Cluster::start(2).await;
+    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
+    let coordinator = cluster.open_with(options).await;
+    let decided = prepare_puts(&coordinator, [1], "k").await.log_commit().await.unwrap();
+    let next = coordinator.begin();
+    let xid = next.get_xid();
+    let commit = tokio::spawn(next.execute_and_commit(build_puts(0..2, "k")));
+    cluster.wait_for_states(&xid, &[Prepared, Active]).await;
+    decided.deliver().await.unwrap();
+    assert_eq!(commit.await.unwrap().unwrap().0, Delivery::Complete);
 }

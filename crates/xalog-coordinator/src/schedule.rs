@@ -1,0 +1,73 @@
+//! What a transaction waits for in the coordinator before its first call: admission, then its keys.
+
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    TransactionError,
+    coordinator::Shared,
+    key_queue::{KeyClaims, KeyUses},
+    load_control::{Permit, Ticket},
+};
+
+/// Its owner must call [`Self::finish`], also after it has dropped the future of `wait_for_turn`.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    key_claims: KeyClaims,
+    permit: Option<Permit>,
+    /// Set while the transaction waits for its permit.
+    ticket: Option<Ticket>,
+    /// A node refused a lock.
+    pub has_conflict: bool,
+}
+
+impl Schedule {
+    pub async fn wait_for_turn(
+        &mut self,
+        shared: &Shared,
+        key_uses: KeyUses,
+        ticket: Ticket,
+    ) -> Result<(), TransactionError> {
+        let Shared { key_queues, load_control, options, .. } = shared;
+        // One timeout covers both waits. The clock is read only if there is one.
+        let mut deadline = None;
+        let mut get_deadline = || *deadline.get_or_insert_with(|| Instant::now() + options.lock_timeout);
+        let timeout_error = TransactionError::KeyTimeout(options.lock_timeout);
+        let permit = match load_control.acquire_permit(ticket) {
+            Ok(permit) => permit,
+            Err(admission) => {
+                self.ticket = Some(ticket);
+                let Ok(Ok(permit)) = Box::pin(timeout_at(get_deadline(), admission)).await else {
+                    return Err(timeout_error);
+                };
+                self.ticket = None;
+                permit
+            }
+        };
+        let completion;
+        (self.key_claims, completion) = key_queues.claim_keys(key_uses, ticket.0);
+        let Some(completion) = completion else {
+            self.permit = Some(permit);
+            return Ok(());
+        };
+        // A hot key's queue limits its transactions already. They must not use up the permits, and
+        // their conflicts with other processes must not lower the limit for those on other keys.
+        load_control.return_permit(permit, None);
+        Box::pin(timeout_at(get_deadline(), completion)).await.ok().and_then(Result::ok).ok_or(timeout_error)
+    }
+
+    /// Call it once the transaction has all of its locks, so that waiting for it on a node is safe.
+    pub fn release_shared_keys(&mut self, shared: &Shared) {
+        shared.key_queues.release_shared_keys(&mut self.key_claims);
+    }
+
+    /// Lets other transactions start. May be repeated.
+    pub fn finish(&mut self, shared: &Shared) {
+        shared.key_queues.release_keys(&mut self.key_claims);
+        if let Some(ticket) = self.ticket.take() {
+            shared.load_control.cancel_wait(ticket);
+        }
+        if let Some(permit) = self.permit.take() {
+            shared.load_control.return_permit(permit, Some(self.has_conflict));
+        }
+    }
+}

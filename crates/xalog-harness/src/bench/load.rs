@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 
 use super::{booking_runner::Mode, load_thread::LoadThread, statistics::LoadStatistics};
-use crate::workload::Workload;
+use crate::workload::{Workload, list_key_shares};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Pace {
@@ -71,13 +71,26 @@ impl LoadOptions {
         let peak_factor = if workload.load.has_bursts() { workload.load.burst_factor.max(1.0) } else { 1.0 };
         let thread_demand = match self.pace {
             Pace::Rate(rate) => rate * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD,
-            Pace::Concurrency(concurrency) => concurrency as f64 / BRANCHES_IN_FLIGHT_PER_THREAD,
+            Pace::Concurrency(concurrency) => {
+                (concurrency as f64).min(estimate_max_running_count(workload, branch_count))
+                    / BRANCHES_IN_FLIGHT_PER_THREAD
+            }
         };
         let max_count = thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(12);
         let default_count =
             ((thread_demand * branch_count * peak_factor).ceil() as usize).clamp(1, max_count);
         self.coordinator_count.unwrap_or(default_count)
     }
+}
+
+/// Further bookings only wait for a hot key, which takes no thread's time.
+fn estimate_max_running_count(workload: &Workload, branch_count: f64) -> f64 {
+    /// A booking's latency, in lock hold times, with some slack.
+    const HOLD_TIME_COUNT: f64 = 3.0;
+    let key_share = list_key_shares(workload.keys_per_node, workload.key_zipf_theta).next().unwrap_or(1.0);
+    let update_count =
+        branch_count * (1.0 - workload.read_only_branch_ratio) * workload.branch.updates as f64;
+    HOLD_TIME_COUNT * workload.node_count as f64 / (key_share * update_count)
 }
 
 /// A generator thread's time for one branch, relative to a branch of `fleet.toml`.

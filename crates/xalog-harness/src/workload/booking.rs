@@ -176,9 +176,10 @@ fn compute_gcd(left: u64, right: u64) -> u64 {
     if right == 0 { left } else { compute_gcd(right, left % right) }
 }
 
-fn count_hot_keys(row_count: u64, theta: f64) -> u64 {
+/// The shares of a node's key choices that its most popular keys get, in descending order.
+pub fn list_key_shares(row_count: u64, theta: f64) -> impl Iterator<Item = f64> {
     const EXACT_TERM_COUNT: u64 = 1000;
-    let get_weight = |rank: u64| (rank as f64).powf(-theta);
+    let get_weight = move |rank: u64| (rank as f64).powf(-theta);
     let exact_ranks = 1..=row_count.min(EXACT_TERM_COUNT);
     // The remaining terms of the normalizing sum are approximated by their integral.
     let (lower, upper) = (*exact_ranks.end() as f64 + 0.5, row_count as f64 + 0.5);
@@ -189,7 +190,11 @@ fn count_hot_keys(row_count: u64, theta: f64) -> u64 {
         (upper.powf(exponent) - lower.powf(exponent)) / exponent
     };
     let total_weight = exact_ranks.clone().map(get_weight).sum::<f64>() + tail;
-    exact_ranks.take_while(|rank| get_weight(*rank) >= HOT_KEY_SHARE * total_weight).count() as u64
+    exact_ranks.map(move |rank| get_weight(rank) / total_weight)
+}
+
+fn count_hot_keys(row_count: u64, theta: f64) -> u64 {
+    list_key_shares(row_count, theta).take_while(|share| *share >= HOT_KEY_SHARE).count() as u64
 }
 
 #[cfg(test)]

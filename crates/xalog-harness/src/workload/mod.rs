@@ -5,7 +5,7 @@ mod branch;
 mod rows;
 mod schema;
 
-pub use booking::{Booking, BookingGenerator};
+pub use booking::{Booking, BookingGenerator, list_key_shares};
 pub use branch::{BranchPlan, Step};
 pub use rows::{KEY_PREFIX, RowCodec, RowKind, SEQUENCE_BITS, mix_bits};
 pub use schema::{Bounds, BranchMix, LoadShape, Workload};

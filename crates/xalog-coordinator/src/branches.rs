@@ -172,7 +172,12 @@ impl BranchSet {
         let shared = self.coordinator.get_shared();
         let stores = (0..branches.len()).map(|index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
-        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await
+        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await?;
+        if crate::trial::TRIAL.has_rounds {
+            shared.rounds.wait_for_start().await;
+            self.schedule.is_in_round = true;
+        }
+        Ok(())
     }
 
     fn build_context(&self) -> Vec<u8> {

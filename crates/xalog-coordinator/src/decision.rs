@@ -161,6 +161,11 @@ impl PreparedTransaction {
         if !crate::trial::TRIAL.hands_over_with_decision {
             branch_set.schedule.finish(branch_set.coordinator.get_shared());
         }
+        if crate::trial::TRIAL.has_rounds {
+            branch_set.keeps_entry = false;
+            branch_set.coordinator.get_shared().rounds.wait_for_decision().await;
+            branch_set.keeps_entry = true;
+        }
         let start_time = Instant::now();
         let mut decided =
             DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };

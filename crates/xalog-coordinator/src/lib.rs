@@ -35,6 +35,7 @@ mod recovery;
 mod release;
 mod report;
 mod retry;
+mod rounds;
 mod schedule;
 mod store;
 mod table;

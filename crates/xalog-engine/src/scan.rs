@@ -3,7 +3,7 @@
 use std::{ops::Bound, sync::Arc};
 
 use itertools::{EitherOrBoth, Itertools};
-use xalog_index::{Entry, Key, Value};
+use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
@@ -59,10 +59,14 @@ impl Runner<'_> {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
             let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-                let read_value = |(key, entry): &(Key, Option<Entry>)| {
-                    entry.map_or(Ok(None), |entry| node.read_value(key, entry, mode))
-                };
-                shared_rows[indexes.clone()].iter().map(read_value).collect::<Result<Vec<_>, _>>()
+                let mut values = Vec::with_capacity(indexes.len());
+                for rows in shared_rows[indexes.clone()].chunks(MAX_PREFETCHED_KEY_COUNT) {
+                    node.state.index.prefetch_keys(rows.iter().map(|(key, _)| (key, KeyUse::GetCachedValue)));
+                    for (key, entry) in rows {
+                        values.push(entry.map_or(Ok(None), |entry| node.read_value(key, entry, mode))?);
+                    }
+                }
+                Ok(values)
             });
             for ((key, entry), mut value) in planned_rows[start..].iter().zip(read.await?) {
                 if entry.is_none() {

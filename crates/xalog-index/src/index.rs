@@ -18,6 +18,7 @@ use crate::{
     Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState, compaction,
     deleted_ranges::DeletedRanges,
     key::{get_key_space, hash_key},
+    key_order::KeyOrder,
     memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
     row_cache::RowCache,
     shard::{ActiveShard, to_label},
@@ -98,7 +99,7 @@ impl Index {
         state: IndexState,
     ) -> Result<Self, IndexError> {
         let storage = Storage::new(file_system, directory, options);
-        let snapshot = Snapshot { frozen_memtables: Vec::new(), trees: state.into_trees(&storage)? };
+        let snapshot = Snapshot { trees: state.into_trees(&storage)?, ..Snapshot::default() };
         let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
         catalog.register_tables(snapshot.list_tables());
 
@@ -113,7 +114,9 @@ impl Index {
         storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
 
         Ok(Self {
-            shards: std::array::from_fn(|_| Mutex::new(ActiveShard::new(&storage.options)).into()),
+            shards: std::array::from_fn(|_| {
+                Mutex::new(ActiveShard::new(&storage.options, snapshot.key_order.clone())).into()
+            }),
             deleted_ranges: DeletedRanges::default(),
             is_behind: compaction::is_behind(&snapshot).into(),
             snapshot: ArcSwap::from_pointee(snapshot),
@@ -133,10 +136,13 @@ impl Index {
     }
 
     fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
-        self.deleted_ranges.exclude_key(key);
         shard.caches.rows.update(key, hash, &entry);
         let previous_bytes = shard.memtable.get_memory_bytes();
-        shard.memtable.insert(key, hash, entry);
+        if shard.memtable.insert(key, hash, entry) {
+            shard.key_order.mark_unsorted(get_shard_index(hash));
+        }
+        // After the mark, so that a scan which confirms a watch that this misses waits for this shard.
+        self.deleted_ranges.exclude_key(key);
         // Memory is allocated in chunks, so the shared counter is rarely written.
         let added_bytes = shard.memtable.get_memory_bytes() - previous_bytes;
         if added_bytes > 0 {
@@ -262,10 +268,14 @@ impl Index {
         let generation = self.get_generation().0;
         let memtable = FrozenMemtable {
             generation,
+            key_order: shards[0].key_order.clone(),
             shards: shards.iter_mut().map(|shard| shard.memtable.take_contents()).collect(),
         };
+        let key_order = Arc::<KeyOrder>::default();
+        shards.iter_mut().for_each(|shard| shard.key_order = key_order.clone());
         self.update_snapshot(&mut catalog, |_, snapshot| {
-            snapshot.frozen_memtables.insert(0, Arc::new(memtable))
+            snapshot.key_order = key_order;
+            snapshot.frozen_memtables.insert(0, Arc::new(memtable));
         });
         // After the snapshot, so that a thread that reads the new generation also sees the memtable.
         self.generation.store(generation + 1, Ordering::Release);
@@ -358,7 +368,11 @@ impl Index {
 
     /// Returns the allocated bytes of the active and frozen memtables.
     pub fn get_memtable_bytes(&self) -> usize {
+        let snapshot = self.snapshot.load();
+        let key_orders =
+            snapshot.frozen_memtables.iter().map(|memtable| &memtable.key_order).chain([&snapshot.key_order]);
         self.memtable_bytes.load(Ordering::Relaxed)
+            + key_orders.map(|order| order.get_memory_bytes()).sum::<usize>()
     }
 
     /// Whether so many runs await a merge that inserts should be slowed. If so, [`Self::compact`] has work.

@@ -18,6 +18,10 @@ const INLINE_SIZE: usize = 40;
 pub struct Key(SmallVec<[u8; INLINE_SIZE]>);
 
 impl Key {
+    pub(crate) fn get_heap_bytes(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() } else { 0 }
+    }
+
     #[inline]
     pub fn from_parts(parts: &[&[u8]]) -> Self {
         if parts.iter().map(|part| part.len()).sum::<usize>() > INLINE_SIZE {

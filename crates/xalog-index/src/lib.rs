@@ -11,6 +11,7 @@ mod deleted_ranges;
 mod entry;
 mod index;
 mod key;
+mod key_order;
 mod memtable;
 
 mod row_cache;

@@ -1,11 +1,13 @@
 //! Memtables: hash tables that are sorted only when a scan or a flush needs their order.
 
-use parking_lot::Mutex;
+use std::sync::Arc;
+
 use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{
-    Entry, Key,
-    key::{abbreviate_key, are_keys_equal, compare_keys, get_common_prefix_length},
+    Entry,
+    key::{abbreviate_key, are_keys_equal, get_common_prefix_length},
+    key_order::KeyOrder,
 };
 
 pub(crate) const SHARD_COUNT: usize = 32;
@@ -16,9 +18,6 @@ const MIN_CHUNK_SIZE: usize = 128;
 const MAX_EXPECTED_KEY_COUNT: usize = 14_000;
 /// A sort or a flush loads the record that it will need this many steps later.
 const PREFETCH_DISTANCE: usize = 12;
-/// A scan adds at most this many keys to a shard's sorted order and filters the other new ones, so
-/// that an occasional scan does not sort a whole shard while it holds the lock.
-const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
 
 pub(crate) fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
@@ -40,13 +39,6 @@ fn get_typical_record<T>(bytes: &[T]) -> &[T] {
     &bytes[..bytes.len().min(HEADER_SIZE + 32)]
 }
 
-/// The offsets of the oldest `offsets.len()` records, in key order.
-#[derive(Default)]
-struct SortedOrder {
-    offsets: Vec<u32>,
-    newest_offset: Option<usize>,
-}
-
 #[derive(Default)]
 pub(crate) struct Shard {
     /// Linear probing, at most five eighths full. Unlike a library's table, it exposes the one cache
@@ -57,7 +49,6 @@ pub(crate) struct Shard {
     /// Chunks are never reallocated, because the copy would stall every thread on the shard's lock.
     chunks: Vec<Vec<u8>>,
     chunk_bytes: usize,
-    order: Box<Mutex<SortedOrder>>,
     /// The capacity that the first insert allocates.
     expected_key_count: usize,
 }
@@ -73,9 +64,8 @@ impl Shard {
         self.chunks.is_empty()
     }
 
-    /// Includes room for the sorted order, so that only `insert` changes the result.
     pub fn get_memory_bytes(&self) -> usize {
-        self.chunk_bytes + self.buckets.len() * (size_of::<Bucket>() + size_of::<u32>() * 5 / 8)
+        self.chunk_bytes + size_of_val(&*self.buckets)
     }
 
     /// Returns the rest of the chunk from `offset` on.
@@ -85,7 +75,7 @@ impl Shard {
     }
 
     #[inline]
-    fn get_key(&self, offset: usize) -> &[u8] {
+    pub fn get_key(&self, offset: usize) -> &[u8] {
         let (length, rest) =
             self.get_record(offset)[Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
         &rest[..u32::from_le_bytes(*length) as usize]
@@ -154,11 +144,12 @@ impl Shard {
         self.find_record(key, hash).map(|offset| self.get_entry(offset))
     }
 
-    pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) {
+    /// Returns whether the key is new.
+    pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) -> bool {
         if let Some(offset) = self.find_record(key, hash) {
             self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..][..Entry::FIXED_SIZE]
                 .copy_from_slice(&entry.encode_fixed());
-            return;
+            return false;
         }
         self.key_count += 1;
         if self.key_count * 8 > self.buckets.len() * 5 {
@@ -180,10 +171,11 @@ impl Shard {
         chunk.extend_from_slice(&(key.len() as u32).to_le_bytes());
         chunk.extend_from_slice(key);
         self.add_bucket(Bucket { offset, tag: get_tag(hash) });
+        true
     }
 
     /// Returns the offsets of the records that were added after the one at `previous_offset`.
-    fn list_offsets(&self, previous_offset: Option<usize>) -> impl Iterator<Item = usize> {
+    pub fn list_offsets(&self, previous_offset: Option<usize>) -> impl Iterator<Item = usize> {
         let get_next_offset = |offset: &usize| {
             let record_size = HEADER_SIZE + self.get_key(*offset).len();
             if record_size < self.get_record(*offset).len() {
@@ -195,50 +187,13 @@ impl Shard {
         let first_offset = previous_offset.as_ref().map_or((!self.is_empty()).then_some(0), get_next_offset);
         std::iter::successors(first_offset, get_next_offset)
     }
-
-    /// Appends the first `limit` entries of `start..end` in any order. Returns the next key, if any.
-    pub fn copy_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        limit: usize,
-        output: &mut Vec<(Key, Entry)>,
-    ) -> Option<Key> {
-        let get_key = |offset: &u32| self.get_key(*offset as usize);
-        let compare = |left: &u32, right: &u32| compare_keys(get_key(left), get_key(right));
-        let is_before = |offset: &u32, bound: &[u8]| compare_keys(get_key(offset), bound).is_lt();
-
-        let mut order = self.order.lock();
-        let mut unsorted_offsets = self.list_offsets(order.newest_offset).map(|offset| offset as u32);
-        for offset in unsorted_offsets.by_ref().take(MAX_SORTED_COUNT_PER_SCAN) {
-            let index = order.offsets.partition_point(|other| compare(other, &offset).is_lt());
-            order.offsets.insert(index, offset);
-            order.newest_offset = Some(offset as usize);
-        }
-        let first_index = order.offsets.partition_point(|offset| is_before(offset, start));
-        let sorted_offsets = order.offsets[first_index..].iter().copied();
-        let mut offsets: Vec<u32> =
-            sorted_offsets.take(limit + 1).take_while(|offset| is_before(offset, end)).collect();
-        drop(order);
-
-        let end = offsets.get(limit).map_or(end, get_key);
-        offsets.extend(unsorted_offsets.filter(|offset| is_before(offset, end) && !is_before(offset, start)));
-        let next_key =
-            (offsets.len() > limit).then(|| get_key(offsets.select_nth_unstable_by(limit, compare).1).into());
-        output.extend(
-            offsets
-                .iter()
-                .take(limit)
-                .map(|offset| (get_key(offset).into(), self.get_entry(*offset as usize))),
-        );
-        next_key
-    }
 }
 
 /// An immutable memtable that awaits its flush.
 pub(crate) struct FrozenMemtable {
     pub generation: u64,
     pub shards: Vec<Shard>,
+    pub key_order: Arc<KeyOrder>,
 }
 
 #[derive(Clone, Copy)]

@@ -1,22 +1,25 @@
 //! Range scans.
 
-use std::mem;
+use std::{mem, sync::Arc};
 
+use parking_lot::{MappedMutexGuard, MutexGuard};
 use xalog_log::file_system::ReadMode;
 
 use crate::{
     Entry, Index, IndexError, Key,
     cursor::{Access, MergeCursor, Precedence},
     deleted_ranges::{Gap, RangeList},
-    memtable::{SHARD_COUNT, Shard},
+    key::hash_key,
+    memtable::{FrozenMemtable, Shard, get_shard_index},
+    tree::Snapshot,
 };
 
 /// A `CachedOnly` scan that skips more tombstones fails with `WouldBlock`.
 const MAX_CACHED_TOMBSTONE_COUNT: usize = 4096;
 /// Fewer consecutive tombstones are cheaper to skip again than to record.
 const MIN_RECORDED_TOMBSTONE_COUNT: usize = 32;
-/// Bounds the time for which a scan holds a shard's lock.
-const MAX_SHARD_BATCH_SIZE: usize = 256;
+/// Bounds the time for which a scan holds the lock of a memtable's order.
+const MAX_BATCH_SIZE: usize = 2048;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanPage {
@@ -80,24 +83,34 @@ impl<'a> Scan<'a> {
         Ok(self.skip_deleted_range(key))
     }
 
-    /// Scans the prefix of `start..end` in which no memtable shard has more than `batch_size` entries,
-    /// and returns the key at which to continue.
+    /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.
+    fn lock_active_shard(&self, snapshot: &Snapshot, index: usize) -> Option<MappedMutexGuard<'a, Shard>> {
+        let shard = self.index.shards[index].lock();
+        Arc::ptr_eq(&shard.key_order, &snapshot.key_order)
+            .then(|| MutexGuard::map(shard, |shard| &mut shard.memtable))
+    }
+
+    /// Scans the prefix of `start..end` in which no memtable has more than `batch_size` entries, and
+    /// returns the key at which to continue.
     fn scan_batch(&mut self, start: &[u8], end: &[u8], batch_size: usize) -> Result<Key, IndexError> {
         let mut end = Key::from(end);
-        let mut memtable_entries = Vec::new();
-        let mut copy_range = |shard: &Shard| {
-            if let Some(next_key) = shard.copy_range(start, &end, batch_size, &mut memtable_entries) {
-                end = next_key;
-            }
-        };
-        // The shards come first: an entry that has left one is in every later snapshot.
-        self.index.shards.iter().for_each(|shard| copy_range(&shard.lock().memtable));
         let snapshot = self.index.snapshot.load();
-        snapshot.frozen_memtables.iter().flat_map(|memtable| &memtable.shards).for_each(copy_range);
-        // The sort is stable, so the newest entry of each key remains.
-        memtable_entries.retain(|(key, _)| *key < end);
-        memtable_entries.sort_by(|left, right| left.0.cmp(&right.0));
-        memtable_entries.dedup_by(|left, right| left.0 == right.0);
+        let lock_shard = |index| self.lock_active_shard(&snapshot, index);
+        let Some(active_keys) = snapshot.key_order.list_keys(lock_shard, start, &mut end, batch_size) else {
+            return Ok(start.into());
+        };
+        // Each key with its frozen memtable, unless it is in the active one.
+        let mut memtable_keys: Vec<(Key, Option<&FrozenMemtable>)> =
+            active_keys.into_iter().map(|key| (key, None)).collect();
+        for memtable in &snapshot.frozen_memtables {
+            let keys =
+                memtable.key_order.list_keys(|index| memtable.shards.get(index), start, &mut end, batch_size);
+            memtable_keys.extend(keys.into_iter().flatten().map(|key| (key, Some(&**memtable))));
+        }
+        // The sort is stable, so the newest memtable of each key remains.
+        memtable_keys.retain(|(key, _)| *key < end);
+        memtable_keys.sort_by(|left, right| left.0.cmp(&right.0));
+        memtable_keys.dedup_by(|left, right| left.0 == right.0);
 
         let runs = snapshot
             .list_runs()
@@ -109,16 +122,24 @@ impl<'a> Scan<'a> {
             Access::Cached(self.mode),
             Precedence::FirstRun,
         )?;
-        let mut memtable_entries = memtable_entries.iter().peekable();
+        let mut memtable_keys = memtable_keys.iter().peekable();
         while !self.is_complete() {
             let table_key = cursor.peek_key().filter(|key| *key < &*end);
-            let next_key = if let Some((key, entry)) =
-                memtable_entries.next_if(|(key, _)| table_key.is_none_or(|other| &**key <= other))
+            let next_key = if let Some((key, frozen_memtable)) =
+                memtable_keys.next_if(|(key, _)| table_key.is_none_or(|other| &**key <= other))
             {
                 if table_key == Some(key) {
                     cursor.read_next()?;
                 }
-                self.visit_entry(key, *entry)?
+                let hash = hash_key(key);
+                let entry = match frozen_memtable {
+                    Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
+                    None => self
+                        .lock_active_shard(&snapshot, get_shard_index(hash))
+                        .and_then(|shard| shard.get(key, hash)),
+                };
+                let Some(entry) = entry else { return Ok(key.clone()) };
+                self.visit_entry(key, entry)?
             } else if table_key.is_some()
                 && let Some((key, entry)) = cursor.read_next()?
             {
@@ -157,9 +178,9 @@ impl Index {
             gap_tombstone_count: 0,
         };
         let mut position = scan.skip_deleted_range(start).map_or_else(|| start.into(), Key::clone);
-        let mut batch_size = limit / SHARD_COUNT * 2 + 3;
+        let mut batch_size = limit.saturating_add(4);
         while &*position < end && !scan.is_complete() {
-            batch_size = batch_size.min(MAX_SHARD_BATCH_SIZE);
+            batch_size = batch_size.min(MAX_BATCH_SIZE);
             position = scan.scan_batch(&position, end, batch_size)?;
             batch_size *= 4;
         }

@@ -1,6 +1,6 @@
 //! The mutable state of the keys whose hashes select one shard, and the operations on its caches.
 
-use std::hint;
+use std::{hint, sync::Arc};
 
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
@@ -9,6 +9,7 @@ use xalog_log::prefetch::prefetch_for_write;
 use crate::{
     Index, IndexOptions, Value,
     key::hash_key,
+    key_order::KeyOrder,
     memtable::{self, SHARD_COUNT, get_shard_index},
     row_cache::RowCache,
     value_cache::{Label, ValueCache},
@@ -27,18 +28,20 @@ pub(crate) struct Caches {
 /// With its mutex it fits the two cache lines that move to each processor that locks it.
 pub(crate) struct ActiveShard {
     pub memtable: memtable::Shard,
+    /// The same for all shards.
+    pub key_order: Arc<KeyOrder>,
     pub caches: Box<Caches>,
 }
 
 impl ActiveShard {
-    pub fn new(options: &IndexOptions) -> Self {
+    pub fn new(options: &IndexOptions, key_order: Arc<KeyOrder>) -> Self {
         let get_bytes = |percent: u8| options.cache_size / 100 * usize::from(percent) / SHARD_COUNT;
         let row_percent = options.row_cache_percent.min(100);
         let caches = Caches {
             rows: RowCache::new(get_bytes(row_percent)),
             values: ValueCache::new(get_bytes(options.value_cache_percent.min(100 - row_percent))),
         };
-        Self { memtable: memtable::Shard::default(), caches: Box::new(caches) }
+        Self { memtable: memtable::Shard::default(), key_order, caches: Box::new(caches) }
     }
 }
 
@@ -46,7 +49,9 @@ impl ActiveShard {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum KeyUse {
     GetEntry,
+    /// Its entry, and then its cached value.
     GetValue,
+    GetCachedValue,
     Insert,
     Relocate,
 }
@@ -104,15 +109,19 @@ impl Index {
         };
         let is_insert = |key_use| matches!(key_use, KeyUse::Insert | KeyUse::Relocate);
         for (shard, hash, key_use) in lock_shards() {
-            shard.caches.rows.prefetch_set(hash);
-            shard.memtable.prefetch_bucket(hash, is_insert(key_use));
-            if matches!(key_use, KeyUse::GetValue | KeyUse::Relocate) {
+            if key_use != KeyUse::GetCachedValue {
+                shard.caches.rows.prefetch_set(hash);
+                shard.memtable.prefetch_bucket(hash, is_insert(key_use));
+            }
+            if !matches!(key_use, KeyUse::GetEntry | KeyUse::Insert) {
                 shard.caches.values.prefetch_set(hash);
             }
         }
         for (mut shard, hash, key_use) in lock_shards() {
-            shard.caches.rows.prefetch_slot(hash);
-            if key_use == KeyUse::GetValue {
+            if key_use != KeyUse::GetCachedValue {
+                shard.caches.rows.prefetch_slot(hash);
+            }
+            if matches!(key_use, KeyUse::GetValue | KeyUse::GetCachedValue) {
                 shard.caches.values.prefetch_record(hash);
             } else if is_insert(key_use) {
                 shard.memtable.prefetch_record(hash);

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     key::{compare_keys, get_key_space},
+    key_order::KeyOrder,
     memtable::FrozenMemtable,
     table::Table,
 };
@@ -57,6 +58,8 @@ pub(crate) struct Tree {
 
 #[derive(Clone, Default)]
 pub(crate) struct Snapshot {
+    /// Of the memtable that is active for as long as the shards have this order too.
+    pub key_order: Arc<KeyOrder>,
     /// Newest first.
     pub frozen_memtables: Vec<Arc<FrozenMemtable>>,
     /// By key space.

@@ -1,0 +1,141 @@
+//! The keys of one memtable in order. Scans build it, so a memtable that nobody scans pays nothing.
+//!
+//! Its lock comes before the lock of a shard.
+
+use std::{
+    collections::BTreeSet,
+    ops::{Bound, Deref},
+    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+};
+
+use parking_lot::{RwLock, RwLockWriteGuard};
+
+use crate::{
+    Key,
+    key::compare_keys,
+    memtable::{SHARD_COUNT, Shard},
+};
+
+/// A scan sorts at most this many new keys of each shard and filters the others, so that an
+/// occasional scan does not sort a whole memtable.
+const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
+/// One key's share of partly filled B-tree nodes.
+const KEY_OVERHEAD: usize = 2 * size_of::<Key>();
+
+#[derive(Default)]
+struct SortedKeys {
+    keys: BTreeSet<Key>,
+    /// For each shard, the last record whose key is in `keys`. So are those of all earlier ones.
+    newest_offsets: [Option<usize>; SHARD_COUNT],
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct ShardMask(AtomicU32);
+
+const _: () = assert!(SHARD_COUNT <= u32::BITS as usize);
+
+#[derive(Default)]
+pub(crate) struct KeyOrder {
+    /// The shards that have keys which are not sorted yet. A bit changes only under its shard's lock.
+    unsorted_shards: ShardMask,
+    sorted: RwLock<SortedKeys>,
+    memory_bytes: AtomicUsize,
+}
+
+/// Keeps the first `limit` keys of a range, which may arrive in any order.
+struct Selection<'a> {
+    start: &'a [u8],
+    end: &'a mut Key,
+    limit: usize,
+    keys: Vec<Key>,
+}
+
+impl Selection<'_> {
+    fn add_key(&mut self, key: &[u8]) {
+        if compare_keys(key, self.end).is_lt() && compare_keys(key, self.start).is_ge() {
+            self.keys.push(key.into());
+            if self.keys.len() > 2 * self.limit {
+                self.apply_limit();
+            }
+        }
+    }
+
+    fn apply_limit(&mut self) {
+        if self.keys.len() > self.limit {
+            *self.end = self.keys.select_nth_unstable(self.limit).1.clone();
+            self.keys.truncate(self.limit);
+        }
+    }
+}
+
+impl KeyOrder {
+    /// Must be called for every new key, while its shard is locked.
+    #[inline]
+    pub fn mark_unsorted(&self, shard_index: usize) {
+        if self.unsorted_shards.0.load(Ordering::Relaxed) & 1 << shard_index == 0 {
+            self.unsorted_shards.0.fetch_or(1 << shard_index, Ordering::SeqCst);
+        }
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the first `limit` keys of `start..end` in any order, and lowers `end` to the next key
+    /// if there is one. Returns `None` if `get_shard` does.
+    pub fn list_keys<S: Deref<Target = Shard>>(
+        &self,
+        get_shard: impl Fn(usize) -> Option<S>,
+        start: &[u8],
+        end: &mut Key,
+        limit: usize,
+    ) -> Option<Vec<Key>> {
+        let mut selection = Selection { start, end, limit, keys: Vec::new() };
+        let sorted = if self.unsorted_shards.0.load(Ordering::SeqCst) == 0 {
+            self.sorted.read()
+        } else {
+            let mut sorted = self.sorted.write();
+            let mask = self.unsorted_shards.0.load(Ordering::SeqCst);
+            for shard_index in (0..SHARD_COUNT).filter(|index| mask & 1 << index != 0) {
+                self.sort_new_keys(&mut sorted, get_shard(shard_index)?, shard_index, &mut selection);
+            }
+            RwLockWriteGuard::downgrade(sorted)
+        };
+        let later_keys = sorted.keys.range((Bound::Included(Key::from(start)), Bound::Unbounded));
+        for key in later_keys.take(limit + 1) {
+            if *key >= *selection.end {
+                break;
+            }
+            selection.add_key(key);
+        }
+        drop(sorted);
+        selection.apply_limit();
+        Some(selection.keys)
+    }
+
+    /// The keys that remain unsorted go to `selection`.
+    fn sort_new_keys(
+        &self,
+        sorted: &mut SortedKeys,
+        shard: impl Deref<Target = Shard>,
+        shard_index: usize,
+        selection: &mut Selection<'_>,
+    ) {
+        let newest_offset = &mut sorted.newest_offsets[shard_index];
+        let mut offsets = shard.list_offsets(*newest_offset).peekable();
+        let mut new_keys = Vec::new();
+        for offset in offsets.by_ref().take(MAX_SORTED_COUNT_PER_SCAN) {
+            new_keys.push(Key::from(shard.get_key(offset)));
+            *newest_offset = Some(offset);
+        }
+        if offsets.peek().is_none() {
+            self.unsorted_shards.0.fetch_and(!(1 << shard_index), Ordering::SeqCst);
+        }
+        offsets.for_each(|offset| selection.add_key(shard.get_key(offset)));
+        drop(shard);
+        let added_bytes = new_keys.iter().map(|key| KEY_OVERHEAD + key.get_heap_bytes()).sum();
+        self.memory_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        sorted.keys.extend(new_keys);
+    }
+}

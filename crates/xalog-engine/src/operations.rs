@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, timeout_at};
-use xalog_index::{Key, Value};
+use xalog_index::{Key, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::SegmentId;
 use xalog_proto::{Add, Check, ErrorCode, Operation, OperationResult, operation::Kind};
 
@@ -93,7 +93,12 @@ impl<'a> Runner<'a> {
             self.charge_memory(&mut workspace, self.request_memory)?;
         }
         let mut results = Vec::with_capacity(operations.len());
-        for (index, operation) in operations.into_iter().enumerate() {
+        let mut operations = operations.into_iter();
+        for index in 0..operations.len() {
+            if index > 0 && index % MAX_PREFETCHED_KEY_COUNT == 0 {
+                self.node.prefetch_operations(None, operations.as_slice());
+            }
+            let operation = operations.next().expect("the index is below the length");
             if index % YIELD_INTERVAL == YIELD_INTERVAL - 1 {
                 tokio::task::yield_now().await;
             }

@@ -3,7 +3,7 @@
 use std::{ops::Bound, sync::Arc};
 
 use itertools::{EitherOrBoth, Itertools};
-use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
+use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, ScanWitness, Value};
 use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
@@ -27,6 +27,7 @@ struct ScanPlan {
     /// Set if a limit ended the scan: the end of the range that it covered.
     resume_key: Option<Key>,
     max_version: u64,
+    witnesses: Vec<ScanWitness>,
 }
 
 impl Runner<'_> {
@@ -40,7 +41,8 @@ impl Runner<'_> {
             return Ok(OperationResult::default());
         }
         let row_limit = if scan.limit == 0 { usize::MAX } else { scan.limit as usize };
-        // A plan is only a guess until the range that it covers was locked before it was made.
+        // A plan is only a guess until the range that it covers was locked before it was made,
+        // or is found unchanged under the lock.
         let mut locked_end = range.start.clone();
         let plan = loop {
             let plan = self.plan_scan(&range, row_limit).await?;
@@ -50,6 +52,9 @@ impl Runner<'_> {
             }
             let start = std::mem::replace(&mut locked_end, covered_end.clone());
             self.lock_range(KeyRange { start, end: locked_end.clone() }).await?;
+            if plan.witnesses.iter().all(|witness| self.node.state.index.is_scan_current(witness)) {
+                break plan;
+            }
         };
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
@@ -94,6 +99,7 @@ impl Runner<'_> {
             });
             let page = read.await?;
             plan.max_version = plan.max_version.max(page.max_version);
+            plan.witnesses.push(page.witness);
             let page_end = match page.entries.last() {
                 Some((key, _)) if page.entries.len() == page_row_count => to_successor(key),
                 _ => range.end.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use parking_lot::{Mutex, MutexGuard};
-use xalog_index::{Entry, Index, Key, Value};
+use xalog_index::{Entry, Index, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, SegmentId};
 
 use crate::{
@@ -76,7 +76,11 @@ impl State {
 
     /// Points the index at the values in the record whose payload starts at `payload`.
     pub fn apply_writes(&self, shard: &mut BranchShard, keys: &[LockedKey], payload: Location, version: u64) {
-        for write in list_writes(keys, payload) {
+        let mut later_writes = list_writes(keys, payload).skip(MAX_PREFETCHED_KEY_COUNT);
+        for (index, write) in list_writes(keys, payload).enumerate() {
+            if index > 0 && index % MAX_PREFETCHED_KEY_COUNT == 0 {
+                self.index.prefetch_keys(later_writes.by_ref().map(|write| (write.key, KeyUse::Insert)));
+            }
             if let Value::Location { segment, length, .. } = write.value {
                 shard.usage_changes.add_live_bytes(SegmentId(segment), get_row_size(write.key, length));
             }

@@ -12,6 +12,7 @@ use std::{
 use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use xalog_log::file_system::{FileSystem, ReadMode};
 
 use crate::{
@@ -28,7 +29,7 @@ use crate::{
 };
 
 /// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Generation(u64);
 
 #[derive(Clone, Debug, Default)]
@@ -206,10 +207,21 @@ impl Index {
         }
         let Some(tree) = snapshot.trees.get(&get_key_space(key)) else { return Ok(None) };
         let guard = crossbeam_epoch::pin();
-        for run in tree.runs.iter().take_while(|run| run.generation >= since) {
-            if let Some(table) = run.find_overlap(key, key)
-                && let Some(entry) = table.file.get(&self.storage, key, hash, mode, &guard)?
-            {
+        let runs = tree.runs.iter().take_while(|run| run.generation >= since);
+        // The cached filters are located first, so that their cache misses overlap.
+        let mut candidates = SmallVec::<[_; 16]>::new();
+        for Table { file, .. } in runs.filter_map(|run| run.find_overlap(key, key)) {
+            candidates.push((
+                file,
+                file.find_cached_partition(key, &guard).inspect(|partition| partition.prefetch_filter(hash)),
+            ));
+        }
+        for (file, partition) in candidates {
+            let partition = match partition {
+                Some(partition) => partition,
+                None => file.find_partition(&self.storage, key, mode, &guard)?.partition,
+            };
+            if let Some(entry) = file.search_partition(&self.storage, partition, key, hash, mode, &guard)? {
                 return Ok(Some(entry));
             }
         }

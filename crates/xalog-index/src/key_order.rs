@@ -14,6 +14,7 @@ use crate::{
     Key,
     key::compare_keys,
     memtable::{SHARD_COUNT, Shard},
+    shard::spin_to_lock,
 };
 
 /// A scan sorts at most this many new keys of each shard and filters the others, so that an
@@ -93,9 +94,9 @@ impl KeyOrder {
     ) -> Option<Vec<Key>> {
         let mut selection = Selection { start, end, limit, keys: Vec::new() };
         let sorted = if self.unsorted_shards.0.load(Ordering::SeqCst) == 0 {
-            self.sorted.read()
+            spin_to_lock(|| self.sorted.try_read()).unwrap_or_else(|| self.sorted.read())
         } else {
-            let mut sorted = self.sorted.write();
+            let mut sorted = spin_to_lock(|| self.sorted.try_write()).unwrap_or_else(|| self.sorted.write());
             let mask = self.unsorted_shards.0.load(Ordering::SeqCst);
             for shard_index in (0..SHARD_COUNT).filter(|index| mask & 1 << index != 0) {
                 self.sort_new_keys(&mut sorted, get_shard(shard_index)?, shard_index, &mut selection);

@@ -30,7 +30,7 @@ pub use builder::IndexBuilder;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;
-pub use scan::ScanPage;
+pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 

@@ -6,7 +6,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use xalog_log::file_system::ReadMode;
 
 use crate::{
-    Entry, Index, IndexError, Key,
+    Entry, Generation, Index, IndexError, Key,
     cursor::{Access, MergeCursor, Precedence},
     deleted_ranges::{Gap, RangeList},
     key::hash_key,
@@ -27,6 +27,16 @@ pub struct ScanPage {
     pub entries: Vec<(Key, Entry)>,
     /// At least the version of each of `entries` and of each tombstone that the scan skipped.
     pub max_version: u64,
+    pub witness: ScanWitness,
+}
+
+/// What a scan saw of the active memtable. Every insert goes there, so it shows whether the result
+/// still holds; see [`Index::is_scan_current`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanWitness {
+    generation: Generation,
+    range: (Key, Key),
+    active_entries: Vec<(Key, Entry)>,
 }
 
 struct Scan<'a> {
@@ -83,19 +93,12 @@ impl<'a> Scan<'a> {
         Ok(self.skip_deleted_range(key))
     }
 
-    /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.
-    fn lock_active_shard(&self, snapshot: &Snapshot, index: usize) -> Option<MappedMutexGuard<'a, Shard>> {
-        let shard = self.index.shards[index].lock();
-        Arc::ptr_eq(&shard.key_order, &snapshot.key_order)
-            .then(|| MutexGuard::map(shard, |shard| &mut shard.memtable))
-    }
-
     /// Scans the prefix of `start..end` in which no memtable has more than `batch_size` entries, and
     /// returns the key at which to continue.
     fn scan_batch(&mut self, start: &[u8], end: &[u8], batch_size: usize) -> Result<Key, IndexError> {
         let mut end = Key::from(end);
         let snapshot = self.index.snapshot.load();
-        let lock_shard = |index| self.lock_active_shard(&snapshot, index);
+        let lock_shard = |index| self.index.lock_active_shard(&snapshot, index);
         let Some(active_keys) = snapshot.key_order.list_keys(lock_shard, start, &mut end, batch_size) else {
             return Ok(start.into());
         };
@@ -134,11 +137,12 @@ impl<'a> Scan<'a> {
                 let hash = hash_key(key);
                 let entry = match frozen_memtable {
                     Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
-                    None => self
-                        .lock_active_shard(&snapshot, get_shard_index(hash))
-                        .and_then(|shard| shard.get(key, hash)),
+                    None => self.index.get_active_entry(&snapshot, key),
                 };
                 let Some(entry) = entry else { return Ok(key.clone()) };
+                if frozen_memtable.is_none() {
+                    self.page.witness.active_entries.push((key.clone(), entry));
+                }
                 self.visit_entry(key, entry)?
             } else if table_key.is_some()
                 && let Some((key, entry)) = cursor.read_next()?
@@ -165,6 +169,7 @@ impl Index {
         limit: usize,
         mode: ReadMode,
     ) -> Result<ScanPage, IndexError> {
+        let generation = self.get_generation();
         let deleted_ranges = &self.deleted_ranges.load_list();
         let mut scan = Scan {
             index: self,
@@ -185,6 +190,38 @@ impl Index {
             batch_size *= 4;
         }
         scan.close_gap(end);
+        let scanned_end = match scan.page.entries.last().filter(|_| scan.is_complete()) {
+            Some((key, _)) => Key::from_parts(&[key, &[0]]),
+            None => end.into(),
+        };
+        let witness = &mut scan.page.witness;
+        (witness.generation, witness.range) = (generation, (start.into(), scanned_end));
         Ok(scan.page)
+    }
+
+    /// Whether a scan would return the same page now. It reads no table, and may be false anyway.
+    pub fn is_scan_current(&self, witness: &ScanWitness) -> bool {
+        let ScanWitness { generation, range: (start, end), active_entries } = witness;
+        let snapshot = self.snapshot.load();
+        let lock_shard = |index| self.lock_active_shard(&snapshot, index);
+        let keys =
+            snapshot.key_order.list_keys(lock_shard, start, &mut end.clone(), active_entries.len() + 1);
+        let is_unchanged =
+            |(key, entry): &(Key, Entry)| self.get_active_entry(&snapshot, key) == Some(*entry);
+        keys.is_some_and(|keys| keys.len() == active_entries.len())
+            && active_entries.iter().all(is_unchanged)
+            && self.get_generation() == *generation
+    }
+
+    /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.
+    fn lock_active_shard(&self, snapshot: &Snapshot, index: usize) -> Option<MappedMutexGuard<'_, Shard>> {
+        let shard = self.lock_shard_at(index);
+        Arc::ptr_eq(&shard.key_order, &snapshot.key_order)
+            .then(|| MutexGuard::map(shard, |shard| &mut shard.memtable))
+    }
+
+    fn get_active_entry(&self, snapshot: &Snapshot, key: &[u8]) -> Option<Entry> {
+        let hash = hash_key(key);
+        self.lock_active_shard(snapshot, get_shard_index(hash))?.get(key, hash)
     }
 }

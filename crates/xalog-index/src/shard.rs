@@ -61,19 +61,28 @@ pub(crate) fn to_label(value: Value) -> Option<Label> {
     Some(Label::new(segment, offset))
 }
 
+/// Spins for longer than a lock does by itself. A hold of a few microseconds, such as a page fault,
+/// would otherwise park every thread that reaches the lock, and each wake-up costs far more.
+#[inline]
+pub(crate) fn spin_to_lock<G>(try_lock: impl Fn() -> Option<G>) -> Option<G> {
+    (0..MAX_SPIN_COUNT).find_map(|_| {
+        try_lock().or_else(|| {
+            hint::spin_loop();
+            None
+        })
+    })
+}
+
 impl Index {
-    /// Spins for longer than `Mutex::lock`. A hold of a few microseconds, such as a page fault, would
-    /// otherwise park every thread that reaches the shard, and each wake-up costs far more.
     #[inline]
     pub(crate) fn lock_shard(&self, hash: u64) -> MutexGuard<'_, ActiveShard> {
-        let shard = &self.shards[get_shard_index(hash)];
-        for _ in 0..MAX_SPIN_COUNT {
-            if let Some(guard) = shard.try_lock() {
-                return guard;
-            }
-            hint::spin_loop();
-        }
-        shard.lock()
+        self.lock_shard_at(get_shard_index(hash))
+    }
+
+    #[inline]
+    pub(crate) fn lock_shard_at(&self, index: usize) -> MutexGuard<'_, ActiveShard> {
+        let shard = &self.shards[index];
+        spin_to_lock(|| shard.try_lock()).unwrap_or_else(|| shard.lock())
     }
 
     /// Runs `fill`, and counts the memory that it allocates against the cache size.

@@ -215,22 +215,9 @@ impl TableFile {
     }
 
     #[inline]
-    pub fn get(
-        &self,
-        storage: &Storage,
-        key: &[u8],
-        hash: u64,
-        mode: ReadMode,
-        guard: &Guard,
-    ) -> Result<Option<Entry>, IndexError> {
-        self.search_partition(
-            storage,
-            self.find_partition(storage, key, mode, guard)?.partition,
-            key,
-            hash,
-            mode,
-            guard,
-        )
+    pub fn find_cached_partition<'a>(&'a self, key: &[u8], guard: &'a Guard) -> Option<&'a Partition> {
+        let root = self.root.get(0, guard)?;
+        root.partitions.get(root.fences.find_child(key), guard)
     }
 
     #[inline]
@@ -272,9 +259,7 @@ impl TableFile {
 
     /// Returns false only if a cached filter excludes `key`. Reads nothing.
     pub fn may_contain(&self, key: &[u8], hash: u64, guard: &Guard) -> bool {
-        let root = self.root.get(0, guard);
-        let partition = root.and_then(|root| root.partitions.get(root.fences.find_child(key), guard));
-        partition.is_none_or(|partition| partition.filter.may_contain(hash))
+        self.find_cached_partition(key, guard).is_none_or(|partition| partition.filter.may_contain(hash))
     }
 
     /// Estimates whether a third of the entries are obsolete outcomes.

@@ -207,7 +207,7 @@ impl Simulation {
         };
         let covered: Model = self
             .model
-            .range(start..)
+            .range(start.clone()..)
             .take_while(|(key, _)| is_covered(key))
             .map(|(key, entry)| (key.clone(), *entry))
             .collect();
@@ -222,6 +222,18 @@ impl Simulation {
             self.get_visible_entries(&page.entries.iter().cloned().collect()),
             self.get_visible_entries(&covered)
         );
+
+        (0..self.random.random_range(0..4)).for_each(|_| self.insert_entry());
+        if self.random.random_bool(0.1) {
+            self.index.freeze();
+            self.frozen_model = self.model.clone();
+        }
+        if self.index.is_scan_current(&page.witness) {
+            assert_eq!(
+                read_in_any_mode(|mode| self.index.scan(&start, &end, limit, mode)).entries,
+                page.entries
+            );
+        }
     }
 
     /// Sometimes makes a write fail. Returns whether `operation` succeeded.

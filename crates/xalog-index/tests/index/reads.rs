@@ -94,3 +94,16 @@ fn scan_is_exact_while_a_large_memtable_is_partly_sorted() {
         assert!(page.entries.iter().map(|(_, entry)| entry.version).eq(start..(start + limit).min(30_000)));
     }
 }
+
+#[test]
+fn a_scan_stays_current_until_an_insert_into_the_range_that_it_covered() {
+    let (_, index) = create_index(&get_small_options());
+    insert_entries(&index, (0..100).step_by(4), create_location);
+    flush_memtable(&index);
+    insert_entries(&index, (2..100).step_by(4), create_location);
+    for (number, is_current) in [(9, true), (19, true), (11, false), (12, false), (14, false), (10, false)] {
+        let page = index.scan(&create_key(10), END_KEY, 5, Blocking).unwrap();
+        index.insert(create_key(number), create_location(1000 + number));
+        assert_eq!(index.is_scan_current(&page.witness), is_current, "key {number}");
+    }
+}

@@ -203,9 +203,9 @@ fn prepare_overwrite_delete_or_read_at_any_step_of_a_checkpoint_takes_effect() {
 fn request_is_right_when_its_segment_is_cleaned_and_recycled_between_its_steps() {
     let (world, script) = create_world(1);
     let xid = world.model.get_xid(1);
-    // A scan plans twice and then reads each value at the location in its plan.
+    // A scan plans and then reads each value at the location in its plan.
     let cases: [(_, _, Request); 4] = [
-        ("read.before_lookup", 2, build_read(vec![build_scan(b"a", b"c", 0)])),
+        ("read.before_lookup", 1, build_read(vec![build_scan(b"a", b"c", 0)])),
         ("read.before_lookup", 1, build_read(vec![build_get(b"a", false), build_get(b"b", false)])),
         (
             "execute.before_completion",

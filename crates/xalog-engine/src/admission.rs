@@ -1,5 +1,5 @@
 //! Admission of new work: memory, the prepared count, disk space, and throttling while background
-//! work is behind. Nothing here applies to the decision of a prepared branch.
+//! work is behind. Nothing here refuses the decision of a prepared branch.
 
 use std::{
     sync::{
@@ -10,7 +10,12 @@ use std::{
 };
 
 use crossbeam_utils::CachePadded;
-use tokio::{sync::Notify, time::timeout};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{MutexGuard, Notify},
+    time::{Instant, sleep, timeout},
+};
+use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 
 use crate::{
@@ -26,6 +31,9 @@ const RESERVATION_STEP: usize = 4096;
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
+/// Enough for a checkpoint, a pass over dead segments, and the checkpoint that removes them.
+const MAX_DECISION_DELAY: Duration = Duration::from_secs(1);
+const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_THROTTLE_WAIT: Duration = Duration::from_secs(10);
 
 /// One workspace's share of the memory limit.
@@ -100,6 +108,8 @@ pub struct Admission {
     /// Checkpoints, index compaction or the cleaner are behind.
     pub is_throttled: AtomicBool,
     pub throttle_ended: Notify,
+    /// The latest segment for which decisions were delayed, and until when.
+    decision_delay: Mutex<Option<(SegmentId, Instant)>>,
     pub cold_reads: ColdReadAdmission,
 }
 
@@ -148,6 +158,31 @@ impl Node {
             return Err(refuse_storage_full());
         }
         Ok(())
+    }
+
+    /// Delays a decision that would go to the log's last segment, once for each such segment. A
+    /// decision that comes alone takes a whole block. If those blocks took the last free bytes, no
+    /// checkpoint could be written, and so they could never be cleaned.
+    pub async fn wait_for_spare_segment(&self) {
+        while let Some(segment) = self.log.get_head_without_spare().filter(|_| self.log.is_out_of_space()) {
+            let deadline = {
+                let mut delay = self.admission.decision_delay.lock();
+                delay.take_if(|(delayed_segment, _)| *delayed_segment != segment);
+                delay.get_or_insert_with(|| (segment, Instant::now() + MAX_DECISION_DELAY)).1
+            };
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep(SPARE_SEGMENT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns `None` unless the volume is full.
+    pub async fn lock_spending_if_full(&self) -> Option<MutexGuard<'_, ()>> {
+        match self.admission.is_storage_full.load(Ordering::Relaxed) {
+            true => Some(self.reserve.spending_lock.lock().await),
+            false => None,
+        }
     }
 
     /// Admits a record of about `byte_count` bytes.

@@ -67,7 +67,7 @@ pub struct PublishedCheckpoint {
 
 pub struct Checkpointer {
     pub trigger: Trigger,
-    compaction_trigger: Trigger,
+    pub compaction_trigger: Trigger,
     published: Mutex<Arc<PublishedCheckpoint>>,
 }
 
@@ -219,16 +219,24 @@ impl Node {
     async fn run_compaction(&self) {
         while !self.is_stopped() {
             self.environment.yield_at("compaction.before_step").await;
-            if self.admission.is_storage_full.load(Ordering::Relaxed) && !self.has_space_for_compaction() {
+            let spending_guard = self.lock_spending_if_full().await;
+            if spending_guard.is_some() && !self.has_space_for_compaction() {
+                drop(spending_guard);
                 sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 continue;
             }
             let filter = self.create_outcome_filter(self.checkpointer.get_published().released.clone());
-            match self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry)) {
+            let result = self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
+            drop(spending_guard);
+            match result.map_err(StoreError::from) {
                 Ok(true) => {}
                 Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await,
+                Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
+                    tracing::warn!(%error, "a compaction step will be tried again");
+                    self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await;
+                }
                 Err(error) => {
-                    self.report_background_error(error.into());
+                    self.report_background_error(error);
                     sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 }
             }

@@ -162,6 +162,9 @@ impl Node {
             return Err(self.refuse_stopped());
         }
         self.check_not_stale()?;
+        if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
+            Box::pin(self.wait_for_spare_segment()).await;
+        }
         match request {
             Request::Execute(request) => self.execute(request, client).await,
             Request::Prepare(request) => self.prepare(request).await,

@@ -24,7 +24,7 @@ impl From<IndexError> for StoreError {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::Io { path, source } => {
-                Self::Log(LogError::Io { action: "write", path, cause: Arc::new(source) })
+                Self::Log(LogError::Io { action: "access", path, cause: Arc::new(source) })
             }
             error => Self::IndexDamaged(error.to_string()),
         }

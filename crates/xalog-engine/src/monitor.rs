@@ -63,13 +63,17 @@ impl Node {
         is_throttled
     }
 
-    pub fn has_space_for_compaction(&self) -> bool {
-        let available_bytes = self.environment.file_system.get_available_bytes(self.log.get_path());
-        available_bytes
-            .is_ok_and(|available_bytes| self.compute_space_needs().permits_compaction(available_bytes))
+    pub fn measure_available_bytes(&self) -> Result<u64, LogError> {
+        let path = self.log.get_path();
+        self.environment.file_system.get_available_bytes(path).with_path("inspect", path)
     }
 
-    fn compute_space_needs(&self) -> SpaceNeeds {
+    pub fn has_space_for_compaction(&self) -> bool {
+        self.measure_available_bytes()
+            .is_ok_and(|available_bytes| self.compute_space_needs().permits_compaction_step(available_bytes))
+    }
+
+    pub fn compute_space_needs(&self) -> SpaceNeeds {
         let checkpoint_length = self.checkpointer.get_published().file_length;
         SpaceNeeds::new(&self.log.get_manifest(), &self.state.index, checkpoint_length, &self.options)
     }
@@ -82,12 +86,14 @@ impl Node {
         write_bytes: u64,
         stores_values: bool,
     ) -> Result<bool, LogError> {
-        let (file_system, path) = (&*self.environment.file_system, self.log.get_path());
-        let available_bytes = file_system.get_available_bytes(path).with_path("inspect", path)?;
+        let (file_system, segment_size) =
+            (&*self.environment.file_system, self.log.get_target_segment_size());
+        let available_bytes = self.measure_available_bytes()?;
         let needs = self.compute_space_needs().with_record(record_bytes);
-        let reserve_size = needs.get_reserve_size(self.log.get_target_segment_size());
-        let length = reserve_size + needs.get_write_extension(write_bytes);
-        if available_bytes >= length.saturating_sub(self.reserve.get_length()) + reserve_size {
+        let length = needs.get_reserve_size(segment_size) + needs.get_write_extension(write_bytes);
+        if available_bytes
+            >= length.saturating_sub(self.reserve.get_length()) + needs.get_headroom(segment_size)
+        {
             match self.reserve.grow_to(file_system, length, write_bytes) {
                 Err(error) if error.is_storage_full() => {}
                 result => return result.map(|()| true),
@@ -97,30 +103,30 @@ impl Node {
         Ok(!stores_values && self.compute_space_needs().permits_write(write_bytes, usable_bytes))
     }
 
-    /// New values are admitted while the reserve file exists and as much again is free.
+    /// New values are admitted while the reserve file exists and the headroom is free beside it.
     fn update_storage(&self, needs: SpaceNeeds) -> Result<(), LogError> {
-        let reserve_size = needs.get_reserve_size(self.log.get_target_segment_size());
-        let file_system = &*self.environment.file_system;
-        let get_available_bytes =
-            || file_system.get_available_bytes(self.log.get_path()).with_path("inspect", self.log.get_path());
-        let mut available_bytes = get_available_bytes()?;
+        let (file_system, segment_size) =
+            (&*self.environment.file_system, self.log.get_target_segment_size());
+        let (reserve_size, headroom) =
+            (needs.get_reserve_size(segment_size), needs.get_headroom(segment_size));
+        let mut available_bytes = self.measure_available_bytes()?;
         let missing_bytes = reserve_size.saturating_sub(self.reserve.get_length());
         if self.reserve.take_release_request() || self.log.is_out_of_space() {
             self.log.delete_unused_files()?;
             self.reserve.release(file_system)?;
-        } else if missing_bytes > reserve_size / 8 && available_bytes >= missing_bytes + reserve_size {
+        } else if missing_bytes > reserve_size / 8 && available_bytes >= missing_bytes + headroom {
             match self.reserve.grow_to(file_system, reserve_size, 0) {
                 Err(error) if !error.is_storage_full() => return Err(error),
-                _ => available_bytes = get_available_bytes()?,
+                _ => available_bytes = self.measure_available_bytes()?,
             }
         }
         needs.set_floor(&self.log, &self.reserve);
         self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
         self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
-        let writable_bytes = available_bytes as i64 - (reserve_size + self.log.get_pending_bytes()) as i64;
+        let writable_bytes = available_bytes as i64 - (headroom + self.log.get_pending_bytes()) as i64;
         self.admission.usage.writable_bytes.store(writable_bytes, Ordering::Relaxed);
         // The margin is for a record that is refused because it would cross the threshold.
-        let is_full = self.reserve.get_length() == 0 || available_bytes < reserve_size + reserve_size / 16;
+        let is_full = self.reserve.get_length() == 0 || available_bytes < headroom + headroom / 16;
         match (self.admission.is_storage_full.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => tracing::warn!(
                 available_bytes,

@@ -92,6 +92,7 @@ pub fn read_stored_value(
     directory.read_at(location, &mut stored, mode).map_err(|error| match error {
         ReadError::WouldBlock => ReadFailure::WouldBlock,
         ReadError::SegmentRemoved => ReadFailure::SegmentRemoved,
+        ReadError::Failed(error) if error.is_resource_exhausted() => ReadFailure::Store(error.into()),
         ReadError::Failed(error) => ReadFailure::DamagedValue(error),
     })?;
     if verify_value(key, &stored).is_none() {
@@ -146,6 +147,9 @@ impl Node {
                         return Err(Refusal::new(ErrorCode::DataCorrupted, error.to_string()));
                     }
                     read(self, ReadMode::CachedOnly)
+                }
+                ReadFailure::Store(StoreError::Log(error)) if error.is_resource_exhausted() => {
+                    return Err(Refusal::new(ErrorCode::Overloaded, error.to_string()));
                 }
                 ReadFailure::Store(error) => {
                     self.stop_with(error.into());

@@ -319,6 +319,7 @@ fn restore_heuristics(
             Err(ReadFailure::DamagedValue(error)) => {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }
+            Err(ReadFailure::Store(error)) => return Err(error),
             Err(_) => {
                 return Err(StoreError::IndexDamaged(format!(
                     "the heuristic decision of {id} is in a removed segment"

@@ -249,6 +249,38 @@ impl Index {
         Ok(output.map(|(tables, has_dropped_entries)| step.publish(&tables, has_dropped_entries)).is_some())
     }
 
+    /// The entries outside the oldest run of each tree. A merge removes at most twice as many.
+    pub fn count_mergeable_entries(&self) -> u64 {
+        let snapshot = self.snapshot.load();
+        let count_entries = |tree: &Tree| {
+            let newer_count: u64 = tree.runs.iter().rev().skip(1).map(Run::count_entries).sum();
+            // A merge that has just started has an empty output.
+            newer_count.max(u64::from(tree.runs.len() > 1))
+        };
+        snapshot.trees.values().map(count_entries).sum()
+    }
+
+    /// The most that merges add to the index's files before they free any: an output table, and one
+    /// table of each run, which stays until its last entry is copied.
+    pub fn estimate_merge_bytes(&self) -> u64 {
+        let get_largest_size =
+            |run: &Run| run.tables.iter().map(|table| table.file.metadata.get_size()).max();
+        self.storage.options.table_size
+            + self.snapshot.load().list_runs().filter_map(get_largest_size).sum::<u64>()
+    }
+
+    /// Starts to merge each tree into one run, unless it is being merged. [`Self::compact`] does the work.
+    pub fn start_full_merges(&self) {
+        self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
+            for tree in snapshot.trees.values_mut() {
+                let run_count = tree.runs.len();
+                if run_count > 1 && tree.runs.iter().all(|run| run.role == Role::Idle) {
+                    start_merge(catalog, tree, 0..run_count);
+                }
+            }
+        });
+    }
+
     /// Makes running and later calls of [`Self::compact`] return false promptly.
     pub fn stop(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);

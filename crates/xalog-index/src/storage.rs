@@ -15,9 +15,6 @@ use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use crate::{IndexError, IndexOptions, cache::Cache};
 
-/// `ENOMEM`, `ENFILE` and `EMFILE`, which say nothing about the file.
-const EXHAUSTION_ERROR_CODES: [i32; 3] = [12, 23, 24];
-
 pub(crate) fn format_file_name(number: u64) -> String {
     format!("{number:08}.table")
 }
@@ -138,7 +135,7 @@ impl Storage {
                 Ok(bytes)
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(IndexError::WouldBlock),
-            Err(error) if error.raw_os_error().is_some_and(|code| EXHAUSTION_ERROR_CODES.contains(&code)) => {
+            Err(error) if xalog_log::is_resource_exhausted(&error) => {
                 Err(self.report_io_error(number, error))
             }
             Err(error) => {

@@ -4,7 +4,7 @@
 //! every earlier batch is synced, so a valid header proves that everything before it was durable.
 
 use crate::{
-    record::{RecordBuffer, read_u32, read_u64},
+    record::{Record, RecordBuffer, read_u32, read_u64},
     segment::{Location, SegmentId},
 };
 
@@ -104,6 +104,14 @@ impl BatchBuilder {
     pub fn push_record(&mut self, record: &RecordBuffer, sequence: u64) -> Location {
         let location = self.start.advance_by(self.bytes.len() as u32);
         record.write_to(&mut self.bytes, sequence);
+        location
+    }
+
+    /// Reserves the padding too, because growing again would copy a large record.
+    pub fn push_copy(&mut self, record: &Record<'_>) -> Location {
+        let location = self.start.advance_by(self.bytes.len() as u32);
+        self.bytes.reserve(record.get_length() as usize + 2 * BLOCK_SIZE);
+        record.write_to(&mut self.bytes);
         location
     }
 

@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 use crate::{
-    error::{IoContext, LogError},
+    error::{IoContext, LogError, is_resource_exhausted},
     file_system::{File, FileSystem, ReadMode},
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
@@ -410,6 +410,9 @@ impl LogDirectory {
         }
         match result {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(ReadError::WouldBlock),
+            Err(error) if is_resource_exhausted(&error) => {
+                Err(error).with_path("read", &self.get_segment_path(segment)).map_err(ReadError::Failed)
+            }
             Err(error) => {
                 let path = self.get_segment_path(segment);
                 Err(ReadError::Failed(LogError::from_corruption(&path, location.offset, error)))

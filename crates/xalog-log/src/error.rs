@@ -4,6 +4,13 @@ use std::{
     sync::Arc,
 };
 
+use rustix::io::Errno;
+
+/// Whether the process or the machine lacks file descriptors or memory, which says nothing about the file.
+pub fn is_resource_exhausted(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LogError {
     #[error("{} holds no store; check that its volume is mounted, or create a new store with `xalog init`", .0.display())]
@@ -35,6 +42,11 @@ impl LogError {
             Self::Io { cause, .. } => Some(cause.kind()),
             _ => None,
         }
+    }
+
+    /// A read that failed for this reason may be repeated.
+    pub fn is_resource_exhausted(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_resource_exhausted(cause))
     }
 
     /// The operation had no effect, and may be repeated once the volume has free space.

@@ -7,7 +7,17 @@ use std::{io, sync::atomic::Ordering};
 use crate::{
     directory::LogDirectory,
     error::{IoContext, LogError},
+    log::Log,
+    segment::SegmentId,
 };
+
+impl Log {
+    /// The segment that takes the next record, if no later one is allocated.
+    pub fn get_head_without_spare(&self) -> Option<SegmentId> {
+        let head = self.0.state.lock().queue.get_open_segment();
+        Some(head).filter(|head| self.get_manifest().next_head_number <= head.get_number() + 1)
+    }
+}
 
 impl LogDirectory {
     /// Sets the bytes that must stay free after a spare segment is allocated. A head segment that

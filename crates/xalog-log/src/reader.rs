@@ -181,6 +181,12 @@ impl SegmentReader {
         self.read_batch(offset)
     }
 
+    /// The bytes that [`Self::read_next_batch`] will hold in memory, or 0 if it will return no batch.
+    pub fn peek_batch_length(&mut self) -> Result<usize, LogError> {
+        let header = self.next_offset.map(|offset| self.load_header(offset, READ_SIZE)).transpose()?;
+        Ok(header.flatten().map_or(0, |header| header.get_batch_length()))
+    }
+
     /// Reads the whole file and interprets nothing.
     pub fn load_into_page_cache(&mut self) -> Result<(), LogError> {
         let mut offsets = (0..self.file_length).step_by(READ_SIZE);

@@ -53,14 +53,22 @@ impl RecordBuffer {
     }
 
     pub(crate) fn write_to(&self, output: &mut Vec<u8>, sequence: u64) {
+        self.write_with_payload(output, sequence, &[]);
+    }
+
+    /// Writes the record as if its payload had been extended by `extra_payload`.
+    #[inline]
+    pub(crate) fn write_with_payload(&self, output: &mut Vec<u8>, sequence: u64, extra_payload: &[u8]) {
+        let payload_length = self.bytes.len() - self.metadata_length + extra_payload.len();
         let mut header = [0; RECORD_HEADER_SIZE];
         header[4..8].copy_from_slice(&(self.metadata_length as u32).to_le_bytes());
-        header[8..12].copy_from_slice(&((self.bytes.len() - self.metadata_length) as u32).to_le_bytes());
+        header[8..12].copy_from_slice(&(payload_length as u32).to_le_bytes());
         header[12..].copy_from_slice(&sequence.to_le_bytes());
         let checksum = crc32c::crc32c_append(self.metadata_checksum, &header[4..]);
         header[..4].copy_from_slice(&checksum.to_le_bytes());
         output.extend_from_slice(&header);
         output.extend_from_slice(&self.bytes);
+        output.extend_from_slice(extra_payload);
     }
 }
 
@@ -99,10 +107,12 @@ impl<'a> Record<'a> {
         LogError::from_corruption(self.path, self.location.offset, reason)
     }
 
-    pub fn to_buffer(&self) -> RecordBuffer {
-        let mut buffer = RecordBuffer::from_metadata(self.metadata.to_vec());
-        buffer.extend_payload(self.payload);
-        buffer
+    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
+        RecordBuffer::from_metadata(self.metadata.to_vec()).write_with_payload(
+            output,
+            self.sequence,
+            self.payload,
+        );
     }
 
     /// The distance from the start of the record to its payload.

@@ -7,9 +7,11 @@ use crate::{
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
     error::{IoContext, LogError},
     file_system::File,
-    record::RecordBuffer,
+    record::{Record, RecordBuffer},
     segment::{Location, SegmentId},
 };
+
+const MAX_REUSED_BUFFER_SIZE: usize = 4 * BACKGROUND_WRITE_SIZE;
 
 /// Dropping the writer before [`Self::publish`] deletes its file.
 pub struct SealedWriter {
@@ -38,10 +40,18 @@ impl SealedWriter {
     }
 
     pub fn append(&mut self, record: &RecordBuffer, sequence: u64) -> Result<Location, LogError> {
-        if self.batch.get_body_length() >= BACKGROUND_WRITE_SIZE {
-            self.write_batch()?;
-        }
-        Ok(self.batch.push_record(record, sequence))
+        let location = self.batch.push_record(record, sequence);
+        self.write_full_batch().map(|()| location)
+    }
+
+    /// Appends a record of another segment, with its sequence number.
+    pub fn append_copy(&mut self, record: &Record<'_>) -> Result<Location, LogError> {
+        let location = self.batch.push_copy(record);
+        self.write_full_batch().map(|()| location)
+    }
+
+    fn write_full_batch(&mut self) -> Result<(), LogError> {
+        if self.batch.get_body_length() >= BACKGROUND_WRITE_SIZE { self.write_batch() } else { Ok(()) }
     }
 
     fn write_batch(&mut self) -> Result<(), LogError> {
@@ -52,7 +62,9 @@ impl SealedWriter {
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
         let bytes = batch.finish(self.directory.identity.salt, incarnation);
         self.file.write_at(&bytes, start.offset.into()).with_path("write", &self.path)?;
-        self.batch = BatchBuilder::new(end, 0, bytes);
+        if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
+            self.batch = BatchBuilder::new(end, 0, bytes);
+        }
         self.file.sync().with_path("sync", &self.path)
     }
 

@@ -71,11 +71,13 @@ pub enum IoKind {
     SyncDirectory,
 }
 
-/// In both cases, an affected write stores a random prefix of its bytes.
+/// In each case, an affected write stores a random prefix of its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultEffect {
     /// The operation fails with `EIO`. A failed sync leaves its pages cached and clean.
     Error,
+    /// The operation fails with `ENOMEM`.
+    Exhaustion,
     /// The process dies in the operation, as in [`SimulatedDisk::crash_process`].
     Crash,
 }
@@ -211,7 +213,7 @@ impl DiskState {
         if effect == FaultEffect::Crash {
             self.crash_process();
         }
-        Err(Errno::IO.into())
+        Err(if effect == FaultEffect::Exhaustion { Errno::NOMEM } else { Errno::IO }.into())
     }
 
     fn crash_process(&mut self) {

@@ -21,11 +21,29 @@ use crate::{
 /// Lookups that need the disk run this many at a time.
 const COLD_LOOKUP_PARALLELISM: usize = 16;
 
+/// A longer batch holds one large record.
+const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
+
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub enum CopyError {
     DamagedVictim(SegmentId, LogError),
+    /// The process lacks file descriptors or memory. Nothing is listed yet, so the pass can be repeated.
+    Exhausted(LogError),
     Store(StoreError),
+}
+
+impl CopyError {
+    pub fn separate_exhaustion(self) -> Self {
+        match self {
+            Self::DamagedVictim(_, error) | Self::Store(StoreError::Log(error))
+                if error.is_resource_exhausted() =>
+            {
+                Self::Exhausted(error)
+            }
+            error => error,
+        }
+    }
 }
 
 impl<E: Into<StoreError>> From<E> for CopyError {
@@ -79,10 +97,17 @@ impl<'a> Copier<'a> {
         self.dead_offsets = self.node.state.segments.lock().take_dead_offsets(victim);
         self.dead_offsets.sort_unstable();
         let damaged = |error| CopyError::DamagedVictim(victim, error);
+        // Declared before the reader, whose buffer keeps its size to the end of the victim.
+        let mut large_batch_guard = None;
         let mut reader = self.node.log.open_reader(victim).map_err(damaged)?;
         loop {
             if self.node.is_stopped() {
                 return Err(LogError::Closed.into());
+            }
+            if large_batch_guard.is_none()
+                && reader.peek_batch_length().map_err(damaged)? > MAX_SMALL_BATCH_LENGTH
+            {
+                large_batch_guard = Some(self.node.cleaner.large_batch_lock.lock().await);
             }
             let Some(batch) = reader.read_next_batch().map_err(damaged)? else { return Ok(()) };
             // A copy would hide the damage under a new checksum, and replace the mirror's intact batch.

@@ -6,6 +6,7 @@
 //! listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
 
 mod copy;
+mod full_volume;
 mod output;
 mod policy;
 mod swap;
@@ -46,6 +47,8 @@ pub struct Cleaner {
     /// As of the latest plan: the limit on the log's files, and whether a pass is running or due.
     max_log_bytes: AtomicU64,
     has_victims: AtomicBool,
+    /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
+    large_batch_lock: tokio::sync::Mutex<()>,
 }
 
 impl Node {
@@ -119,7 +122,9 @@ impl Node {
     /// Returns whether there was anything to clean.
     async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
         self.environment.yield_at("cleaner.before_plan").await;
-        let Some(plan) = self.plan_pass(effort) else { return Ok(false) };
+        let spending_guard = self.lock_spending_if_full().await;
+        let volume = spending_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
+        let Some(plan) = self.plan_pass(effort, volume) else { return Ok(false) };
         let result = match self.clean_victims(&plan).await {
             Err(CopyError::DamagedVictim(_, error)) if self.repair_from_mirror(&error).await => Ok(()),
             result => result,
@@ -128,6 +133,10 @@ impl Node {
         plan.victims.iter().for_each(|victim| segments.set_availability(*victim, Availability::Cleanable));
         match result {
             Ok(()) => Ok(true),
+            Err(CopyError::Exhausted(error)) => {
+                tracing::warn!(%error, "the cleaner will try a segment again");
+                Ok(false)
+            }
             Err(CopyError::DamagedVictim(victim, error)) => {
                 tracing::error!(%error, "the cleaner leaves a damaged segment as it is");
                 segments.set_availability(victim, Availability::Damaged);
@@ -141,7 +150,7 @@ impl Node {
         let generation = self.state.index.get_generation();
         let mut copier = Copier::new(self, plan);
         for victim in &plan.victims {
-            copier.copy_victim(*victim).await?;
+            copier.copy_victim(*victim).await.map_err(CopyError::separate_exhaustion)?;
             // The estimate was low. The remaining victims are left for another pass.
             if copier.output.get_length() >= plan.output_size {
                 break;

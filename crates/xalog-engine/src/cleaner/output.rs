@@ -76,13 +76,16 @@ impl<'a> Output<'a> {
         self.writer.as_ref().map_or(0, SealedWriter::get_length)
     }
 
-    /// Only a prepare record has a sequence number of its own. The others pass 0.
-    fn append_record(&mut self, record: &RecordBuffer, sequence: u64) -> Result<Location, LogError> {
-        let writer = match &mut self.writer {
+    fn open_writer(&mut self) -> Result<&mut SealedWriter, LogError> {
+        Ok(match &mut self.writer {
             Some(writer) => writer,
             empty => empty.insert(SealedWriter::create(self.directory)?),
-        };
-        writer.append(record, sequence)
+        })
+    }
+
+    /// Only a copied prepare record has a sequence number of its own.
+    fn append_record(&mut self, record: &RecordBuffer) -> Result<Location, LogError> {
+        self.open_writer()?.append(record, 0)
     }
 
     fn add_pinned_sequence(&mut self, sequence: u64) {
@@ -90,7 +93,7 @@ impl<'a> Output<'a> {
     }
 
     pub fn add_prepare(&mut self, vote: Arc<Vote>, record: &Record<'_>) -> Result<(), LogError> {
-        let destination = self.append_record(&record.to_buffer(), record.sequence)?;
+        let destination = self.open_writer()?.append_copy(record)?;
         let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
 
         extend_bounds(&mut self.summary.prepare_sequences, record.sequence);
@@ -144,7 +147,7 @@ impl<'a> Output<'a> {
         record.extend_payload(&payload);
         payload.clear();
         self.pending_rows.payload = payload;
-        let payload = self.append_record(&record, 0)?.advance_by(record.get_payload_offset());
+        let payload = self.append_record(&record)?.advance_by(record.get_payload_offset());
         self.relocations.push(Relocation::Rows { metadata, payload, sources });
         Ok(())
     }
@@ -178,11 +181,11 @@ impl<'a> Output<'a> {
         let pinned_bytes = record.get_length() * obsolete_count / decisions.len();
         self.summary.pinned_bytes += pinned_bytes as u64;
         self.summary.outcome_bytes += (record.get_length() - pinned_bytes) as u64;
-        self.append_record(&record, 0).map(drop)
+        self.append_record(&record).map(drop)
     }
 
     pub fn add_release(&mut self, range: KeyRange) -> Result<(), LogError> {
-        self.append_record(&RecordBuffer::encode(&LogRecord::Release(range), 0), 0).map(drop)
+        self.append_record(&RecordBuffer::encode(&LogRecord::Release(range), 0)).map(drop)
     }
 
     /// Syncs and lists the segment. Returns `None` if nothing survived.

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use xalog_log::{Manifest, SegmentId};
 
+use super::full_volume::VolumeState;
 use crate::{
     engine::Node,
     released::OutcomeFilter,
@@ -14,7 +15,7 @@ use crate::{
 const DEAD_RATIO: f64 = 0.39;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
 const PINNED_RATIO: f64 = 0.05;
-const THOROUGH_PINNED_RATIO: f64 = 0.005;
+pub(super) const THOROUGH_PINNED_RATIO: f64 = 0.005;
 /// New branches are throttled once the log's files exceed live data by this share plus
 /// [`crate::EngineOptions::log_slack_bytes`].
 const BEHIND_RATIO: f64 = 0.46;
@@ -24,7 +25,7 @@ const OVERHEAD_SEGMENT_COUNT: f64 = 11.0;
 const UNPACED_RATIO: f64 = 0.0175;
 const UNPACED_SLACK: f64 = (64 << 20) as f64;
 /// A segment with a smaller share of dead data is not worth copying.
-const MIN_DEAD_SHARE: f64 = 0.1;
+pub(super) const MIN_DEAD_SHARE: f64 = 0.1;
 /// Keeps the offsets of one output within 32 bits, even if every estimate is wrong.
 const MAX_VICTIM_BYTES: u64 = 1 << 30;
 const MAX_VICTIM_COUNT: usize = 8;
@@ -92,19 +93,19 @@ impl Plan {
     }
 }
 
-struct Candidate {
-    segment: SegmentId,
+pub(super) struct Candidate {
+    pub segment: SegmentId,
     length: u64,
-    dead_bytes: u64,
-    horizon: u64,
+    pub dead_bytes: u64,
+    pub horizon: u64,
 }
 
 impl Candidate {
-    fn get_dead_share(&self) -> f64 {
+    pub fn get_dead_share(&self) -> f64 {
         self.dead_bytes as f64 / self.length as f64
     }
 
-    fn get_kept_bytes(&self) -> u64 {
+    pub fn get_kept_bytes(&self) -> u64 {
         self.length - self.dead_bytes
     }
 }
@@ -178,7 +179,7 @@ impl SpaceUsage {
 }
 
 /// Takes candidates in order while their survivors fit in one output.
-fn take_victims<'a>(
+pub(super) fn take_victims<'a>(
     candidates: impl Iterator<Item = &'a Candidate>,
     victims: &mut Vec<&'a Candidate>,
     output_size: u64,
@@ -262,17 +263,16 @@ fn compute_max_log_bytes(live_bytes: u64, segment_size: u64, slack_bytes: u64) -
 }
 
 impl Node {
-    /// Chooses victims and marks them busy. Returns `None` if there is nothing to do.
-    pub(super) fn plan_pass(&self, effort: Effort) -> Option<Plan> {
+    /// Chooses victims and marks them busy. Returns `None` if there is nothing to do. `volume` is set
+    /// if the volume is full.
+    pub(super) fn plan_pass(&self, effort: Effort, volume: Option<VolumeState>) -> Option<Plan> {
         // A restart replays the head segments from the checkpoint's onwards.
         let first_replayed = self.checkpointer.get_published().position?.batch.segment;
         let (mut table, shards) = self.state.lock_segments_and_shards();
         // A pass takes space, and only the checkpoint after it frees any. So on a full volume they
         // alternate; otherwise outputs could take the space that the checkpoint needs.
         let is_busy = |usage: &SegmentUsage| usage.availability == Availability::Busy;
-        if self.admission.is_storage_full.load(Ordering::Relaxed)
-            && (!table.retired.is_empty() || table.segments.values().any(is_busy))
-        {
+        if volume.is_some() && (!table.retired.is_empty() || table.segments.values().any(is_busy)) {
             self.checkpointer.trigger.wake_workers();
             return None;
         }
@@ -312,9 +312,18 @@ impl Node {
             let mut requested = self.cleaner.requested_segments.lock();
             candidates.iter().find_map(|candidate| requested.take(&candidate.segment))
         });
-        let victims = match requested_victim.flatten() {
-            Some(victim) => vec![victim],
-            None => choose_victims(
+        let victims = match (requested_victim.flatten(), volume) {
+            (Some(victim), _) => vec![victim],
+            (None, Some(volume)) => {
+                let (victims, should_merge) =
+                    volume.choose_work(&mut candidates, &space, get_min_horizon(&table), output_size);
+                if should_merge {
+                    self.state.index.start_full_merges();
+                    self.checkpointer.compaction_trigger.wake_workers();
+                }
+                victims
+            }
+            (None, None) => choose_victims(
                 &mut candidates,
                 &space,
                 effort,

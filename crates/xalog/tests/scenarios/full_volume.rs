@@ -210,7 +210,7 @@ async fn a_volume_full_of_small_rows_recovers_through_deletes() {
 #[tokio::test]
 #[ignore = "needs root"]
 async fn a_volume_full_of_the_largest_branches_recovers_through_deletes() {
-    fill_with_own_load(Load::new(8, 8 * MIB, 3), 40).await;
+    fill_with_own_load(Load::new(8, 8 * MIB, 3), 60).await;
 }
 
 #[tokio::test]

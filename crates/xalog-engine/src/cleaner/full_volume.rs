@@ -1,0 +1,97 @@
+//! Which segments to clean when only the reserve is left.
+//!
+//! A pass gives each survivor a new index entry, and only a merge of the index removes the old one.
+//! With small rows that takes more space than the pass frees. Merges therefore go first when space
+//! is short, and passes that lose space run only while a merge still fits. See `journal/full-volume.md`.
+
+use xalog_log::{LogError, SegmentId, batch::BLOCK_SIZE};
+
+use super::policy::{Candidate, MIN_DEAD_SHARE, SpaceUsage, THOROUGH_PINNED_RATIO, take_victims};
+use crate::engine::Node;
+
+/// Padding of the output and of the index table that a pass causes.
+const ROUNDING_BYTES: u64 = 2 * BLOCK_SIZE as u64;
+/// Without a shortage, the index is merged once one entry in this many may be obsolete.
+const MERGE_ENTRY_RATIO: u64 = 10;
+
+pub struct VolumeState {
+    /// What a pass may take, the reserve included, and still leave room for its checkpoint.
+    spendable_bytes: u64,
+    /// A pass that lost space could leave too little for a merge.
+    is_short: bool,
+    can_compact: bool,
+    /// Even deletes are refused, so no more dead data is coming.
+    is_log_blocked: bool,
+    index_bytes: u64,
+    entry_count: u64,
+    mergeable_entry_count: u64,
+}
+
+impl VolumeState {
+    /// Returns the victims, and whether to merge the whole index.
+    pub(super) fn choose_work(
+        &self,
+        candidates: &mut [Candidate],
+        space: &SpaceUsage,
+        min_horizon: u64,
+        output_size: u64,
+    ) -> (Vec<SegmentId>, bool) {
+        let index_ratio = (self.index_bytes as f64 / space.live_bytes.max(1) as f64).min(1.0);
+        let budget =
+            (self.spendable_bytes.saturating_sub(ROUNDING_BYTES) as f64 / (1.0 + index_ratio)) as u64;
+        let select = |candidates: &[Candidate], is_eligible: &dyn Fn(&Candidate) -> bool| {
+            let mut victims = Vec::new();
+            let eligible = candidates
+                .iter()
+                .filter(|candidate| candidate.get_kept_bytes() <= budget && is_eligible(candidate));
+            take_victims(eligible, &mut victims, output_size.min(budget));
+            victims.sort_by_key(|victim| victim.horizon);
+            Some(victims.iter().map(|victim| victim.segment).collect::<Vec<_>>())
+                .filter(|list| !list.is_empty())
+        };
+        let gains_at = |ratio: f64| {
+            move |candidate: &Candidate| {
+                candidate.dead_bytes > (ratio * candidate.get_kept_bytes() as f64) as u64 + ROUNDING_BYTES
+            }
+        };
+        candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
+        if self.is_short && self.mergeable_entry_count > 0 {
+            // An entry is never larger than its row, so a ratio of 1 needs no estimate.
+            let ratio = if self.can_compact { 1.0 } else { index_ratio };
+            return (select(candidates, &gains_at(ratio)).unwrap_or_default(), true);
+        }
+        let victims = select(candidates, &|candidate| candidate.get_dead_share() >= MIN_DEAD_SHARE)
+            .or_else(|| select(candidates, &gains_at(0.0)).filter(|_| self.is_log_blocked));
+        let max_pinned_bytes = match self.is_log_blocked {
+            true => ROUNDING_BYTES,
+            false => (THOROUGH_PINNED_RATIO * space.live_bytes as f64) as u64,
+        };
+        // Rewriting the oldest segments frees nothing until all of them are done, so it comes last.
+        let victims = victims.or_else(|| {
+            candidates.sort_by_key(|candidate| candidate.horizon);
+            let oldest = candidates.first().filter(|oldest| oldest.horizon == min_horizon)?;
+            let is_useful = space.pinned_bytes > max_pinned_bytes && oldest.get_kept_bytes() <= budget;
+            select(candidates, &|_| is_useful)
+        });
+        let should_merge = victims.is_none()
+            && (self.is_log_blocked || self.mergeable_entry_count * MERGE_ENTRY_RATIO >= self.entry_count);
+        (victims.unwrap_or_default(), should_merge)
+    }
+}
+
+impl Node {
+    pub(super) fn inspect_volume(&self) -> Result<VolumeState, LogError> {
+        let (needs, statistics) = (self.compute_space_needs(), self.state.index.get_statistics());
+        let available_bytes = self.measure_available_bytes()?;
+        let usable_bytes = available_bytes + self.reserve.get_length();
+        Ok(VolumeState {
+            spendable_bytes: needs.get_spendable_bytes(usable_bytes),
+            is_short: !needs.permits_index_growth(usable_bytes),
+            can_compact: needs.permits_compaction_step(available_bytes),
+            is_log_blocked: self.log.is_out_of_space(),
+            index_bytes: statistics.disk_bytes,
+            entry_count: statistics.entry_count,
+            mergeable_entry_count: self.state.index.count_mergeable_entries(),
+        })
+    }
+}

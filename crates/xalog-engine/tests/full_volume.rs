@@ -1,0 +1,134 @@
+//! A volume that the node has filled itself, and that only deletes can free.
+
+mod support;
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use support::*;
+use tokio::time::{Instant, sleep};
+use xalog_engine::EngineOptions;
+use xalog_log::simulated_scheduler::build_runtime;
+use xalog_proto::{
+    Completion::{Commit, Prepare},
+    ErrorCode, Operation,
+};
+
+/// Simulated time for which a request may be refused.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug)]
+struct Shape {
+    capacity: u64,
+    value_length: usize,
+    rows_per_branch: usize,
+    in_doubt_count: usize,
+}
+
+fn list_keys(shape: &Shape, number: usize) -> impl Iterator<Item = String> {
+    (0..shape.rows_per_branch).map(move |index| format!("load/{number:06}/{index:04}"))
+}
+
+fn create_puts(shape: &Shape, number: usize) -> Vec<Operation> {
+    list_keys(shape, number).map(|key| put(&key, vec![1; shape.value_length])).collect()
+}
+
+/// Returns the number of committed branches.
+async fn fill_volume(node: &TestNode, shape: &Shape) -> usize {
+    let (mut branch_count, mut refusal_count) = (0, 0);
+    while refusal_count < 3 {
+        let puts = create_puts(shape, branch_count);
+        match node.start(&format!("put{branch_count}/{refusal_count}"), puts, Commit).await {
+            Ok(_) => (branch_count, refusal_count) = (branch_count + 1, 0),
+            Err(error) => {
+                assert_eq!(error.code(), ErrorCode::StorageFull, "{error:?}");
+                refusal_count += 1;
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+    }
+    branch_count
+}
+
+async fn commit_with_retries(node: &TestNode, shape: &Shape, name: &str, operations: Vec<Operation>) {
+    let start_time = Instant::now();
+    for attempt in 0.. {
+        let name = format!("{name}/{attempt}");
+        if node.start(&name, operations.clone(), Prepare).await.is_ok() {
+            node.commit(&name).await.unwrap();
+            return;
+        }
+        let status = node.engine.get_status();
+        assert!(start_time.elapsed() < REFUSAL_TIMEOUT, "{name} is refused for {shape:?}: {status:?}");
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn check_recovery_through_deletes(seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let value_length = [20, 100, 500, 4000][seed as usize % 4];
+    let shape = Shape {
+        capacity: random.random_range(5 << 20..if value_length < 500 { 10 << 20 } else { 24 << 20 }),
+        value_length,
+        rows_per_branch: random.random_range(8000..50_000) / (value_length + 20),
+        in_doubt_count: random.random_range(0..if seed.is_multiple_of(5) { 1500 } else { 100 }),
+    };
+    let node = TestNode::create(EngineOptions {
+        segment_size: [128 << 10, 256 << 10][random.random_range(0..2)],
+        index_table_size: [32 << 10, 256 << 10, 64 << 20][seed as usize % 3],
+        ..get_small_options()
+    });
+    node.disk.set_capacity(shape.capacity);
+    let names: Vec<String> = (0..shape.in_doubt_count).map(|index| format!("held{index}")).collect();
+    for name in &names {
+        node.start(name, vec![put(name, "value")], Prepare).await.unwrap();
+    }
+    let branch_count = fill_volume(&node, &shape).await;
+    // Another process takes the rest.
+    node.disk.set_capacity(node.disk.get_used_bytes());
+    let mut node = node.lose_power().await;
+    for name in &names {
+        tokio::time::timeout(REFUSAL_TIMEOUT, node.commit(name))
+            .await
+            .unwrap_or_else(|_| panic!("{name} is blocked for {shape:?}: {:?}", node.engine.get_status()))
+            .unwrap();
+    }
+
+    // In this order no segment has much dead data until all have.
+    let mut keys: Vec<String> = (0..branch_count).flat_map(|number| list_keys(&shape, number)).collect();
+    keys.shuffle(&mut random);
+    let (deleted_keys, kept_keys) = keys.split_at(keys.len() * 2 / 3);
+    for keys in deleted_keys.chunks(deleted_keys.len().div_ceil(8)) {
+        let delete_rows = async |keys: &[String]| {
+            commit_with_retries(&node, &shape, &keys[0], keys.iter().map(|key| delete(key)).collect()).await;
+        };
+        let branches = stream::iter(keys.chunks(random.random_range(10..100)));
+        branches.for_each_concurrent(random.random_range(1..16), delete_rows).await;
+        if random.random_bool(0.3) {
+            node = node.lose_power().await;
+        }
+    }
+    // Without the other process's file, the deletes must have made room for half as many rows.
+    node.disk.set_capacity(shape.capacity);
+    for number in branch_count..branch_count + branch_count / 3 {
+        commit_with_retries(&node, &shape, &format!("put{number}"), create_puts(&shape, number)).await;
+    }
+
+    let node = node.rebuild().await;
+    for (keys, value) in [(deleted_keys, None), (kept_keys, Some(vec![1; value_length]))] {
+        for key in keys.iter().step_by(50) {
+            assert_eq!(node.read_value(key).await, value);
+        }
+    }
+}
+
+#[test]
+fn scattered_deletes_free_a_volume_that_is_full_of_rows_of_any_size() {
+    // `XALOG_SEED_FACTOR=100` makes a longer run.
+    let factor: u64 = std::env::var("XALOG_SEED_FACTOR").map_or(1, |factor| factor.parse().unwrap());
+    for seed in 0..12 * factor {
+        println!("seed {seed}");
+        build_runtime().block_on(check_recovery_through_deletes(seed));
+    }
+}

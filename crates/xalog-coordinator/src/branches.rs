@@ -167,10 +167,15 @@ impl BranchSet {
         Ok(handle_indexes)
     }
 
-    /// Only for the first call, whose branches are in the order of the handles.
-    async fn wait_for_turn(&mut self, branches: &[Branch], priority: u64) -> Result<(), TransactionError> {
+    /// Only for the first call. `handle_indexes` has the handle of each branch.
+    pub async fn wait_for_turn(
+        &mut self,
+        branches: &[Branch],
+        handle_indexes: &[usize],
+        priority: u64,
+    ) -> Result<(), TransactionError> {
         let shared = self.coordinator.get_shared();
-        let stores = (0..branches.len()).map(|index| self.get_store(index).key);
+        let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
         self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await?;
         if crate::trial::TRIAL.has_rounds {
@@ -187,7 +192,7 @@ impl BranchSet {
     /// Runs `branches`. A `completion` applies to every branch of the transaction.
     pub async fn execute_branches(
         &mut self,
-        mut branches: Vec<Branch>,
+        branches: Vec<Branch>,
         completion: Completion,
         options: ExecuteOptions,
     ) -> Result<BranchResults, TransactionError> {
@@ -195,15 +200,36 @@ impl BranchSet {
         let handle_indexes = self.add_participants(&branches).await?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
-            self.wait_for_turn(&branches, options.priority).await?;
+            if let Some(stages) = self.plan_stages() {
+                return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
+            }
+            self.wait_for_turn(&branches, &handle_indexes, options.priority).await?;
         }
+        let policy = self.choose_lock_policy(options, self.handles.len());
+        self.send_branches(branches, &handle_indexes, completion, !is_first_call, policy, options).await
+    }
+
+    /// Returns whether to take the nodes in order, and the lock timeout.
+    pub fn choose_lock_policy(&self, options: ExecuteOptions, participant_count: usize) -> (bool, Duration) {
         let shared = self.coordinator.get_shared();
-        let (is_ordered, lock_timeout) = match options.lock_policy {
+        match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
-            None if options.is_contended || self.handles.len() == 1 => (true, shared.options.lock_timeout),
+            None if options.is_contended || participant_count == 1 => (true, shared.options.lock_timeout),
             None => (false, shared.load_control.get_parallel_lock_timeout(&shared.options)),
-        };
+        }
+    }
+
+    /// `handle_indexes` has the handle of each branch. The others belong to an earlier call or stage.
+    pub async fn send_branches(
+        &mut self,
+        mut branches: Vec<Branch>,
+        handle_indexes: &[usize],
+        completion: Completion,
+        completes_other_branches: bool,
+        (is_ordered, lock_timeout): (bool, Duration),
+        options: ExecuteOptions,
+    ) -> Result<BranchResults, TransactionError> {
         let mut send_execute =
             |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
                 let mut operations =
@@ -230,7 +256,7 @@ impl BranchSet {
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
         // The pairs (handle index, result index) that remain, the next in order last.
-        let mut remaining: SmallVec<[(usize, usize); 4]> = handle_indexes.into_iter().zip(0..).collect();
+        let mut remaining: SmallVec<[(usize, usize); 4]> = handle_indexes.iter().copied().zip(0..).collect();
         if is_ordered {
             remaining.sort_unstable_by_key(|&(handle_index, _)| {
                 std::cmp::Reverse(self.get_store(handle_index).key)
@@ -246,7 +272,9 @@ impl BranchSet {
         for handle_index in 0..self.handles.len() {
             let result_index = remaining.iter().find(|pair| pair.0 == handle_index).map(|pair| pair.1);
             // Not the Prepare call: a read-only vote would release locks while a sibling still takes its own.
-            if result_index.is_some() || completion != Completion::Unspecified {
+            let is_completed = completion != Completion::Unspecified
+                && (handle_indexes.contains(&handle_index) || completes_other_branches);
+            if result_index.is_some() || is_completed {
                 requests.push(send_execute(self, handle_index, result_index, completion));
             }
         }

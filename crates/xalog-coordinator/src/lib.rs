@@ -37,6 +37,7 @@ mod report;
 mod retry;
 mod rounds;
 mod schedule;
+mod slow_start;
 mod store;
 mod table;
 mod transaction;

@@ -7,6 +7,7 @@ use std::{
         Arc, OnceLock, Weak,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
+    time::Instant,
 };
 
 use foldhash::HashMap;
@@ -19,6 +20,7 @@ use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
     id::TransactionId,
+    slow_start::SlowStart,
 };
 
 /// Two handles to one `Multiplex` stream, which differ in their timeouts.
@@ -44,6 +46,7 @@ pub(crate) struct Store {
     pub last_error: Mutex<Option<String>>,
     pub work_signal: Notify,
     pub connection_signal: Notify,
+    pub slow_start: SlowStart,
 }
 
 impl Store {
@@ -60,6 +63,7 @@ impl Store {
             last_error: Mutex::default(),
             work_signal: Notify::new(),
             connection_signal: Notify::new(),
+            slow_start: SlowStart::new(logged_point.incarnation),
         })
     }
 
@@ -167,6 +171,7 @@ impl HandshakeHook for StoreHandshake {
 
     fn report_connection(&self) {
         if let Some(store) = self.store.upgrade() {
+            store.slow_start.record_connection(store.get_newest_point().incarnation, Instant::now());
             store.request_scan();
             store.connection_signal.notify_one();
         }

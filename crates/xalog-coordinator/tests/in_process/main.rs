@@ -9,4 +9,5 @@ mod old_disks;
 mod proxy;
 mod recovery;
 mod release;
+mod slow_start;
 mod transactions;

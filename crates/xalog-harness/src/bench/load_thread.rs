@@ -236,10 +236,12 @@ impl LoadState {
                 }
                 return self.record_commit(statistics, &booking, intended_start, now);
             }
-            Ok(Ok(_)) => (
-                format!("a rollback met a node that was down, or a commit took over {DELIVERY_TIMEOUT:?}"),
-                false,
-            ),
+            Ok(Ok(_)) if is_committed => {
+                (format!("a commit was not acknowledged in {DELIVERY_TIMEOUT:?}"), false)
+            }
+            Ok(Ok(_)) => {
+                ("a rollback did not reach one of its nodes, and was left to recovery".into(), false)
+            }
             Ok(Err(wrong_answer)) => (format!("wrong answer: {wrong_answer:#}"), true),
             Err(error) => (error.to_string(), !error.is_retryable()),
         };

@@ -1,6 +1,7 @@
 //! The rack storm: half of the nodes lose power with thousands of branches in doubt, their
 //! coordinator restarts, and the decisions arrive shuffled, duplicated and contradicted.
 
+mod cpu_split;
 mod in_doubt;
 mod rack;
 mod report;
@@ -28,6 +29,7 @@ use crate::{
     machine::Machine,
     workload::Workload,
 };
+use cpu_split::CpuSplit;
 use in_doubt::{InDoubtSet, ResendCounts};
 pub use rack::Crash;
 use rack::Rack;
@@ -42,6 +44,8 @@ pub struct StormOptions {
     pub cluster: ClusterOptions,
     /// Holds the coordinators' logs.
     pub directory: PathBuf,
+    /// Holds the data of the nodes that crash, in place of their directories in `cluster`.
+    pub rack_directory: Option<PathBuf>,
     pub crash: Crash,
     pub prepared_count_per_node: usize,
     pub has_second_crash: bool,
@@ -84,7 +88,13 @@ pub async fn run_storm(options: &StormOptions) -> Result<StormReport> {
     options.validate()?;
     let (workload, survivor_count) = (&options.workload, options.get_survivor_count());
     let machine = Machine::measure(&options.directory)?;
-    let mut rack = block_in_place(|| Rack::start(&options.cluster, survivor_count, options.crash))?;
+    let mut cluster = options.cluster.clone();
+    if let Some(rack_directory) = &options.rack_directory {
+        for (index, directory) in cluster.data_directories.iter_mut().enumerate().skip(survivor_count) {
+            *directory = rack_directory.join(format!("node-{index}"));
+        }
+    }
+    let mut rack = block_in_place(|| Rack::start(cluster, survivor_count, options.crash))?;
     let endpoints = rack.get_endpoints();
 
     eprintln!("Loading {} rows on each of {} nodes", workload.keys_per_node, workload.node_count);
@@ -100,22 +110,36 @@ pub async fn run_storm(options: &StormOptions) -> Result<StormReport> {
     let coordinator = open_coordinator(options, rack_endpoints).await?;
     let undelivered = in_doubt.prepare_transactions(&coordinator).await?;
 
+    let cpu_split = if options.cluster.cpu_list.is_none() && std::env::var("XALOG_NO_CPU_SPLIT").is_err() {
+        CpuSplit::new()?
+    } else {
+        CpuSplit::default()
+    };
+    cpu_split.restrict_processes(&rack.get_process_ids(), survivor_count)?;
+    // After the outage, a generator works off its backlog at about twice its rate.
+    let coordinator_count = LoadOptions::new(Pace::Rate(options.bookings_per_second), Duration::MAX)
+        .get_coordinator_count(workload);
     let load_options = LoadOptions {
         warm_up: WARM_UP,
+        coordinator_count: Some(
+            std::env::var("XALOG_COORDINATOR_COUNT")
+                .map_or(coordinator_count, |count| count.parse().unwrap()),
+        ),
         ..LoadOptions::new(Pace::Rate(options.bookings_per_second / 2.0), Duration::MAX)
     };
     let survivor_workload = Workload { node_count: survivor_count, ..workload.clone() };
     let open_load = async |workload: &Workload, name: &str| {
-        LoadGenerator::open(
-            workload,
-            &endpoints[..workload.node_count],
-            options.directory.join(name),
-            &load_options,
-        )
-        .await
+        let (endpoints, directory) = (&endpoints[..workload.node_count], options.directory.join(name));
+        cpu_split
+            .run_beside_survivors(LoadGenerator::open(workload, endpoints, directory, &load_options))
+            .await
     };
     let mut survivor_load = open_load(&survivor_workload, "survivor-load").await?;
-    let mut fleet_load = open_load(workload, "fleet-load").await?;
+    let mut fleet_load = open_load(
+        if std::env::var("XALOG_NO_FLEET_LOAD").is_ok() { &survivor_workload } else { workload },
+        "fleet-load",
+    )
+    .await?;
     let control = survivor_load.start_load(0);
     let fleet_control = fleet_load.start_load(survivor_load.get_thread_count() as u64);
     control.sleep_until(WARM_UP + options.steady_duration).await;

@@ -39,8 +39,7 @@ pub struct Rack {
 }
 
 impl Rack {
-    pub fn start(options: &ClusterOptions, first_node: usize, crash: Crash) -> Result<Self> {
-        let mut options = options.clone();
+    pub fn start(mut options: ClusterOptions, first_node: usize, crash: Crash) -> Result<Self> {
         let mut volumes = Vec::new();
         for directory in
             options.data_directories[first_node..].iter_mut().filter(|_| crash == Crash::PowerLoss)
@@ -60,6 +59,11 @@ impl Rack {
     /// Of the whole cluster.
     pub fn get_endpoints(&self) -> Vec<String> {
         self.cluster.get_endpoints()
+    }
+
+    /// Of the whole cluster.
+    pub fn get_process_ids(&self) -> Vec<u32> {
+        self.cluster.get_process_ids()
     }
 
     pub fn pause_node(&self, index: usize) -> Result<()> {

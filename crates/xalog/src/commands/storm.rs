@@ -36,6 +36,9 @@ pub struct Arguments {
     /// Keep the files in a temporary directory under this one [default: $TMPDIR]
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// Keep the nodes that crash under this directory, so that the survivors can have another disk
+    #[arg(long)]
+    rack_directory: Option<PathBuf>,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -49,10 +52,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         |error: anyhow::Error| ExitStatus::InvalidArgument.with_message(format!("{error:#}"));
     let workload = Workload::read_file(&arguments.workload).map_err(refuse_arguments)?;
     let directory = create_temporary_directory(arguments.directory.as_deref())?;
+    let rack_directory = arguments
+        .rack_directory
+        .as_deref()
+        .map(|parent| create_temporary_directory(Some(parent)))
+        .transpose()?;
     let options = StormOptions {
         cluster: arguments.node_arguments.build_cluster_options(directory.path(), workload.node_count)?,
         workload,
         directory: directory.path().into(),
+        rack_directory: rack_directory.as_ref().map(|directory| directory.path().into()),
         crash: arguments.crash,
         prepared_count_per_node: arguments.prepared,
         has_second_crash: arguments.second_crash,

@@ -193,6 +193,9 @@ async fn fill_with_own_load(load: Load, min_usable_percent: usize) {
     }
     let usable_percent = 100 * setup.load.get_committed_bytes() / VOLUME_SIZE;
     println!("values of {} bytes fill {usable_percent}% of the volume", setup.load.value_length);
+    let [available_bytes, reserve_bytes] =
+        [setup.node.get_metric("volume_available_bytes").await, setup.node.get_metric("reserve_bytes").await];
+    println!("{} MiB are free, and the reserve has {} MiB", available_bytes / MIB, reserve_bytes / MIB);
     assert!(usable_percent >= min_usable_percent);
     // What the node has left free is gone too.
     setup.fill_volume().await;

@@ -17,3 +17,18 @@ pub const MAX_REQUEST_SIZE: usize = 72 << 20;
 pub const STORE_ID_METADATA: &str = "xalog-store-id";
 /// The trailer in which a failed call carries its [`Error`].
 pub const ERROR_TRAILER: &str = "xalog-error-bin";
+
+impl Request {
+    /// `None` if the call has no XID, or the field is unset.
+    pub fn get_xid(&self) -> Option<&Xid> {
+        match self {
+            Self::Execute(request) => request.xid.as_ref(),
+            Self::Prepare(request) => request.xid.as_ref(),
+            Self::Commit(request) => request.xid.as_ref(),
+            Self::Rollback(request) => request.xid.as_ref(),
+            Self::GetBranch(request) => request.xid.as_ref(),
+            Self::Forget(request) => request.xid.as_ref(),
+            _ => None,
+        }
+    }
+}

@@ -79,18 +79,6 @@ impl Call {
     }
 }
 
-fn get_xid(request: &Request) -> Option<&Xid> {
-    match request {
-        Request::Execute(request) => request.xid.as_ref(),
-        Request::Prepare(request) => request.xid.as_ref(),
-        Request::Commit(request) => request.xid.as_ref(),
-        Request::Rollback(request) => request.xid.as_ref(),
-        Request::GetBranch(request) => request.xid.as_ref(),
-        Request::Forget(request) => request.xid.as_ref(),
-        _ => None,
-    }
-}
-
 fn get_operations(request: &Request) -> &[Operation] {
     match request {
         Request::Execute(request) => &request.operations,
@@ -166,7 +154,7 @@ impl Model {
     pub fn start_call(&mut self, request: &Request) -> CallId {
         let mut call = Call {
             request: request.clone(),
-            branch_index: get_xid(request).map(|xid| self.branch_indexes[xid]),
+            branch_index: request.get_xid().map(|xid| self.branch_indexes[xid]),
             start_step: self.step,
             locks: get_operations(request)
                 .iter()

@@ -102,7 +102,7 @@ impl<'h> Branches<'h> {
     pub fn collect(history: &'h History, report: &mut Report) -> Self {
         let mut branches = Self::default();
         for exchange in &history.exchanges {
-            if let Some(xid) = get_xid(&exchange.request) {
+            if let Some(xid) = exchange.request.get_xid() {
                 branches.get_or_insert(exchange.node, xid).add_exchange(exchange);
             }
             if let Some(Response::Recover(page)) = &exchange.response {
@@ -160,7 +160,7 @@ impl<'h> Branches<'h> {
                 _ => continue,
             };
             // A branch also reads its own writes, which is no evidence of a commit.
-            let reader = get_xid(&exchange.request).and_then(|xid| self.find(exchange.node, xid));
+            let reader = exchange.request.get_xid().and_then(|xid| self.find(exchange.node, xid));
             if reader.is_none_or(|reader| !reader.is_indeterminate()) {
                 for result in results {
                     let row_values = result.rows.iter().map(|row| &row.value[..]);
@@ -361,18 +361,6 @@ impl<'h> Step<'h> {
 impl fmt::Display for Branch<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "branch {} on node {}", self.xid, self.node)
-    }
-}
-
-pub fn get_xid(request: &Request) -> Option<&Xid> {
-    match request {
-        Request::Execute(request) => request.xid.as_ref(),
-        Request::Prepare(request) => request.xid.as_ref(),
-        Request::Commit(request) => request.xid.as_ref(),
-        Request::Rollback(request) => request.xid.as_ref(),
-        Request::GetBranch(request) => request.xid.as_ref(),
-        Request::Forget(request) => request.xid.as_ref(),
-        _ => None,
     }
 }
 

@@ -126,7 +126,7 @@ impl BranchSet {
             (index, self.get_stream(index).decision_client.send_request(request))
         };
         let responses = open_indexes.map(send_request).collect();
-        // The next transaction's requests follow the decision, so they need not wait for its response.
+        // After a rollback, the next transaction's requests need not wait for its response.
         self.schedule.finish(self.coordinator.get_shared());
         responses
     }
@@ -177,12 +177,7 @@ impl BranchSet {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
-        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await?;
-        if crate::trial::TRIAL.has_rounds {
-            shared.rounds.wait_for_start().await;
-            self.schedule.is_in_round = true;
-        }
-        Ok(())
+        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await
     }
 
     fn build_context(&self) -> Vec<u8> {

@@ -37,7 +37,6 @@ pub(crate) struct Shared {
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
     pub load_control: LoadControl,
-    pub rounds: crate::rounds::Rounds,
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
@@ -188,7 +187,6 @@ impl Coordinator {
         let shared = Arc::new(Shared {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
-            rounds: Default::default(),
             load_control: LoadControl::default(),
             options,
             durable: Watermark::new(log.get_durable_sequence()),
@@ -204,7 +202,6 @@ impl Coordinator {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
-        tasks.spawn(crate::rounds::run_rounds(shared.clone()));
         tasks.spawn(run_load_control(shared.clone()));
         tasks.spawn(relay_durable_sequence(shared.clone()));
         if let Some(interval) = shared.options.release_interval {

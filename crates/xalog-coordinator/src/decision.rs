@@ -158,14 +158,7 @@ impl PreparedTransaction {
         branch_set.keeps_entry = true;
         // This transaction needs no further lock, so waiting for it on a node is safe. The next one
         // on a hot key prepares its other branches meanwhile, and its vote shares this commit's sync.
-        if !crate::trial::TRIAL.hands_over_with_decision {
-            branch_set.schedule.finish(branch_set.coordinator.get_shared());
-        }
-        if crate::trial::TRIAL.has_rounds {
-            branch_set.keeps_entry = false;
-            branch_set.coordinator.get_shared().rounds.wait_for_decision().await;
-            branch_set.keeps_entry = true;
-        }
+        branch_set.schedule.finish(branch_set.coordinator.get_shared());
         let start_time = Instant::now();
         let mut decided =
             DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };

@@ -112,15 +112,14 @@ pub(crate) enum KeyClaims {
 /// Returns the key and whether the operation shares it. How far a scan reaches is not known in
 /// advance, so it counts as a read of its first key.
 pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
-    let key = match operation.kind.as_ref()? {
+    Some(match operation.kind.as_ref()? {
         Kind::Get(get) => (&get.key[..], !get.for_update),
         Kind::Put(put) => (&put.key[..], false),
         Kind::Delete(delete) => (&delete.key[..], false),
         Kind::Add(add) => (&add.key[..], false),
         Kind::Check(check) => (&check.key[..], true),
         Kind::Scan(scan) => (&scan.start_key[..], true),
-    };
-    Some(key)
+    })
 }
 
 impl Default for KeyQueues {
@@ -154,16 +153,11 @@ impl KeyQueues {
         let mut key_uses = KeyUses::new();
         if branches.iter().map(|branch| branch.operations.len()).sum::<usize>() <= MAX_OPERATION_COUNT {
             for (branch, store) in branches.iter().zip(stores) {
-                key_uses.extend(
-                    branch
-                        .operations
-                        .iter()
-                        .filter_map(get_locked_key)
-                        .filter(|key| !key.1 || !crate::trial::TRIAL.has_only_exclusive_keys)
-                        .map(|(key, is_shared)| {
-                            KeyUse::new(self.hasher.hash_one((u64::from_ne_bytes(store.0), key)), is_shared)
-                        }),
-                );
+                key_uses.extend(branch.operations.iter().filter_map(get_locked_key).map(
+                    |(key, is_shared)| {
+                        KeyUse::new(self.hasher.hash_one((u64::from_ne_bytes(store.0), key)), is_shared)
+                    },
+                ));
             }
         }
         // An exclusive use sorts before a shared one of the same key, and so remains.

@@ -35,13 +35,11 @@ mod recovery;
 mod release;
 mod report;
 mod retry;
-mod rounds;
 mod schedule;
 mod slow_start;
 mod store;
 mod table;
 mod transaction;
-mod trial;
 
 pub use branches::{Branch, BranchResults, LockPolicy};
 pub use coordinator::Coordinator;

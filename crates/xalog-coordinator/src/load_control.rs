@@ -17,7 +17,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{CoordinatorOptions, coordinator::Shared, id::TransactionId, trial::TRIAL};
+use crate::{CoordinatorOptions, coordinator::Shared, id::TransactionId};
 
 /// The limit changes once in each period.
 const PERIOD: Duration = Duration::from_millis(50);
@@ -25,8 +25,12 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// stalled branch do not keep the others out.
 const PERMIT_PERIOD_COUNT: usize = 4;
 const MIN_LIMIT: usize = 16;
+/// The limit falls by a fifth if more of a period's transactions than this met a conflict on a node,
+/// and by half if more than a tenth did. Otherwise it rises by an eighth.
+const MAX_CONFLICT_PERCENT: usize = 2;
 /// Fewer conflicts in a period are no evidence.
 const MIN_CONFLICT_COUNT: usize = 3;
+const TIMEOUT_HOLD_COUNT: u32 = 3;
 /// The longest that the parallel lock timeout grows by itself.
 const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -134,8 +138,7 @@ impl LoadControl {
         let state = &mut *self.state.lock();
         state.period += 1;
         state.permit_counts[state.period % PERMIT_PERIOD_COUNT] = 0;
-        let has_many_conflicts =
-            state.conflict_count * 100 > state.finished_count * TRIAL.max_conflict_percent;
+        let has_many_conflicts = state.conflict_count * 100 > state.finished_count * MAX_CONFLICT_PERCENT;
         if has_many_conflicts && state.conflict_count >= MIN_CONFLICT_COUNT {
             let divisor = if state.conflict_count * 10 > state.finished_count { 2 } else { 5 };
             let limit = state.limit.min(state.max_permit_count);
@@ -159,8 +162,7 @@ impl LoadControl {
     /// Long enough to wait for a few holders in turn, so that mostly deadlocks time out.
     pub fn get_parallel_lock_timeout(&self, options: &CoordinatorOptions) -> Duration {
         let hold_time = Duration::from_micros(self.commit_latency_us.load(Ordering::Relaxed).into());
-        let timeout =
-            (TRIAL.timeout_hold_count * hold_time).min(MAX_ADAPTIVE_TIMEOUT).min(options.lock_timeout);
+        let timeout = (TIMEOUT_HOLD_COUNT * hold_time).min(MAX_ADAPTIVE_TIMEOUT).min(options.lock_timeout);
         timeout.max(options.parallel_lock_timeout)
     }
 }

@@ -18,7 +18,6 @@ pub(crate) struct Schedule {
     ticket: Option<Ticket>,
     /// A node refused a lock.
     pub has_conflict: bool,
-    pub is_in_round: bool,
 }
 
 impl Schedule {
@@ -64,9 +63,6 @@ impl Schedule {
     /// Lets other transactions start. May be repeated.
     pub fn finish(&mut self, shared: &Shared) {
         shared.key_queues.release_keys(&mut self.key_claims);
-        if std::mem::take(&mut self.is_in_round) {
-            shared.rounds.finish_voting();
-        }
         if let Some(ticket) = self.ticket.take() {
             shared.load_control.cancel_wait(ticket);
         }

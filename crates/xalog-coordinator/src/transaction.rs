@@ -182,7 +182,7 @@ impl Transaction {
 fn is_mostly_read_only(branches: &[Branch]) -> bool {
     let is_read = |operation| get_locked_key(operation).is_some_and(|(_, is_shared)| is_shared);
     let read_only_count = branches.iter().filter(|branch| branch.operations.iter().all(is_read)).count();
-    100 * read_only_count >= branches.len() * crate::trial::TRIAL.min_read_only_percent
+    2 * read_only_count >= branches.len()
 }
 
 /// Any other refusal may be the answer to one of two copies of the request, and the other copy may

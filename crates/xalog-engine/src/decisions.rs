@@ -24,10 +24,6 @@ const MAX_REASON_LENGTH: usize = 1 << 10;
 const MAX_RELEASE_BOUND_LENGTH: usize = 65;
 const SMALL_RECORD_CAPACITY: usize = 160;
 
-/// The other side of `journal/lock-release.md`: a decision keeps its locks until it is durable.
-pub static RELEASES_AFTER_SYNC: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("XALOG_RELEASE_AFTER_SYNC").is_some());
-
 fn check_reason(reason: Option<&String>) -> Result<(), Refusal> {
     Refusal::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
 }
@@ -72,11 +68,7 @@ impl Node {
         if let Some(decision) = decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
-                if *RELEASES_AFTER_SYNC {
-                    self.deferred_releases.lock().insert(sequence, branch);
-                } else {
-                    self.release_prepared_locks(&branch, decision.outcome, sequence);
-                }
+                self.release_prepared_locks(&branch, decision.outcome, sequence);
             }
         }
         (sequence, payload)
@@ -99,26 +91,6 @@ impl Node {
         }
         self.locks.release_ranges(&vote.ranges, &vote.id, sequence);
         self.admission.remove_prepared(vote);
-    }
-
-    /// Leaves the wait to a task, because a request's future may be dropped.
-    fn release_locks_after_sync(self: &Arc<Self>, sequence: u64) {
-        if let Some(branch) =
-            RELEASES_AFTER_SYNC.then(|| self.deferred_releases.lock().remove(&sequence)).flatten()
-        {
-            self.run_after_sync(sequence, move |node| {
-                node.release_prepared_locks(&branch, Outcome::Committed, 0)
-            });
-        }
-    }
-
-    pub fn run_after_sync(self: &Arc<Self>, sequence: u64, action: impl FnOnce(&Self) + Send + 'static) {
-        let node = self.clone();
-        tokio::spawn(async move {
-            if node.log.wait_until_durable(sequence).await.is_ok() {
-                action(&node);
-            }
-        });
     }
 
     /// Returns the sequence number of the decision and whether it is heuristic.
@@ -164,7 +136,6 @@ impl Node {
             known => Err(Refusal::from_state("commit", &id, &known)),
         });
         let (durable_at, heuristic) = decided.await?;
-        self.release_locks_after_sync(durable_at);
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
         Ok(Reply { response, durable_at: self.cover_forget(durable_at, heuristic) })
     }
@@ -198,7 +169,6 @@ impl Node {
             known => Err(Refusal::from_state("roll back", &id, &known)),
         });
         let ((durable_at, heuristic), was_unknown) = decided.await?;
-        self.release_locks_after_sync(durable_at);
         let response = Response::Rollback(RollbackResponse {
             state: BranchState::RolledBack.into(),
             was_unknown,

@@ -44,9 +44,6 @@ pub(crate) struct Node {
     pub log: Log,
     pub state: State,
     pub locks: LockTable,
-    /// By the sequence number of their decision.
-    pub deferred_releases:
-        parking_lot::Mutex<std::collections::BTreeMap<u64, crate::branches::PreparedBranch>>,
     pub admission: Admission,
     pub reserve: Reserve,
     pub checkpointer: Checkpointer,

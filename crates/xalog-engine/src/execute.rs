@@ -247,11 +247,7 @@ impl Node {
         Ok(appended.sequence)
     }
 
-    fn log_one_phase_commit(
-        self: &Arc<Self>,
-        shard: &mut BranchShard,
-        branch: &ActiveBranch,
-    ) -> Result<u64, Refusal> {
+    fn log_one_phase_commit(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> Result<u64, Refusal> {
         let mut workspace = branch.workspace.lock();
         self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
         let writes = workspace
@@ -266,13 +262,6 @@ impl Node {
             workspace.cache_values(writes, payload, &self.state.index);
         }
         shard.active.remove(&branch.id);
-        if *crate::decisions::RELEASES_AFTER_SYNC {
-            let mut committed =
-                std::mem::replace(&mut *workspace, Workspace { is_finished: true, ..Workspace::default() });
-            let id = branch.id.clone();
-            self.run_after_sync(sequence, move |node| committed.release(&id, &node.locks, &node.admission));
-            return Ok(sequence);
-        }
         workspace.release(&branch.id, &self.locks, &self.admission);
         Ok(sequence)
     }

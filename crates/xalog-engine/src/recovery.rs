@@ -165,7 +165,6 @@ fn assemble_node(
         log,
         state,
         locks,
-        deferred_releases: Default::default(),
         admission,
         reserve,
         checkpointer: Checkpointer::new(published),

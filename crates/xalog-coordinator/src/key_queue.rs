@@ -12,7 +12,7 @@ use std::{
     fmt,
     hash::BuildHasher,
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use foldhash::{HashMap, quality::RandomState};
@@ -31,6 +31,8 @@ const SHARD_COUNT: u64 = 256;
 const MAX_OPERATION_COUNT: usize = 4096;
 /// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
 const MAX_YIELDING_WAIT_COUNT: u32 = 16;
+/// Or this long after the end of its first wait. With long holds, it would time out before that count.
+const MAX_YIELDING_TIME: Duration = Duration::from_millis(250);
 
 /// A hash of (store, key) whose lowest bit is set for shared access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +98,7 @@ pub(crate) struct Claims {
     claimed_count: usize,
     awaited_key_id: u64,
     wait_count: u32,
+    second_wait_time: Option<Instant>,
     /// `None` once every key is claimed, or the transaction has given up.
     completion: Option<oneshot::Sender<()>>,
 }
@@ -218,8 +221,10 @@ impl KeyQueues {
         claims.completion = Some(completion);
         claims.awaited_key_id = awaited.get_key_id();
         claims.wait_count += 1;
+        let is_late = claims.wait_count > 1
+            && claims.second_wait_time.get_or_insert_with(Instant::now).elapsed() > MAX_YIELDING_TIME;
         // Only keys below the awaited one are ever kept, so the waits cannot form a cycle.
-        if claims.wait_count <= MAX_YIELDING_WAIT_COUNT {
+        if claims.wait_count <= MAX_YIELDING_WAIT_COUNT && !is_late {
             self.unclaim_keys(&claims.key_uses[..std::mem::take(&mut claims.claimed_count)], freed_keys);
         }
     }
@@ -256,8 +261,15 @@ impl KeyQueues {
         }
         let (sender, receiver) = oneshot::channel();
         let completion = Some(sender);
-        let claims =
-            Claims { key_uses, priority, claimed_count, awaited_key_id: 0, wait_count: 0, completion };
+        let claims = Claims {
+            key_uses,
+            priority,
+            claimed_count,
+            awaited_key_id: 0,
+            wait_count: 0,
+            second_wait_time: None,
+            completion,
+        };
         let (claims, mut freed_keys) = (Arc::new(Mutex::new(claims)), FreedKeys::new());
         self.advance_claims(&claims, &mut freed_keys);
         self.serve_waiters(freed_keys);

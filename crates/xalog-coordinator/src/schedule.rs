@@ -1,6 +1,6 @@
 //! What a transaction waits for in the coordinator before its first call: admission, then its keys.
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     TransactionError,
@@ -29,14 +29,15 @@ impl Schedule {
     ) -> Result<(), TransactionError> {
         let Shared { key_queues, load_control, options, .. } = shared;
         // One timeout covers both waits. The clock is read only if there is one.
-        let mut deadline = None;
-        let mut get_deadline = || *deadline.get_or_insert_with(|| Instant::now() + options.lock_timeout);
+        let mut start_time = None;
+        let mut get_remaining_time =
+            || options.lock_timeout.saturating_sub(start_time.get_or_insert_with(Instant::now).elapsed());
         let timeout_error = TransactionError::KeyTimeout(options.lock_timeout);
         let permit = match load_control.acquire_permit(ticket) {
             Ok(permit) => permit,
             Err(admission) => {
                 self.ticket = Some(ticket);
-                let Ok(Ok(permit)) = Box::pin(timeout_at(get_deadline(), admission)).await else {
+                let Ok(Ok(permit)) = Box::pin(timeout(get_remaining_time(), admission)).await else {
                     return Err(timeout_error);
                 };
                 self.ticket = None;
@@ -52,7 +53,11 @@ impl Schedule {
         // A hot key's queue limits its transactions already. They must not use up the permits, and
         // their conflicts with other processes must not lower the limit for those on other keys.
         load_control.return_permit(permit, None);
-        Box::pin(timeout_at(get_deadline(), completion)).await.ok().and_then(Result::ok).ok_or(timeout_error)
+        Box::pin(timeout(get_remaining_time(), completion))
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(timeout_error)
     }
 
     /// Call it once the transaction has all of its locks, so that waiting for it on a node is safe.

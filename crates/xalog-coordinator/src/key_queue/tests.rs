@@ -69,18 +69,24 @@ fn key_that_is_read_and_written_is_claimed_once_and_exclusively() {
     assert!(matches!(key_uses[..], [key_use] if !key_use.is_shared()));
 }
 
-#[test]
-fn transaction_gets_two_keys_that_are_never_free_together() {
+/// Two keys change hands in turn, `step_count` times. Returns whether an older transaction got both.
+fn alternate_holders(step_count: u64, step_time: Duration) -> bool {
     let queues = KeyQueues::default();
     let mut holders = [0, 1].map(|key_id| Claimant::start(&queues, 9, &[key_id], &[]));
     let mut waiter = Claimant::start(&queues, 1, &[0, 1], &[]);
-    let is_claimed = (0..4 * u64::from(MAX_YIELDING_WAIT_COUNT)).any(|step| {
+    (0..step_count).any(|step| {
+        std::thread::sleep(step_time);
         let holder = &mut holders[step as usize % 2];
         queues.release_keys(&mut holder.0);
         *holder = Claimant::start(&queues, 9, &[step % 2], &[]);
         waiter.has_keys()
-    });
-    assert!(is_claimed);
+    })
+}
+
+#[test]
+fn transaction_gets_two_keys_that_are_never_free_together() {
+    assert!(alternate_holders(2 * u64::from(MAX_YIELDING_WAIT_COUNT), Duration::ZERO));
+    assert!(alternate_holders(6, MAX_YIELDING_TIME));
 }
 
 #[test]

@@ -24,10 +24,10 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// A permit lapses after this many periods, so that transactions that wait for a stalled node or a
 /// stalled branch do not keep the others out.
 const PERMIT_PERIOD_COUNT: usize = 4;
-const MIN_LIMIT: usize = 16;
+const MIN_LIMIT: usize = 8;
 /// The limit falls by a fifth if more of a period's transactions than this met a conflict on a node,
 /// and by half if more than a tenth did. Otherwise it rises by an eighth.
-const MAX_CONFLICT_PERCENT: usize = 2;
+const MAX_CONFLICT_PERCENT: usize = 4;
 /// Fewer conflicts in a period are no evidence.
 const MIN_CONFLICT_COUNT: usize = 3;
 const TIMEOUT_HOLD_COUNT: u32 = 3;
@@ -50,7 +50,7 @@ struct State {
     max_permit_count: usize,
     finished_count: usize,
     conflict_count: usize,
-    /// The period in which the limit was last lowered. Older permits say nothing about the new limit.
+    /// The period in which the limit was last lowered. Older conflicts say nothing about the new limit.
     decrease_period: usize,
     waiters: BTreeMap<Ticket, oneshot::Sender<Permit>>,
 }
@@ -123,13 +123,20 @@ impl LoadControl {
         self.state.lock().waiters.remove(&ticket);
     }
 
-    /// `has_conflict` tells whether a node refused a lock. It is `None` if no request was sent.
-    pub fn return_permit(&self, permit: Permit, has_conflict: Option<bool>) {
+    pub fn get_period(&self) -> usize {
+        self.state.lock().period
+    }
+
+    /// Counts a lock conflict of `period` whose retry has succeeded. One that persists is due to a
+    /// stalled branch, which no limit helps against.
+    pub fn record_resolved_conflict(&self, period: usize) {
         let mut state = self.state.lock();
-        if let Some(has_conflict) = has_conflict.filter(|_| permit.0 >= state.decrease_period) {
-            state.finished_count += 1;
-            state.conflict_count += usize::from(has_conflict);
-        }
+        state.conflict_count += usize::from(period >= state.decrease_period);
+    }
+
+    pub fn return_permit(&self, permit: Permit) {
+        let mut state = self.state.lock();
+        state.finished_count += 1;
         state.revoke_permit(permit);
         state.admit_waiters();
     }
@@ -188,9 +195,8 @@ mod tests {
             (0..demand).map_while(|_| control.acquire_permit(create_ticket(0)).ok()).collect();
         control.cancel_wait(create_ticket(0));
         let admitted_count = permits.len();
-        for (index, permit) in permits.into_iter().enumerate() {
-            control.return_permit(permit, Some(index < conflict_count));
-        }
+        permits.into_iter().for_each(|permit| control.return_permit(permit));
+        (0..conflict_count).for_each(|_| control.record_resolved_conflict(control.get_period()));
         control.end_period();
         admitted_count
     }
@@ -208,6 +214,15 @@ mod tests {
     }
 
     #[test]
+    fn conflicts_from_before_a_decrease_cause_no_second_one() {
+        let control = LoadControl::default();
+        run_period(&control, 1000, 1000);
+        (0..1000).for_each(|_| control.record_resolved_conflict(0));
+        assert_eq!(run_period(&control, 1000, 0), 500);
+        assert!(run_period(&control, 1000, 0) > 500);
+    }
+
+    #[test]
     fn limit_falls_with_conflicts_and_rises_again_without() {
         let control = create_limited_control();
         assert_eq!(run_period(&control, 1000, 0), MIN_LIMIT);
@@ -222,7 +237,7 @@ mod tests {
         let [mut young, dropped, mut old] =
             [3, 1, 2].map(|age| control.acquire_permit(create_ticket(age)).unwrap_err());
         drop(dropped);
-        control.return_permit(permits.pop().unwrap(), Some(false));
+        control.return_permit(permits.pop().unwrap());
         assert!(old.try_recv().is_ok() && young.try_recv().is_err());
     }
 
@@ -233,7 +248,7 @@ mod tests {
             (0..MIN_LIMIT).map(|_| control.acquire_permit(create_ticket(0)).unwrap()).collect();
         (0..PERMIT_PERIOD_COUNT).for_each(|_| control.end_period());
         assert_eq!(control.state.lock().count_permits(), 0);
-        stalled.into_iter().for_each(|permit| control.return_permit(permit, Some(false)));
+        stalled.into_iter().for_each(|permit| control.return_permit(permit));
         assert_eq!(run_period(&control, MIN_LIMIT, 0), MIN_LIMIT);
     }
 

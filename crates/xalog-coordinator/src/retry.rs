@@ -27,10 +27,11 @@ impl Coordinator {
         let options = &self.get_shared().options;
         let start_time = Instant::now();
         let (mut retry_count, mut backoff, mut is_contended) = (0, MIN_BACKOFF, false);
-        let mut priority = None;
+        let (mut priority, mut conflict_period) = (None, None);
         loop {
             let mut transaction = self.begin();
             transaction.options.is_contended = is_contended;
+            transaction.set_retried_conflict_period(conflict_period.take());
             transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
             let error = match attempt(transaction).await {
                 Err(error) if error.is_retryable() && start_time.elapsed() < options.retry_timeout => error,
@@ -40,6 +41,7 @@ impl Coordinator {
             let is_node_conflict = matches!(&error, TransactionError::Node { source, .. } if source.get_code() == Some(ErrorCode::LockConflict));
             if is_node_conflict && !is_contended {
                 is_contended = true;
+                conflict_period = Some(self.get_shared().load_control.get_period());
             } else {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = (backoff * 2).min(MAX_BACKOFF);

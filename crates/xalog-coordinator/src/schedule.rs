@@ -18,6 +18,8 @@ pub(crate) struct Schedule {
     ticket: Option<Ticket>,
     /// A node refused a lock.
     pub has_conflict: bool,
+    /// When the previous attempt met its first conflict on a node, as a period of the load control.
+    pub retried_conflict_period: Option<usize>,
 }
 
 impl Schedule {
@@ -52,7 +54,7 @@ impl Schedule {
         };
         // A hot key's queue limits its transactions already. They must not use up the permits, and
         // their conflicts with other processes must not lower the limit for those on other keys.
-        load_control.return_permit(permit, None);
+        load_control.return_permit(permit);
         Box::pin(timeout(get_remaining_time(), completion))
             .await
             .ok()
@@ -72,7 +74,10 @@ impl Schedule {
             shared.load_control.cancel_wait(ticket);
         }
         if let Some(permit) = self.permit.take() {
-            shared.load_control.return_permit(permit, Some(self.has_conflict));
+            if let Some(period) = self.retried_conflict_period.filter(|_| !self.has_conflict) {
+                shared.load_control.record_resolved_conflict(period);
+            }
+            shared.load_control.return_permit(permit);
         }
     }
 }

@@ -1,4 +1,6 @@
-use futures::future::try_join_all;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
 use xalog_client::operation;
 use xalog_coordinator::*;
 use xalog_proto::{BranchState::*, ErrorCode};
@@ -169,4 +171,34 @@ async fn next_writer_of_a_key_prepares_its_other_branches_before_the_commit_is_s
     cluster.wait_for_states(&xid, &[Prepared, Active]).await;
     decided.deliver().await.unwrap();
     assert_eq!(commit.await.unwrap().unwrap().0, Delivery::Complete);
+}
+
+/// Under an admission limit, the transactions that stay open below would have to wait for each other.
+#[tokio::test(flavor = "multi_thread")]
+async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys() {
+    let cluster = Cluster::start(2).await;
+    let options = CoordinatorOptions {
+        lock_timeout: Duration::from_millis(1),
+        parallel_lock_timeout: Duration::from_millis(1),
+        retry_timeout: 10 * SHORT_WAIT,
+        ..build_options()
+    };
+    let coordinator = cluster.open_with(options).await;
+    let mut stalled = coordinator.begin();
+    stalled.execute(0, vec![operation::scan("locked/", "locked0", 0)]).await.unwrap();
+    let write_locked_key = async |index| {
+        tokio::time::sleep(SHORT_WAIT / 40 * index).await;
+        let branches = build_puts(0..2, &format!("locked/{index}"));
+        let retried =
+            coordinator.run_with_retries(|transaction| transaction.execute_and_commit(branches.clone()));
+        assert_eq!(retried.await.result.unwrap_err().get_code(), Some(ErrorCode::LockConflict));
+    };
+    let open_transaction = async |index| {
+        tokio::time::sleep(8 * SHORT_WAIT).await;
+        let mut transaction = coordinator.begin();
+        transaction.execute_branches(build_puts(0..2, &format!("free/{index}"))).await.map(|_| transaction)
+    };
+    let (_, opened) =
+        tokio::join!(join_all((0..400).map(write_locked_key)), try_join_all((0..1000).map(open_transaction)));
+    opened.unwrap();
 }

@@ -14,6 +14,7 @@ use xalog_proto::*;
 use crate::{
     ClientError, ClientOptions,
     connection::{Connection, Phase},
+    send_queue::MAX_REQUEST_ID_SIZE,
 };
 
 /// Keeps the sum of a time and any `request_timeout` representable.
@@ -141,10 +142,11 @@ impl Client {
     fn enqueue_request<T>(&self, request: Request, extract: fn(Response) -> Option<T>) -> ResponseFuture<T> {
         let (sender, receiver) = oneshot::channel();
         // The node ends a stream that carries an oversized message, which would fail the others.
-        let request_size = request.encoded_len() + 1 + prost::encoding::encoded_len_varint(u64::MAX);
-        if request_size > MAX_REQUEST_SIZE {
+        let request_size = request.encoded_len();
+        let message_size = request_size + MAX_REQUEST_ID_SIZE;
+        if message_size > MAX_REQUEST_SIZE {
             let message =
-                format!("request size {request_size} exceeds the limit of {MAX_REQUEST_SIZE} bytes");
+                format!("request size {message_size} exceeds the limit of {MAX_REQUEST_SIZE} bytes");
             let _ = sender.send(Err(ClientError::InvalidArgument(message)));
         } else {
             let lock_timeout_ms = match &request {
@@ -155,7 +157,7 @@ impl Client {
             let deadline = Instant::now()
                 + self.request_timeout.min(MAX_REQUEST_TIMEOUT)
                 + Duration::from_millis(lock_timeout_ms.into());
-            self.owner.0.enqueue_request(request, deadline, self.wait_for_ready, sender);
+            self.owner.0.enqueue_request(&request, request_size, deadline, self.wait_for_ready, sender);
         }
         ResponseFuture { receiver, extract }
     }

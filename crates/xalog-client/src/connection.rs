@@ -1,7 +1,6 @@
 //! The background task of a client: connects, reads responses, reconnects and enforces deadlines.
 
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     pin::Pin,
     sync::Arc,
@@ -9,29 +8,35 @@ use std::{
     time::Duration,
 };
 
-use futures::{Stream, StreamExt, future, stream};
+use futures::{
+    Stream, StreamExt, future,
+    stream::{self, FuturesUnordered},
+};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use parking_lot::Mutex;
+use prost::bytes::Bytes;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use tonic::{Code, Status, Streaming, transport::Endpoint};
+use tonic::{Code, Status, Streaming, body::Body, codegen::http, transport::Endpoint};
+use tower::ServiceExt;
 use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexRequest, MultiplexResponse,
-    Request, Response, resource_manager_client::ResourceManagerClient,
+    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexResponse, Request, Response,
+    resource_manager_client::ResourceManagerClient,
 };
 
 use crate::{
     ClientError, ClientOptions,
     error::describe_status,
     request_table::{HANDSHAKE_REQUEST_ID, RequestTable, ResponseSender},
+    send_queue::encode_message,
 };
 
 const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(5);
 /// Shortest time between two scans for expired requests.
 const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
-/// Requests that the stream takes for each acquisition of the mutex.
-const SEND_BATCH_SIZE: usize = 64;
 /// Longer than the time for which a recovering node holds a request.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -94,7 +99,8 @@ impl Connection {
 
     pub fn enqueue_request(
         self: &Arc<Self>,
-        request: Request,
+        request: &Request,
+        request_size: usize,
         deadline: Instant,
         wait_for_ready: bool,
         sender: ResponseSender,
@@ -106,7 +112,7 @@ impl Connection {
             Phase::Idle => state.phase = Phase::Connecting,
             _ => {}
         }
-        let is_earliest = state.requests.insert_request(request, deadline, sender);
+        let is_earliest = state.requests.insert_request(request, request_size, deadline, sender);
         let waker = state.requests.stream_waker.take();
         drop(state);
         if let Some(waker) = waker {
@@ -172,14 +178,18 @@ impl Connection {
         if let Some(hook) = &self.options.handshake_hook {
             hook.adjust_request(&mut request);
         }
-        let handshake = MultiplexRequest {
-            request_id: HANDSHAKE_REQUEST_ID,
-            request: Some(Request::GetStoreInfo(request)),
+        let mut handshake = Vec::new();
+        encode_message(&mut handshake, HANDSHAKE_REQUEST_ID, &Request::GetStoreInfo(request));
+        // The requests are encoded already, so their chunks replace the body that tonic would encode.
+        let replace_body = |call: http::Request<Body>| {
+            let requests = RequestStream { connection: self.clone(), stream_number };
+            let chunks = stream::once(future::ready(handshake.clone())).chain(requests);
+            let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from(chunk))));
+            call.map(|_| Body::new(StreamBody::new(frames)))
         };
-        let requests = RequestStream { connection: self.clone(), stream_number, batch: VecDeque::new() };
-        let mut responses = ResourceManagerClient::new(channel)
+        let mut responses = ResourceManagerClient::new(channel.map_request(replace_body))
             .max_decoding_message_size(usize::MAX)
-            .multiplex(stream::once(future::ready(handshake)).chain(requests))
+            .multiplex(stream::empty())
             .await
             .map_err(|status| match status.code() {
                 // A TLS server closes a plaintext connection without a reason that HTTP/2 could carry.
@@ -261,9 +271,11 @@ struct BackgroundTask(Arc<Connection>);
 
 impl BackgroundTask {
     async fn run(self) {
+        // The set polls the timers only when one of them wakes it, and not for every response.
+        let mut deadlines = FuturesUnordered::from_iter([self.0.enforce_deadlines()]);
         tokio::select! {
             biased;
-            () = self.0.enforce_deadlines() => {}
+            _ = deadlines.next() => {}
             _ = self.0.maintain_stream() => {}
         }
     }
@@ -283,27 +295,22 @@ impl Drop for BackgroundTask {
 struct RequestStream {
     connection: Arc<Connection>,
     stream_number: u64,
-    batch: VecDeque<MultiplexRequest>,
 }
 
 impl Stream for RequestStream {
-    type Item = MultiplexRequest;
+    type Item = Vec<u8>;
 
-    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<MultiplexRequest>> {
-        let this = self.get_mut();
-        if this.batch.is_empty() {
-            let mut state = this.connection.state.lock();
-            if state.stream_number != this.stream_number {
-                return Poll::Ready(None);
-            }
-            if matches!(state.phase, Phase::Connected) {
-                state.requests.take_unsent(SEND_BATCH_SIZE, &mut this.batch);
-            }
-            if this.batch.is_empty() {
-                state.requests.stream_waker = Some(context.waker().clone());
-                return Poll::Pending;
-            }
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
+        let mut state = self.connection.state.lock();
+        if state.stream_number != self.stream_number {
+            return Poll::Ready(None);
         }
-        Poll::Ready(this.batch.pop_front())
+        if matches!(state.phase, Phase::Connected)
+            && let Some(chunk) = state.requests.unsent.pop_chunk()
+        {
+            return Poll::Ready(Some(chunk));
+        }
+        state.requests.stream_waker = Some(context.waker().clone());
+        Poll::Pending
     }
 }

@@ -20,6 +20,7 @@ mod error;
 pub mod operation;
 mod options;
 mod request_table;
+mod send_queue;
 
 pub use admin::AdminClient;
 pub use branch::Branch;

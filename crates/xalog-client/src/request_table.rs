@@ -1,12 +1,12 @@
 //! The requests between their call and their response.
 
-use std::{collections::VecDeque, sync::Arc, task::Waker};
+use std::{sync::Arc, task::Waker};
 
 use foldhash::HashMap;
 use tokio::{sync::oneshot, time::Instant};
-use xalog_proto::{MultiplexRequest, Request, Response};
+use xalog_proto::{Request, Response};
 
-use crate::ClientError;
+use crate::{ClientError, send_queue::SendQueue};
 
 pub(crate) type ResponseSender = oneshot::Sender<Result<Response, ClientError>>;
 
@@ -22,8 +22,8 @@ struct PendingRequest {
 pub(crate) struct RequestTable {
     endpoint: Arc<str>,
     pending: HashMap<u64, PendingRequest>,
-    /// Ordered by request ID. Every ID below its front has been handed to a stream or has failed.
-    unsent: VecDeque<MultiplexRequest>,
+    /// Every ID below its first has been handed to a stream or has failed.
+    pub unsent: SendQueue,
     last_request_id: u64,
     /// No later than any pending deadline, so one timer serves all requests.
     pub next_deadline: Option<Instant>,
@@ -36,7 +36,7 @@ impl RequestTable {
         Self {
             endpoint,
             pending: HashMap::default(),
-            unsent: VecDeque::new(),
+            unsent: SendQueue::default(),
             last_request_id: HANDSHAKE_REQUEST_ID,
             next_deadline: None,
             stream_waker: None,
@@ -48,19 +48,21 @@ impl RequestTable {
     }
 
     /// Returns whether `next_deadline` moved.
-    pub fn insert_request(&mut self, request: Request, deadline: Instant, sender: ResponseSender) -> bool {
+    pub fn insert_request(
+        &mut self,
+        request: &Request,
+        request_size: usize,
+        deadline: Instant,
+        sender: ResponseSender,
+    ) -> bool {
         self.last_request_id += 1;
         self.pending.insert(self.last_request_id, PendingRequest { sender, deadline });
-        self.unsent.push_back(MultiplexRequest { request_id: self.last_request_id, request: Some(request) });
+        self.unsent.push_request(self.last_request_id, request, request_size);
         let is_earliest = self.next_deadline.is_none_or(|next_deadline| deadline < next_deadline);
         if is_earliest {
             self.next_deadline = Some(deadline);
         }
         is_earliest
-    }
-
-    pub fn take_unsent(&mut self, max_count: usize, batch: &mut VecDeque<MultiplexRequest>) {
-        batch.extend(self.unsent.drain(..max_count.min(self.unsent.len())));
     }
 
     /// Returns `None` for a request that has already timed out.
@@ -90,7 +92,7 @@ impl RequestTable {
     }
 
     fn fail_matching(&mut self, get_error: impl Fn(bool, Instant) -> Option<ClientError>) {
-        let first_unsent_id = self.unsent.front().map_or(u64::MAX, |request| request.request_id);
+        let first_unsent_id = self.unsent.get_first_request_id().unwrap_or(u64::MAX);
         let failures: Vec<(u64, ClientError)> = self
             .pending
             .iter()
@@ -101,6 +103,6 @@ impl RequestTable {
                 let _ = sender.send(Err(error));
             }
         }
-        self.unsent.retain(|request| self.pending.contains_key(&request.request_id));
+        self.unsent.retain_requests(|request_id| self.pending.contains_key(&request_id));
     }
 }

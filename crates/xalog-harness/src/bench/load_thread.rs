@@ -32,6 +32,9 @@ const MIN_TICK: Duration = Duration::from_micros(100);
 const MAX_TICK: Duration = Duration::from_millis(50);
 /// How long after the end of the run queued bookings may still start.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// Tasks that run between two polls of the sockets. With Tokio's default of 61, responses keep
+/// starting new rounds of tasks, and each round writes to every socket.
+const EVENT_INTERVAL: u32 = 2048;
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct LoadThread {
@@ -58,31 +61,34 @@ impl LoadThread {
         ready: oneshot::Sender<()>,
         start: oneshot::Receiver<StartSignal>,
     ) -> Result<LoadStatistics> {
-        Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?.block_on(async {
-            // A directory always has the same stores, but their ports may change between runs.
-            let options = CoordinatorOptions {
-                repin_endpoints: true,
-                tls: self.options.tls.clone(),
-                streams_per_node: self.options.streams_per_node,
-                key_queues: Some(self.key_queues.clone()),
-                delivery_timeout: DELIVERY_TIMEOUT,
-                ..Default::default()
-            };
-            let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;
-            let result = async {
-                resolve_transactions(&coordinator).await?;
-                let mut idle_hold_times = Default::default();
-                if self.measures_hold_time() {
-                    idle_hold_times = measure_idle_hold_times(&coordinator, &self.workload).await;
+        let mut builder = Builder::new_current_thread();
+        builder.event_interval(EVENT_INTERVAL).enable_all().build_local(LocalOptions::default())?.block_on(
+            async {
+                // A directory always has the same stores, but their ports may change between runs.
+                let options = CoordinatorOptions {
+                    repin_endpoints: true,
+                    tls: self.options.tls.clone(),
+                    streams_per_node: self.options.streams_per_node,
+                    key_queues: Some(self.key_queues.clone()),
+                    delivery_timeout: DELIVERY_TIMEOUT,
+                    ..Default::default()
+                };
+                let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;
+                let result = async {
+                    resolve_transactions(&coordinator).await?;
+                    let mut idle_hold_times = Default::default();
+                    if self.measures_hold_time() {
+                        idle_hold_times = measure_idle_hold_times(&coordinator, &self.workload).await;
+                    }
+                    let _ = ready.send(());
+                    let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
+                    Ok(LoadStatistics { idle_hold_times, ..statistics })
                 }
-                let _ = ready.send(());
-                let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
-                Ok(LoadStatistics { idle_hold_times, ..statistics })
-            }
-            .await;
-            coordinator.close().await;
-            result
-        })
+                .await;
+                coordinator.close().await;
+                result
+            },
+        )
     }
 
     fn measures_hold_time(&self) -> bool {

@@ -183,7 +183,7 @@ impl Log {
             max_segment_size,
             is_out_of_space: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
-            syncs_inline: options.syncs_inline || VARIANTS.coordinator_syncs_inline,
+            syncs_inline: options.syncs_inline && VARIANTS.syncs_inline,
             sync_interval: Duration::from_micros(if options.syncs_inline {
                 VARIANTS.sync_interval_us
             } else {

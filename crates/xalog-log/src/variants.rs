@@ -31,7 +31,7 @@ pub(crate) struct Variants {
     pub sync_interval_us: u64,
     /// The wait for the sync interval blocks the request thread.
     pub blocks_for_interval: bool,
-    pub coordinator_syncs_inline: bool,
+    pub syncs_inline: bool,
 }
 
 fn read_variable<T: FromStr>(name: &str, default: T) -> T {
@@ -45,7 +45,7 @@ pub(crate) static VARIANTS: LazyLock<Variants> = LazyLock::new(|| Variants {
     zero_fill_pace: read_variable("XALOG_ZERO_FILL_PACE", 0.0),
     sync_interval_us: read_variable("XALOG_SYNC_INTERVAL_US", 0),
     blocks_for_interval: read_variable("XALOG_BLOCKS_FOR_INTERVAL", false),
-    coordinator_syncs_inline: read_variable("XALOG_COORDINATOR_SYNCS_INLINE", false),
+    syncs_inline: read_variable("XALOG_SYNCS_INLINE", true),
 });
 
 /// Writes whole blocks with `O_DIRECT`. With a ring, each write is one `RWF_DSYNC` submission.

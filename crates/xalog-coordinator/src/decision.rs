@@ -164,7 +164,13 @@ impl PreparedTransaction {
             DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };
         let log_sequence = decided.append_commit();
         let shared = decided.branch_set.coordinator.get_shared();
-        if let Err(error) = shared.durable.wait_for(log_sequence).await {
+        let result = if shared.options.syncs_inline {
+            // Boxed because it would enlarge every transaction's future.
+            Box::pin(shared.log.wait_until_durable(log_sequence)).await
+        } else {
+            shared.durable.wait_for(log_sequence).await
+        };
+        if let Err(error) = result {
             shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }

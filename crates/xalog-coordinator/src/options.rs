@@ -29,6 +29,10 @@ pub struct CoordinatorOptions {
     pub retry_timeout: Duration,
     /// The decision log is compacted a segment at a time.
     pub log_segment_size: u64,
+    /// A commit syncs the decision log on its own thread, which saves two wake-ups; see
+    /// `journal/threading.md`. Off by default because it stalls the caller's runtime for the sync. Turn
+    /// it on where that runtime runs one transaction at a time.
+    pub syncs_inline: bool,
     pub tls: Option<TlsOptions>,
     /// The ID that a new log takes, and that an existing log must have. Set it to recover the
     /// branches of a coordinator whose log is lost; that coordinator must not be running.
@@ -56,6 +60,7 @@ impl Default for CoordinatorOptions {
             parallel_lock_timeout: Duration::from_millis(5),
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,
+            syncs_inline: false,
             tls: None,
             key_queues: None,
             coordinator_id: None,

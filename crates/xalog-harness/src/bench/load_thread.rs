@@ -71,6 +71,7 @@ impl LoadThread {
                     streams_per_node: self.options.streams_per_node,
                     key_queues: Some(self.key_queues.clone()),
                     delivery_timeout: DELIVERY_TIMEOUT,
+                syncs_inline: matches!(self.options.pace, Pace::Concurrency(count) if count <= self.thread_count),
                     ..Default::default()
                 };
                 let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;

@@ -128,7 +128,10 @@ impl Node {
         let published = self.checkpointer.get_published();
         let Some(position) = published.position else { return true };
         let is_storage_full = self.admission.is_storage_full.load(Ordering::Relaxed);
-        let has_waited = |delay| is_storage_full || published.time.elapsed() >= delay;
+        // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.
+        let delay_factor = 0.75 + (position.sequence % 512) as f64 / 1024.0;
+        let has_waited =
+            |delay: Duration| is_storage_full || published.time.elapsed() >= delay.mul_f64(delay_factor);
         let has_removable_files = || {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0

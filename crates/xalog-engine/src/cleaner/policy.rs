@@ -31,7 +31,7 @@ const MAX_VICTIM_BYTES: u64 = 1 << 30;
 const MAX_VICTIM_COUNT: usize = 8;
 /// One pass at a time reads its victims at this multiple of the log's write rate, or faster.
 const MIN_PACE_FACTOR: f64 = 3.0;
-const MIN_PACED_WRITE_RATE: u64 = 16 << 20;
+const MIN_PACED_WRITE_RATE: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Effort {

@@ -69,8 +69,10 @@ impl LoadOptions {
         const BRANCHES_IN_FLIGHT_PER_THREAD: f64 = 192.0;
         let branch_count = (workload.nodes_per_booking.min + workload.nodes_per_booking.max) as f64 / 2.0;
         let peak_factor = if workload.load.has_bursts() { workload.load.burst_factor.max(1.0) } else { 1.0 };
+        // An interactive branch has twice the requests.
+        let mode_factor = if self.mode == Mode::Interactive { 2.0 } else { 1.0 };
         let thread_demand = match self.pace {
-            Pace::Rate(rate) => rate * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD,
+            Pace::Rate(rate) => rate * mode_factor * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD,
             Pace::Concurrency(concurrency) => {
                 (concurrency as f64).min(estimate_max_running_count(workload, branch_count))
                     / BRANCHES_IN_FLIGHT_PER_THREAD

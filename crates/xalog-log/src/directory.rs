@@ -229,47 +229,7 @@ impl LogDirectory {
         })
     }
 
-    /// Lists the next head segment, of about `length` bytes. Only one thread may call this.
-    pub(crate) fn add_head_segment(
-        &self,
-        length: u32,
-        pace_fill: &dyn Fn(usize) -> bool,
-    ) -> Result<(), LogError> {
-        let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
-        let result = self.create_head_file(segment, length, pace_fill).and_then(|length| {
-            self.update_manifest(|manifest| {
-                manifest.segments.insert(segment, length);
-                manifest.next_head_number += 1;
-            })
-        });
-        if result.as_ref().is_err_and(LogError::is_storage_full) {
-            self.discard_file(segment);
-        }
-        result
-    }
-
-    /// Returns the length of the file.
-    fn create_head_file(
-        &self,
-        segment: SegmentId,
-        mut length: u32,
-        pace_fill: &dyn Fn(usize) -> bool,
-    ) -> Result<u32, LogError> {
-        let file_system = &*self.environment.file_system;
-        let path = self.get_segment_path(segment);
-        match self.take_recyclable_file(length)? {
-            Some((old_segment, old_length)) => {
-                let old_path = self.get_segment_path(old_segment);
-                file_system.rename_file(&old_path, &path).with_path("rename", &old_path)?;
-                length = old_length;
-            }
-            None => self.create_zero_filled_file(&path, length, pace_fill)?,
-        }
-        file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
-        Ok(length)
-    }
-
-    fn take_recyclable_file(&self, length: u32) -> Result<Option<(SegmentId, u32)>, LogError> {
+    pub(crate) fn take_recyclable_file(&self, length: u32) -> Result<Option<(SegmentId, u32)>, LogError> {
         loop {
             let Some((segment, file_length)) = self.recyclable_files.lock().pop() else { return Ok(None) };
             if (length / 2..=length.saturating_mul(2)).contains(&file_length) {
@@ -277,35 +237,6 @@ impl LogDirectory {
             }
             self.delete_file(segment)?;
         }
-    }
-
-    /// Overwriting written blocks needs no metadata update, which halves the time of a sync.
-    fn create_zero_filled_file(
-        &self,
-        path: &Path,
-        length: u32,
-        pace_fill: &dyn Fn(usize) -> bool,
-    ) -> Result<(), LogError> {
-        let file = self.environment.file_system.create_file(path).with_path("create", path)?;
-        if VARIANTS.segment_source == "appended" {
-            // A sparse file: each batch allocates its blocks, as an append would.
-            file.write_at(&[0], u64::from(length) - 1).with_path("write", path)?;
-            return file.sync().with_path("sync", path);
-        }
-        file.allocate(length.into()).with_path("allocate", path)?;
-        if VARIANTS.segment_source == "fallocated" {
-            return file.sync().with_path("sync", path);
-        }
-        let zeros = vec![0; VARIANTS.zero_fill_size.min(length as usize)];
-        for offset in (0..length as usize).step_by(zeros.len()) {
-            if !pace_fill(zeros.len()) {
-                return Err(LogError::Closed);
-            }
-            file.write_at(&zeros[..zeros.len().min(length as usize - offset)], offset as u64)
-                .with_path("write", path)?;
-            file.sync().with_path("sync", path)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn allocate_sealed_id(&self) -> SegmentId {

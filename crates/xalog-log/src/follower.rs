@@ -56,7 +56,7 @@ impl Allocator {
             }
             if self.directory.get_manifest().next_head_number <= number {
                 let length = self.segment_size.load(Ordering::Relaxed).min(max_length);
-                self.directory.add_head_segment(length, &|_| !self.is_cancelled.load(Ordering::Acquire))?;
+                self.directory.add_head_segment(length, &self.is_cancelled)?;
             }
         }
         Ok(())

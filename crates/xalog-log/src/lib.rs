@@ -6,6 +6,7 @@ mod error;
 pub mod file_system;
 mod follower;
 mod free_space;
+mod head_allocation;
 mod inline_sync;
 mod log;
 mod manifest;

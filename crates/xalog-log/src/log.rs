@@ -149,7 +149,7 @@ impl Log {
         let min_segment_size =
             max_segment_size.min(INITIAL_SEGMENT_SIZE) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
         if !directory.get_manifest().segments.contains_key(&end.next_batch.segment) {
-            directory.add_head_segment(min_segment_size as u32, &|_| true)?;
+            directory.add_head_segment(min_segment_size as u32, &AtomicBool::new(false))?;
         }
         let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
         let shared = Arc::new(Shared {

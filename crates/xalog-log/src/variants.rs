@@ -25,9 +25,7 @@ pub(crate) struct Variants {
     pub write_method: String,
     /// `recycled`, `zero-filled`, `fallocated` or `appended`.
     pub segment_source: String,
-    pub zero_fill_size: usize,
-    /// The zero fill's rate, as a multiple of the log's. 0 is unpaced.
-    pub zero_fill_pace: f64,
+    pub paces_zero_fill: bool,
     pub sync_interval_us: u64,
     /// The wait for the sync interval blocks the request thread.
     pub blocks_for_interval: bool,
@@ -41,8 +39,7 @@ fn read_variable<T: FromStr>(name: &str, default: T) -> T {
 pub(crate) static VARIANTS: LazyLock<Variants> = LazyLock::new(|| Variants {
     write_method: read_variable("XALOG_WRITE_METHOD", "buffered".into()),
     segment_source: read_variable("XALOG_SEGMENT_SOURCE", "recycled".into()),
-    zero_fill_size: read_variable("XALOG_ZERO_FILL_SIZE", 1 << 20),
-    zero_fill_pace: read_variable("XALOG_ZERO_FILL_PACE", 0.0),
+    paces_zero_fill: read_variable("XALOG_PACES_ZERO_FILL", true),
     sync_interval_us: read_variable("XALOG_SYNC_INTERVAL_US", 0),
     blocks_for_interval: read_variable("XALOG_BLOCKS_FOR_INTERVAL", false),
     syncs_inline: read_variable("XALOG_SYNCS_INLINE", true),

@@ -1,4 +1,4 @@
-//! The log's background tasks: the writer, the allocator of head segments, and the idle timer.
+//! The log's background tasks: the writer and the idle timer. `head_allocation` has the third.
 
 use std::{
     path::PathBuf,
@@ -7,20 +7,19 @@ use std::{
 };
 
 use futures::future::{BoxFuture, OptionFuture};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
     error::{IoContext, LogError},
     file_system::File,
+    head_allocation::run_allocator,
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
     variants::{DirectFile, VARIANTS},
 };
 
-/// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
-const SPARE_SEGMENT_COUNT: u64 = 2;
 /// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
 const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
 /// Beyond that size a segment is at most this fraction of the log, for the same reason.
@@ -228,52 +227,6 @@ pub(crate) async fn write_batch(
     };
     if !is_unconfirmed {
         shared.durable.advance_to(last_sequence);
-    }
-    Ok(())
-}
-
-/// Returns whether to go on.
-fn pace_zero_fill(shared: &Shared, filled_length: usize) -> bool {
-    let state = shared.state.lock();
-    let (write_rate, open_number) = (state.write_rate, state.queue.get_open_segment().get_number());
-    drop(state);
-    let has_spare = shared.directory.get_manifest().next_head_number > open_number + 1;
-    if has_spare && write_rate > 0 && VARIANTS.zero_fill_pace > 0.0 {
-        let seconds = filled_length as f64 / (VARIANTS.zero_fill_pace * write_rate as f64);
-        std::thread::sleep(Duration::from_secs_f64(seconds.min(0.2)));
-    }
-    !shared.is_closing()
-}
-
-async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
-    while !shared.is_closing() {
-        let open_number = shared.state.lock().queue.get_open_segment().get_number();
-        let next_number = shared.directory.get_manifest().next_head_number;
-        if next_number > open_number + SPARE_SEGMENT_COUNT {
-            shared.is_out_of_space.store(false, Ordering::Relaxed);
-            shared.allocator_signal.notified().await;
-            continue;
-        }
-        // A segment that the writer already needs, or that barely fits, is made as small as possible.
-        let is_urgent = next_number <= open_number || shared.is_out_of_space.load(Ordering::Relaxed);
-        let length = if is_urgent {
-            shared.min_segment_size
-        } else {
-            shared.target_segment_size.load(Ordering::Relaxed)
-        };
-        shared.directory.environment.yield_at("log.before_allocating_head").await;
-        let directory = &shared.directory;
-        let space = if next_number > open_number { directory.check_free_space(length) } else { Ok(()) };
-        match space.and_then(|()| {
-            directory.add_head_segment(length as u32, &|length| pace_zero_fill(shared, length))
-        }) {
-            Err(error) if error.is_storage_full() => {
-                shared.is_out_of_space.store(true, Ordering::Relaxed);
-                let _ = timeout(TIMER_INTERVAL, shared.allocator_signal.notified()).await;
-            }
-            Err(LogError::Closed) => break,
-            result => result?,
-        }
     }
     Ok(())
 }

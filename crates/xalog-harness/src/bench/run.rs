@@ -36,6 +36,8 @@ pub struct BenchOptions {
     pub endpoints: Vec<String>,
     /// Holds the coordinators' logs.
     pub directory: PathBuf,
+    /// Measured before local nodes start, because they write at first.
+    pub machine: Machine,
     pub load: LoadOptions,
     /// The nodes' processes, if they are on this machine.
     pub node_process_ids: Vec<u32>,
@@ -105,7 +107,6 @@ impl Bench {
     pub async fn run_phases(&self) -> Result<BenchReport> {
         let BenchOptions { workload, endpoints, directory, load, .. } = &self.options;
         let start_time = Instant::now();
-        let machine = Machine::measure(directory)?;
         // A coordinator remembers its stores, so another set of stores gets other coordinators.
         let stores_checksum = crc32c::crc32c(&self.store_ids.concat());
         let coordinator_directory = directory.join(format!("coordinators-{stores_checksum:08x}"));
@@ -180,7 +181,7 @@ impl Bench {
             device_usage,
             setup_time,
             audit,
-            machine,
+            machine: self.options.machine.clone(),
         };
         Ok(BenchReport::new(workload, load, measurements))
     }

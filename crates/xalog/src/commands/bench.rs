@@ -16,6 +16,7 @@ use xalog_harness::{
         report::BenchReport,
     },
     cluster::LocalCluster,
+    machine::Machine,
     process::CpuList,
     workload::Workload,
 };
@@ -112,13 +113,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
         temporary_directory.path()
     };
     let cluster_options = arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
+    let machine = Machine::measure(directory)?;
     let cluster =
         arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
     // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
     if let Some(cpu_list) = arguments.generator_cpus {
         cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")?;
     }
-    let mut options = arguments.build_bench_options(workload, directory, cluster.as_ref());
+    let mut options = arguments.build_bench_options(workload, directory, machine, cluster.as_ref());
     options.load.tls = arguments.tls.read_files()?;
     let report = run_bench(options, cluster)?;
     if arguments.json {
@@ -153,6 +155,7 @@ impl Arguments {
         &self,
         workload: Workload,
         directory: &Path,
+        machine: Machine,
         cluster: Option<&LocalCluster>,
     ) -> BenchOptions {
         let pace = self.rate.map_or(Pace::Concurrency(self.concurrency), Pace::Rate);
@@ -169,6 +172,7 @@ impl Arguments {
             workload,
             endpoints: cluster.map_or_else(remote_endpoints, LocalCluster::get_endpoints),
             directory: directory.to_owned(),
+            machine,
             load,
             node_process_ids: cluster.map(LocalCluster::get_process_ids).unwrap_or_default(),
             connect_timeout: if cluster.is_some() { LOCAL_CONNECT_TIMEOUT } else { REMOTE_CONNECT_TIMEOUT },

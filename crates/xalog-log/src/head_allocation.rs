@@ -1,0 +1,155 @@
+//! Makes head segments ahead of the writer, from recycled or zero-filled files.
+//!
+//! Overwriting written blocks needs no metadata update, which halves the time of a sync. See
+//! `journal/log-writes.md`.
+
+use std::{
+    future::ready,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use tokio::time::timeout;
+
+use crate::{
+    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    error::{IoContext, LogError},
+    log::Shared,
+    segment::SegmentId,
+    variants::VARIANTS,
+};
+
+/// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
+const SPARE_SEGMENT_COUNT: u64 = 2;
+const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A paced zero fill writes pieces of this size, at this multiple of the log's write rate.
+const PACED_FILL_SIZE: usize = 256 << 10;
+const FILL_RATE_FACTOR: f64 = 1.5;
+/// A log that leaves less time between two pieces is too fast for the timer, so its fill is not paced.
+const MIN_FILL_PAUSE: Duration = Duration::from_millis(4);
+const MAX_FILL_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
+    while !shared.is_closing() {
+        let open_number = shared.state.lock().queue.get_open_segment().get_number();
+        let next_number = shared.directory.get_manifest().next_head_number;
+        if next_number > open_number + SPARE_SEGMENT_COUNT {
+            shared.is_out_of_space.store(false, Ordering::Relaxed);
+            shared.allocator_signal.notified().await;
+            continue;
+        }
+        // A segment that the writer already needs, or that barely fits, is made as small as possible.
+        let is_urgent = next_number <= open_number || shared.is_out_of_space.load(Ordering::Relaxed);
+        let length = if is_urgent {
+            shared.min_segment_size
+        } else {
+            shared.target_segment_size.load(Ordering::Relaxed)
+        };
+        shared.directory.environment.yield_at("log.before_allocating_head").await;
+        let directory = &shared.directory;
+        let add_segment = async {
+            if next_number > open_number {
+                directory.check_free_space(length)?;
+            }
+            directory.add_paced_head_segment(length as u32, |offset| pace_fill(shared, offset)).await
+        };
+        match add_segment.await {
+            Err(error) if error.is_storage_full() => {
+                shared.is_out_of_space.store(true, Ordering::Relaxed);
+                let _ = timeout(STORAGE_FULL_RETRY_INTERVAL, shared.allocator_signal.notified()).await;
+            }
+            Err(LogError::Closed) => break,
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+/// Waits until the piece at `offset` is due, and returns its size. A fill at full speed delays the syncs
+/// of every log on the disk, and logs with equal loads all fill at the same moment.
+async fn pace_fill(shared: &Shared, offset: usize) -> Option<usize> {
+    let (write_rate, open_number) = {
+        let state = shared.state.lock();
+        (state.write_rate, state.queue.get_open_segment().get_number())
+    };
+    let has_spare = shared.directory.get_manifest().next_head_number > open_number + 1;
+    // An idle log has an infinite pause, and no syncs to delay.
+    let pause = Duration::try_from_secs_f64(PACED_FILL_SIZE as f64 / (FILL_RATE_FACTOR * write_rate as f64));
+    let size = match pause {
+        Ok(pause) if pause >= MIN_FILL_PAUSE && has_spare && VARIANTS.paces_zero_fill => {
+            if offset > 0 {
+                // The writer signals when it opens a segment, which may have been the last spare.
+                let _ = timeout(pause.min(MAX_FILL_PAUSE), shared.allocator_signal.notified()).await;
+            }
+            PACED_FILL_SIZE
+        }
+        _ => BACKGROUND_WRITE_SIZE,
+    };
+    (!shared.is_closing()).then_some(size)
+}
+
+impl LogDirectory {
+    /// Lists the next head segment, of about `length` bytes. Only one thread may call this.
+    pub(crate) fn add_head_segment(&self, length: u32, is_cancelled: &AtomicBool) -> Result<(), LogError> {
+        let pace_fill = |_| ready((!is_cancelled.load(Ordering::Acquire)).then_some(BACKGROUND_WRITE_SIZE));
+        self.add_paced_head_segment(length, pace_fill).now_or_never().expect("only pace_fill can be pending")
+    }
+
+    /// `pace_fill` maps an offset to the number of zeros to write there, or to `None` to cancel.
+    async fn add_paced_head_segment<F: Future<Output = Option<usize>>>(
+        &self,
+        mut length: u32,
+        pace_fill: impl Fn(usize) -> F,
+    ) -> Result<(), LogError> {
+        let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
+        let (file_system, path) = (&*self.environment.file_system, self.get_segment_path(segment));
+        let add_segment = async move {
+            match self.take_recyclable_file(length)? {
+                Some((old_segment, old_length)) => {
+                    let old_path = self.get_segment_path(old_segment);
+                    file_system.rename_file(&old_path, &path).with_path("rename", &old_path)?;
+                    length = old_length;
+                }
+                None => self.create_zero_filled_file(&path, length as usize, pace_fill).await?,
+            }
+            file_system.sync_directory(self.get_path()).with_path("sync", self.get_path())?;
+            self.update_manifest(|manifest| {
+                manifest.segments.insert(segment, length);
+                manifest.next_head_number += 1;
+            })
+        };
+        let result = add_segment.await;
+        if result.as_ref().is_err_and(LogError::is_storage_full) {
+            self.discard_file(segment);
+        }
+        result
+    }
+
+    async fn create_zero_filled_file<F: Future<Output = Option<usize>>>(
+        &self,
+        path: &Path,
+        length: usize,
+        pace_fill: impl Fn(usize) -> F,
+    ) -> Result<(), LogError> {
+        let file = self.environment.file_system.create_file(path).with_path("create", path)?;
+        if VARIANTS.segment_source == "appended" {
+            // A sparse file: each batch allocates its blocks, as an append would.
+            file.write_at(&[0], length as u64 - 1).with_path("write", path)?;
+            return file.sync().with_path("sync", path);
+        }
+        file.allocate(length as u64).with_path("allocate", path)?;
+        if VARIANTS.segment_source == "fallocated" {
+            return file.sync().with_path("sync", path);
+        }
+        let (zeros, mut offset) = (vec![0; BACKGROUND_WRITE_SIZE.min(length)], 0);
+        while offset < length {
+            let size = pace_fill(offset).await.ok_or(LogError::Closed)?.min(length - offset);
+            file.write_at(&zeros[..size], offset as u64).with_path("write", path)?;
+            file.sync().with_path("sync", path)?;
+            offset += size;
+        }
+        Ok(())
+    }
+}

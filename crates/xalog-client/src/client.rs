@@ -77,6 +77,11 @@ impl Client {
         self.owner.0.state.lock().history_point.clone()
     }
 
+    /// The responses received so far, late ones included.
+    pub fn get_response_count(&self) -> u64 {
+        self.owner.0.state.lock().response_count
+    }
+
     /// While the node is down, the error with which requests fail.
     pub fn get_connection_error(&self) -> Option<ClientError> {
         match &self.owner.0.state.lock().phase {

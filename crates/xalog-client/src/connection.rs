@@ -53,6 +53,7 @@ pub(crate) enum Phase {
 pub(crate) struct State {
     pub phase: Phase,
     pub history_point: Option<HistoryPoint>,
+    pub response_count: u64,
     /// Every `Client` handle has been dropped.
     pub is_closed: bool,
     /// Incremented when a stream is abandoned, which ends its `RequestStream`.
@@ -89,6 +90,7 @@ impl Connection {
         let state = State {
             phase: Phase::Idle,
             history_point: options.known_point.clone(),
+            response_count: 0,
             is_closed: false,
             stream_number: 0,
             requests: RequestTable::new(endpoint.clone()),
@@ -233,6 +235,7 @@ impl Connection {
             if let Some(point) = &mut state.history_point {
                 point.synced_position = point.synced_position.max(message.synced_position);
             }
+            state.response_count += 1;
             let sender = state.requests.remove_request(message.request_id);
             drop(state);
             if let Some(sender) = sender {

@@ -1,8 +1,14 @@
 //! Phase one: runs a transaction's branches on their nodes and collects the votes.
 
-use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+use std::{
+    future::poll_fn,
+    pin::{Pin, pin},
+    task::Poll,
+    time::Duration,
+};
 
 use smallvec::SmallVec;
+use tokio::time::{Instant, sleep};
 use xalog_client::{ClientError, ResponseFuture};
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
@@ -15,6 +21,7 @@ use crate::{
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
     key_order::KeyOrder,
     schedule::Schedule,
+    silence::{SILENCE_CHECK_INTERVAL, SilencePolicy},
     store::{Store, Stream},
 };
 
@@ -84,6 +91,7 @@ pub(crate) struct BranchSet {
     /// The transaction is committed or left undecided, so dropping this value must not end it.
     pub keeps_entry: bool,
     pub schedule: Schedule,
+    pub silence_policy: SilencePolicy,
 }
 
 impl Drop for BranchSet {
@@ -193,6 +201,7 @@ impl BranchSet {
     ) -> Result<BranchResults, TransactionError> {
         let is_first_call = self.handles.is_empty();
         let handle_indexes = self.add_participants(&branches).await?;
+        self.avoid_silent_nodes()?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
             if let Some(stages) = self.plan_stages() {
@@ -298,16 +307,24 @@ impl BranchSet {
         mut requests: PendingRequests,
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
+        let checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
+        let mut timer = pin!(checks_silence.then(|| sleep(SILENCE_CHECK_INTERVAL)));
         while !requests.is_empty() {
             let (request_index, response) = poll_fn(|context| {
                 for (request_index, request) in requests.iter_mut().enumerate() {
                     if let Poll::Ready(response) = Pin::new(&mut request.response).poll(context) {
-                        return Poll::Ready((request_index, response));
+                        return Poll::Ready(Ok((request_index, response)));
                     }
                 }
-                Poll::Pending
+                while let Some(mut timer) = timer.as_mut().as_pin_mut()
+                    && timer.as_mut().poll(context).is_ready()
+                {
+                    self.check_awaited_nodes(requests.iter().map(|request| request.handle_index))?;
+                    timer.reset(Instant::now() + SILENCE_CHECK_INTERVAL);
+                }
+                Poll::<Result<_, TransactionError>>::Pending
             })
-            .await;
+            .await?;
             let request = requests.swap_remove(request_index);
             let handle = &mut self.handles[request.handle_index];
             match response {

@@ -248,7 +248,7 @@ impl Coordinator {
 
     /// Sends nothing.
     pub fn begin(&self) -> Transaction {
-        Transaction::begin(self)
+        Transaction::begin(self, Default::default())
     }
 
     /// Reads committed data on one node, outside any transaction. `Get` and `Scan` only.

@@ -56,8 +56,8 @@ pub enum TransactionError {
     /// A request failed. The transaction is rolled back.
     #[error("node {node_index}: {source}")]
     Node { node_index: usize, source: ClientError },
-    /// The node has not answered since the coordinator opened, or serves the wrong store. The
-    /// transaction is rolled back.
+    /// The node has not answered since the coordinator opened, serves the wrong store, or has stopped
+    /// responding during `run_with_retries`. The transaction is rolled back.
     #[error("node {node_index} is unavailable: {reason}")]
     Unavailable { node_index: usize, reason: String },
     /// Nothing was sent. The code is `LOCK_CONFLICT`, as if a node had refused.

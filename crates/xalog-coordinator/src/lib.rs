@@ -36,6 +36,7 @@ mod release;
 mod report;
 mod retry;
 mod schedule;
+mod silence;
 mod slow_start;
 mod store;
 mod table;

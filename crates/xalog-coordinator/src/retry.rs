@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xalog_proto::ErrorCode;
 
-use crate::{Coordinator, Transaction, TransactionError};
+use crate::{Coordinator, Transaction, TransactionError, silence::SilencePolicy};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
@@ -20,6 +20,7 @@ pub struct Retried<T> {
 impl Coordinator {
     /// Calls `attempt` with a new transaction until it succeeds, fails for good, or `retry_timeout`
     /// has passed. After a lock conflict on a node, attempts take their nodes in order and wait longer.
+    /// An attempt on several nodes is rolled back as soon as one of them stops responding.
     pub async fn run_with_retries<T, F: Future<Output = Result<T, TransactionError>>>(
         &self,
         mut attempt: impl FnMut(Transaction) -> F,
@@ -28,8 +29,12 @@ impl Coordinator {
         let start_time = Instant::now();
         let (mut retry_count, mut backoff, mut is_contended) = (0, MIN_BACKOFF, false);
         let (mut priority, mut conflict_period) = (None, None);
+        let mut silence_policy = SilencePolicy::Abort;
+        if *crate::silence::IS_DISABLED {
+            silence_policy = SilencePolicy::Ignore;
+        }
         loop {
-            let mut transaction = self.begin();
+            let mut transaction = Transaction::begin(self, silence_policy);
             transaction.options.is_contended = is_contended;
             transaction.set_retried_conflict_period(conflict_period.take());
             transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
@@ -38,6 +43,9 @@ impl Coordinator {
                 result => return Retried { result, retry_count },
             };
             retry_count += 1;
+            if matches!(error, TransactionError::Unavailable { .. }) {
+                silence_policy = SilencePolicy::Avoid;
+            }
             let is_node_conflict = matches!(&error, TransactionError::Node { source, .. } if source.get_code() == Some(ErrorCode::LockConflict));
             if is_node_conflict && !is_contended {
                 is_contended = true;

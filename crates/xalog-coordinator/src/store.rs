@@ -20,6 +20,7 @@ use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
     id::TransactionId,
+    silence::SilenceDetector,
     slow_start::SlowStart,
 };
 
@@ -27,6 +28,7 @@ use crate::{
 pub(crate) struct Stream {
     pub client: Client,
     pub decision_client: Client,
+    pub silence_detector: SilenceDetector,
 }
 
 pub(crate) struct Store {
@@ -86,7 +88,11 @@ impl Store {
         };
         let create_stream = |_| {
             let client = Client::new(endpoint, client_options.clone())?;
-            Ok(Stream { decision_client: client.with_request_timeout(options.delivery_timeout), client })
+            Ok(Stream {
+                decision_client: client.with_request_timeout(options.delivery_timeout),
+                client,
+                silence_detector: Default::default(),
+            })
         };
         let streams = (0..options.streams_per_node).map(create_stream).collect::<Result<_, _>>()?;
         self.streams.get_or_init(|| streams);

@@ -13,6 +13,7 @@ use crate::{
     decision::{Acknowledgement, build_decision_request, roll_back_branches},
     id::TransactionId,
     key_queue::get_locked_key,
+    silence::SilencePolicy,
 };
 
 const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
@@ -27,7 +28,7 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn begin(coordinator: &Coordinator) -> Self {
+    pub(crate) fn begin(coordinator: &Coordinator, silence_policy: SilencePolicy) -> Self {
         let id = coordinator.get_shared().table.begin_transaction();
         let branch_set = BranchSet {
             coordinator: coordinator.clone(),
@@ -35,6 +36,7 @@ impl Transaction {
             handles: Default::default(),
             keeps_entry: false,
             schedule: Default::default(),
+            silence_policy,
         };
         Self {
             owner: coordinator.get_id(),

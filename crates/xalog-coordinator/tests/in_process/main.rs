@@ -9,5 +9,6 @@ mod old_disks;
 mod proxy;
 mod recovery;
 mod release;
+mod silence;
 mod slow_start;
 mod transactions;

@@ -47,6 +47,8 @@ pub struct StormOptions {
     /// Holds the data of the nodes that crash, in place of their directories in `cluster`.
     pub rack_directory: Option<PathBuf>,
     pub crash: Crash,
+    /// Before their first crash the nodes are frozen for this long, with their connections open.
+    pub silence: Duration,
     pub prepared_count_per_node: usize,
     pub has_second_crash: bool,
     /// Half of these bookings use only the surviving nodes, and half use all nodes.
@@ -147,6 +149,10 @@ pub async fn run_storm(options: &StormOptions) -> Result<StormReport> {
     eprintln!("Crashing {} nodes and their coordinator", rack.get_size());
     let origin = control.get_start_time() + WARM_UP;
     let mut timeline = Timeline { crashed_at: origin.elapsed(), ..Timeline::default() };
+    if !options.silence.is_zero() {
+        (0..rack.get_size()).try_for_each(|node| rack.pause_node(node))?;
+        tokio::time::sleep(options.silence).await;
+    }
     block_in_place(|| rack.crash_nodes())?;
     coordinator.close().await;
     drop(undelivered);

@@ -21,6 +21,9 @@ pub struct Arguments {
     workload: PathBuf,
     #[arg(long, value_enum, default_value_t = Crash::PowerLoss)]
     crash: Crash,
+    /// Freeze the nodes for this long first; a machine without power closes no connection
+    #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
+    silence: Option<Duration>,
     /// Branches in doubt on each node that crashes
     #[arg(long, value_name = "COUNT", default_value_t = 5000, value_parser = create_count_parser(100_000))]
     prepared: usize,
@@ -63,6 +66,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         directory: directory.path().into(),
         rack_directory: rack_directory.as_ref().map(|directory| directory.path().into()),
         crash: arguments.crash,
+        silence: arguments.silence.unwrap_or_default(),
         prepared_count_per_node: arguments.prepared,
         has_second_crash: arguments.second_crash,
         bookings_per_second: arguments.rate,

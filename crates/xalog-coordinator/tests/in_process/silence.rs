@@ -1,0 +1,42 @@
+use std::{cell::RefCell, time::Duration};
+
+use xalog_proto::BranchState;
+
+use crate::{cluster::*, proxy::Flow};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_that_waits_for_a_silent_node_gives_up_its_other_keys_and_commits_later() {
+    let cluster = Cluster::start(2).await;
+    let options = xalog_coordinator::CoordinatorOptions { retry_timeout: TIMEOUT, ..build_options() };
+    let coordinator = cluster.open_with(options).await;
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+
+    let xids = RefCell::new(Vec::new());
+    let booking = coordinator.run_with_retries(|transaction| {
+        xids.borrow_mut().push(transaction.get_xid());
+        transaction.execute_and_commit(build_puts(0..2, "key"))
+    });
+    let use_other_node = async {
+        wait_until(async || xids.borrow().len() >= 2).await;
+        coordinator.begin().execute_and_commit(build_puts([0], "key")).await.unwrap();
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+    };
+    tokio::join!(booking, use_other_node).0.result.unwrap();
+
+    let xids = xids.into_inner();
+    cluster.wait_for_states(&xids[0], &[BranchState::RolledBack; 2]).await;
+    assert_eq!(cluster.list_states(xids.last().unwrap()).await, [BranchState::Committed; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_that_nobody_retries_waits_for_a_silent_node() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let resume_node = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+    };
+    tokio::join!(coordinator.begin().execute_and_commit(build_puts(0..2, "key")), resume_node).0.unwrap();
+    assert_eq!(cluster.list_presence("key").await, [true; 2]);
+}

@@ -1,14 +1,15 @@
-//! The syncs and messages of `xalog bench`, without a database: no locks, no index, no gRPC, no
-//! checkpoints. Its latency is the bound that the disk and the scheduler set for a booking.
+//! The syncs and messages of `xalog bench`, without a database: no values, no index, no gRPC, no
+//! background writes. Its latency is the bound that the disk, the scheduler and the hot keys set.
 //!
-//! A node is a thread that reads fixed-size requests from loopback sockets, writes one batch, syncs
-//! and answers. A coordinator's decision log is such a thread too. See `docs/fleet-performance.md`.
+//! A node is a thread that reads 8-byte requests from loopback sockets, writes one batch, syncs and
+//! answers. A coordinator's decision log is such a thread too. See `docs/fleet-performance.md`.
 
 use std::{
-    fs::{File, OpenOptions},
+    collections::HashSet,
+    fs::File,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -16,58 +17,53 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use rand::{Rng, seq::index::sample};
+use parking_lot::Mutex;
 use rustix::{
     buffer::spare_capacity,
     event::{Timespec, epoll},
     fd::OwnedFd,
-    fs::OFlags,
 };
-use xalog_harness::{bench::statistics::LoadStatistics, process::CpuList};
+use xalog_harness::{
+    bench::{booking_runner::Mode, statistics::LoadStatistics},
+    workload::{BookingGenerator, Step, Workload},
+};
 
 const BLOCK_SIZE: usize = 4096;
 const FILE_SIZE: usize = 4 << 20;
 /// The booking's index and the length of its log record, as two 32-bit integers.
 const MESSAGE_SIZE: usize = 8;
-/// Of a prepare, a decision and a commit.
-const RECORD_LENGTHS: [u32; 3] = [1400, 100, 80];
+/// The record length of each round trip: a read, a write, a prepare, a decision and a commit. A
+/// one-shot booking starts with its prepare.
+const RECORD_LENGTHS: [u32; 5] = [0, 0, 1400, 100, 80];
+const PREPARE_ROUND: usize = 2;
+const DECISION_ROUND: usize = 3;
+const COMMIT_ROUND: usize = 4;
 const WARM_UP: Duration = Duration::from_millis(500);
 const MIN_TICK: Duration = Duration::from_micros(100);
 
+static BATCH: [u8; 1 << 20] = [1; 1 << 20];
+
 #[derive(Parser)]
 struct Arguments {
+    /// Gives the nodes and the updated keys of each booking
+    #[arg(long)]
+    workload: PathBuf,
+    /// An existing directory on the disk to measure
     #[arg(long)]
     directory: PathBuf,
-    #[arg(long, default_value_t = 40)]
-    nodes: usize,
-    #[arg(long, default_value_t = 4)]
-    coordinators: usize,
-    /// Bookings a second. Without it, each coordinator runs one booking at a time
+    /// Bookings a second [default: one client, which syncs its own decisions]
     #[arg(long)]
     rate: Option<f64>,
+    #[arg(long, default_value_t = 4, requires = "rate")]
+    coordinators: usize,
+    #[arg(long, value_enum, default_value_t = Mode::OneShot)]
+    mode: Mode,
     #[arg(long, default_value_t = 5.0)]
     seconds: f64,
-    /// Write with O_DIRECT
-    #[arg(long)]
-    direct: bool,
     /// The least time from the start of a node's sync to the start of its next
     #[arg(long, default_value_t = 0)]
     sync_interval_us: u64,
-    #[arg(long)]
-    align: bool,
-    #[arg(long, default_value_t = 99)]
-    k: usize,
-    #[arg(long, default_value_t = 0)]
-    dec: u64,
-    /// Keep each thread on one CPU
-    #[arg(long)]
-    pin: bool,
 }
-
-#[repr(align(4096))]
-struct AlignedBuffer([u8; 1 << 20]);
-
-static BATCH: AlignedBuffer = AlignedBuffer([1; 1 << 20]);
 
 /// Sockets with their buffers. A flush makes one `write` call for each socket that has output.
 struct Connections {
@@ -117,179 +113,189 @@ impl Connections {
     }
 }
 
-fn create_log_file(path: &Path, is_direct: bool) -> Result<File> {
-    let flags = if is_direct { OFlags::DIRECT } else { OFlags::empty() };
-    let mut file =
-        OpenOptions::new().write(true).create_new(true).custom_flags(flags.bits() as i32).open(path)?;
-    std::fs::remove_file(path)?;
-    // Small writes make small folios, which are cheaper to sync.
-    let chunk = &BATCH.0[..if is_direct { BATCH.0.len() } else { 4 * BLOCK_SIZE }];
-    (0..FILE_SIZE / chunk.len()).try_for_each(|_| file.write_all(chunk))?;
-    file.sync_all()?;
-    Ok(file)
+/// A ring of written blocks, so that a sync allocates nothing.
+struct LogFile {
+    file: File,
+    offset: usize,
 }
 
-/// Runs until a coordinator closes its socket.
-fn run_log(
-    file: File,
-    mut connections: Connections,
-    sync_interval: Duration,
-    epoch: Option<Instant>,
-) -> Result<()> {
-    let mut offset = 0;
-    rustix::thread::set_current_timer_slack(1.try_into().ok())?;
-    loop {
-        let requests = connections.receive_messages(None)?;
-        let start_time = Instant::now();
-        let length =
-            requests.iter().map(|request| request.2 as usize).sum::<usize>().next_multiple_of(BLOCK_SIZE);
-        offset = if offset + length > FILE_SIZE { 0 } else { offset };
-        file.write_all_at(&BATCH.0[..length.min(BATCH.0.len())], offset as u64)?;
-        file.sync_data()?;
-        offset += length;
-        requests
-            .iter()
-            .for_each(|&(socket_index, index, _)| connections.queue_message(socket_index, index, 0));
-        connections.flush_messages()?;
-        thread::sleep(match epoch {
-            Some(epoch) if !sync_interval.is_zero() => {
-                sync_interval
-                    - Duration::from_nanos((epoch.elapsed().as_nanos() % sync_interval.as_nanos()) as u64)
-            }
-            _ => sync_interval.saturating_sub(start_time.elapsed()),
-        });
+impl LogFile {
+    fn create(directory: &Path) -> Result<Self> {
+        let mut file = tempfile::tempfile_in(directory)?;
+        // Small writes make small folios, which are cheaper to sync.
+        let chunk = &BATCH[..4 * BLOCK_SIZE];
+        (0..FILE_SIZE / chunk.len()).try_for_each(|_| file.write_all(chunk))?;
+        file.sync_all()?;
+        Ok(Self { file, offset: 0 })
+    }
+
+    fn write_and_sync(&mut self, record_length: usize) -> Result<()> {
+        let length = record_length.next_multiple_of(BLOCK_SIZE).min(BATCH.len());
+        let offset = if self.offset + length > FILE_SIZE { 0 } else { self.offset };
+        self.offset = offset + length;
+        self.file.write_all_at(&BATCH[..length], offset as u64)?;
+        Ok(self.file.sync_data()?)
     }
 }
 
-struct Booking {
-    node_indexes: Vec<usize>,
-    /// The intended start, the actual start, and the end of each finished stage.
-    times: Vec<Duration>,
-    pending_count: usize,
+/// Runs until a coordinator closes its socket.
+fn run_log(mut log: LogFile, mut connections: Connections, sync_interval: Duration) -> Result<()> {
+    loop {
+        let requests = connections.receive_messages(None)?;
+        let start_time = Instant::now();
+        for needs_sync in [false, true] {
+            let requests = requests.iter().filter(|request| (request.2 > 0) == needs_sync);
+            let length = requests.clone().map(|request| request.2 as usize).sum();
+            if length > 0 {
+                log.write_and_sync(length)?;
+            }
+            requests.for_each(|&(socket_index, index, _)| connections.queue_message(socket_index, index, 0));
+            connections.flush_messages()?;
+        }
+        thread::sleep(sync_interval.saturating_sub(start_time.elapsed()));
+    }
 }
 
-/// The last of `connections` leads to the decision log.
+/// A node index and a row.
+type Key = (usize, u64);
+
+struct Booking {
+    node_indexes: Vec<usize>,
+    keys: Vec<Key>,
+    /// An index into [`RECORD_LENGTHS`].
+    round: usize,
+    pending_count: usize,
+    /// The intended start, the actual start, and the end of each finished stage.
+    times: Vec<Duration>,
+}
+
+impl Booking {
+    fn generate(generator: &mut BookingGenerator, mode: Mode, times: Vec<Duration>) -> Self {
+        let (mut node_indexes, mut keys) = (Vec::new(), Vec::new());
+        for branch in generator.generate_booking().branches {
+            node_indexes.push(branch.node_index);
+            let updates = branch.steps.iter().filter(|step| matches!(step, Step::Update(_)));
+            keys.extend(updates.map(|step| (branch.node_index, step.get_id())));
+        }
+        let round = if mode == Mode::OneShot { PREPARE_ROUND } else { 0 };
+        Self { node_indexes, keys, round, pending_count: 0, times }
+    }
+
+    /// The last of `connections` leads to the decision log.
+    fn send_requests(&mut self, index: usize, connections: &mut Connections) {
+        let log_index = [connections.sockets.len() - 1];
+        let socket_indexes = if self.round == DECISION_ROUND { &log_index[..] } else { &self.node_indexes };
+        for &socket_index in socket_indexes {
+            connections.queue_message(socket_index, index as u32, RECORD_LENGTHS[self.round]);
+        }
+        self.pending_count = socket_indexes.len();
+    }
+}
+
+/// A booking takes all of its keys at once, and frees them when it sends its commits.
 fn run_coordinator(
     arguments: &Arguments,
-    mut connections: Connections,
-) -> Result<(LoadStatistics, Connections)> {
-    let (start_time, end) = (Instant::now(), WARM_UP + Duration::from_secs_f64(arguments.seconds));
-    let interval = arguments.rate.map(|rate| Duration::from_secs_f64(arguments.coordinators as f64 / rate));
-    let (mut bookings, mut running_count, mut next_arrival) =
-        (Vec::<Booking>::new(), 0, Some(Duration::ZERO));
-    let (mut statistics, mut random) = (LoadStatistics::default(), rand::rng());
-    let start_stage = |connections: &mut Connections, booking: &mut Booking, index: u32| {
-        let stage_index = booking.times.len() - 2;
-        let socket_indexes = if stage_index == 1 { &[arguments.nodes][..] } else { &booking.node_indexes };
-        socket_indexes
-            .iter()
-            .for_each(|&socket| connections.queue_message(socket, index, RECORD_LENGTHS[stage_index]));
-        booking.pending_count = socket_indexes.len();
-    };
+    mut generator: BookingGenerator,
+    locked_keys: &Mutex<HashSet<Key>>,
+    connections: &mut Connections,
+) -> Result<LoadStatistics> {
+    let mut own_log = arguments.rate.is_none().then(|| LogFile::create(&arguments.directory)).transpose()?;
+    let (start_time, end) = (Instant::now(), WARM_UP + Duration::try_from_secs_f64(arguments.seconds)?);
+    let interval = arguments
+        .rate
+        .map(|rate| Duration::try_from_secs_f64(arguments.coordinators as f64 / rate))
+        .transpose()?;
+    let (mut bookings, mut waiting_indexes) = (Vec::new(), Vec::new());
+    let (mut statistics, mut running_count, mut next_arrival) =
+        (LoadStatistics::default(), 0, Some(Duration::ZERO));
     while next_arrival.is_some() || running_count > 0 {
         let now = start_time.elapsed();
         while let Some(arrival) = next_arrival.filter(|arrival| *arrival <= now) {
-            let node_count = random.random_range(2..=4).min(arguments.nodes);
-            let node_indexes = sample(&mut random, arguments.nodes, node_count).into_vec();
-            let mut booking = Booking { node_indexes, times: vec![arrival, now], pending_count: 0 };
-            start_stage(&mut connections, &mut booking, bookings.len() as u32);
-            bookings.push(booking);
+            waiting_indexes.push(bookings.len());
+            bookings.push(Booking::generate(&mut generator, arguments.mode, vec![arrival, now]));
             running_count += 1;
             next_arrival = interval.map(|interval| arrival + interval).filter(|arrival| *arrival < end);
         }
+        waiting_indexes.retain(|&index| {
+            let (booking, mut locked_keys) = (&mut bookings[index], locked_keys.lock());
+            let is_blocked = booking.keys.iter().any(|key| locked_keys.contains(key));
+            if !is_blocked {
+                locked_keys.extend(&booking.keys);
+                booking.send_requests(index, connections);
+            }
+            is_blocked
+        });
         connections.flush_messages()?;
-        for (_, index, _) in
-            connections.receive_messages(next_arrival.map(|arrival| (arrival - now).max(MIN_TICK)))?
-        {
+        let timeout = next_arrival.map(|arrival| (arrival - now).max(MIN_TICK));
+        let timeout = if waiting_indexes.is_empty() { timeout } else { Some(MIN_TICK) };
+        for (_, index, _) in connections.receive_messages(timeout)? {
             let booking = &mut bookings[index as usize];
             booking.pending_count -= 1;
             if booking.pending_count > 0 {
                 continue;
             }
-            let now = start_time.elapsed();
-            booking.times.push(now);
-            let Ok(times) = booking.times[..].try_into() else {
-                start_stage(&mut connections, booking, index);
+            booking.times.extend((booking.round >= PREPARE_ROUND).then(|| start_time.elapsed()));
+            booking.round += 1;
+            if let Some(log) = own_log.as_mut().filter(|_| booking.round == DECISION_ROUND) {
+                log.write_and_sync(RECORD_LENGTHS[DECISION_ROUND] as usize)?;
+                booking.times.push(start_time.elapsed());
+                booking.round += 1;
+            }
+            if booking.round == COMMIT_ROUND {
+                let mut locked_keys = locked_keys.lock();
+                booking.keys.iter().for_each(|key| _ = locked_keys.remove(key));
+            }
+            let Ok(times @ [intended_start, .., now]) = <[Duration; 5]>::try_from(&booking.times[..]) else {
+                booking.send_requests(index as usize, connections);
                 continue;
             };
             running_count -= 1;
-            if booking.times[0] >= WARM_UP {
+            if intended_start >= WARM_UP {
                 statistics.record_stages(times);
-                statistics.get_interval(0).latency.record_latency(now - booking.times[0]);
+                statistics.get_interval(0).latency.record_latency(now - intended_start);
             }
             if interval.is_none() && now < end {
                 next_arrival = Some(now);
             }
         }
     }
-    Ok((statistics, connections))
+    Ok(statistics)
+}
+
+/// Starts the nodes and the decision logs, and returns each coordinator's connections to them.
+fn start_logs(arguments: &Arguments, node_count: usize) -> Result<Vec<Connections>> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let coordinator_count = if arguments.rate.is_some() { arguments.coordinators } else { 1 };
+    let mut coordinator_sockets: Vec<_> = (0..coordinator_count).map(|_| Vec::new()).collect();
+    for log_index in 0..node_count + coordinator_count {
+        let (clients, sync_interval_us) = match log_index.checked_sub(node_count) {
+            Some(owner_index) => (&mut coordinator_sockets[owner_index..=owner_index], 0),
+            None => (&mut coordinator_sockets[..], arguments.sync_interval_us),
+        };
+        let mut sockets = Vec::new();
+        for client_sockets in clients {
+            client_sockets.push(TcpStream::connect(listener.local_addr()?)?);
+            sockets.push(listener.accept()?.0);
+        }
+        let (log, connections) = (LogFile::create(&arguments.directory)?, Connections::new(sockets)?);
+        thread::spawn(move || run_log(log, connections, Duration::from_micros(sync_interval_us)));
+    }
+    coordinator_sockets.into_iter().map(Connections::new).collect()
 }
 
 fn main() -> Result<()> {
     let arguments = &Arguments::parse();
-    let listener = TcpListener::bind("127.0.0.1:0")?;
-    let cpu_count = thread::available_parallelism()?.get();
-    let pin_thread = |index: usize| -> Result<()> {
-        if arguments.pin {
-            let reserved_count = 2 * arguments.coordinators;
-            let cpu = if index < reserved_count {
-                index
-            } else {
-                reserved_count + (index - reserved_count) % arguments.k.min(cpu_count - 1 - reserved_count)
-            };
-            cpu.to_string().parse::<CpuList>()?.apply_to_current_thread()?;
-        }
-        Ok(())
-    };
-    let mut coordinator_sockets: Vec<_> = (0..arguments.coordinators).map(|_| Vec::new()).collect();
-    let mut logs = Vec::new();
-    for log_index in 0..arguments.nodes + arguments.coordinators {
-        let owner_index = log_index.checked_sub(arguments.nodes);
-        let mut sockets = Vec::new();
-        for (index, client_sockets) in coordinator_sockets.iter_mut().enumerate() {
-            if owner_index.is_none_or(|owner_index| owner_index == index) {
-                client_sockets.push(TcpStream::connect(listener.local_addr()?)?);
-                sockets.push(listener.accept()?.0);
-            }
-        }
-        let path = arguments.directory.join(format!("roofline-{log_index}"));
-        let sync_interval = Duration::from_micros(if owner_index.is_some() {
-            arguments.dec
-        } else {
-            arguments.sync_interval_us
-        });
-        logs.push((create_log_file(&path, arguments.direct)?, Connections::new(sockets)?, sync_interval));
-    }
+    let workload = Workload::read_file(&arguments.workload)?;
+    let (mut connections, locked_keys) = (start_logs(arguments, workload.node_count)?, &Mutex::default());
     let mut statistics = LoadStatistics::default();
-    let epoch = Instant::now();
     thread::scope(|scope| {
-        for ((file, connections, sync_interval), index) in
-            logs.into_iter().rev().zip(arguments.coordinators..)
-        {
-            scope.spawn(move || {
-                pin_thread(index).and_then(|()| {
-                    run_log(
-                        file,
-                        connections,
-                        sync_interval,
-                        (arguments.align && index >= 2 * arguments.coordinators).then_some(epoch),
-                    )
-                })
-            });
-        }
-        let mut results = Vec::new();
-        let spawn_coordinator = |(index, sockets)| {
-            scope.spawn(move || {
-                pin_thread(index).and_then(|()| run_coordinator(arguments, Connections::new(sockets)?))
-            })
+        let spawn_coordinator = |(connections, stream_number)| {
+            let generator = BookingGenerator::new(&workload, stream_number);
+            scope.spawn(move || run_coordinator(arguments, generator, locked_keys, connections))
         };
-        for coordinator in
-            coordinator_sockets.into_iter().enumerate().map(spawn_coordinator).collect::<Vec<_>>()
-        {
-            results.push(coordinator.join().expect("run_coordinator panicked")?);
+        for coordinator in connections.iter_mut().zip(0..).map(spawn_coordinator).collect::<Vec<_>>() {
+            statistics += coordinator.join().expect("run_coordinator panicked")?;
         }
-        // The first closed socket ends the logs, so all stay open until every coordinator has finished.
-        results.into_iter().for_each(|(own_statistics, _)| statistics += own_statistics);
         anyhow::Ok(())
     })?;
     let latency = statistics.sum_intervals().latency;

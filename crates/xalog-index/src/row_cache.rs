@@ -124,7 +124,12 @@ impl RowCache {
         slot.key[..key.len()].copy_from_slice(key);
 
         if self.fill_count >= self.growth_fill_count && self.tags.len() < self.max_set_count {
-            let set_count = (self.tags.len() * 2).clamp(1, self.max_set_count);
+            // Each size is half of the next, so that the allocator can reuse two freed tables for a new one.
+            let set_counts = std::iter::successors(Some(self.max_set_count), |count| Some(count / 2));
+            let set_count = set_counts
+                .take_while(|count| *count > self.tags.len())
+                .last()
+                .expect("the maximum is larger");
             let tags = mem::replace(&mut self.tags, vec![[EMPTY_TAG; WAY_COUNT]; set_count]);
             let slots = mem::replace(&mut self.slots, vec![slot; set_count * WAY_COUNT]);
             self.fill_count = 0;
@@ -154,5 +159,39 @@ impl RowCache {
         });
         tags[way] = get_tag(hash);
         self.slots[set_index * WAY_COUNT + way] = slot;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const ENTRY: Entry = Entry { version: 1, value: Value::Location { segment: 1, offset: 2, length: 3 } };
+
+    /// Returns the number of fills after which the cache has its full size.
+    fn fill_until_grown(cache: &mut RowCache, shard_index: u32) -> u32 {
+        let is_grown = |number: &u32| {
+            let key = [shard_index, *number].map(u32::to_le_bytes).concat();
+            cache.fill(&key, hash_key(&key), &ENTRY);
+            cache.tags.len() == cache.max_set_count
+        };
+        (0..).find(is_grown).unwrap()
+    }
+
+    #[test]
+    fn shards_grow_at_different_fill_counts() {
+        let count_fills = |shard_index| fill_until_grown(&mut RowCache::new(1 << 20), shard_index) / 100;
+        assert!((0..32).map(count_fills).collect::<BTreeSet<u32>>().len() >= 10);
+    }
+
+    #[test]
+    fn growth_keeps_the_entries() {
+        let mut cache = RowCache::new(1 << 20);
+        let fill_count = fill_until_grown(&mut cache, 0);
+        let keys = (0..fill_count).map(|number| [0, number].map(u32::to_le_bytes).concat());
+        let hit_count = keys.filter(|key| cache.get(key, hash_key(key)) == Some(ENTRY)).count();
+        assert!(hit_count * 10 > fill_count as usize * 9, "{hit_count} of {fill_count}");
     }
 }

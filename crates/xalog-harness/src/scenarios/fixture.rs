@@ -37,6 +37,8 @@ pub const SATURATION: Pace = Pace::Concurrency(2048);
 /// The duration of a load that its observer ends.
 pub const UNLIMITED: Duration = Duration::MAX;
 const PACED_COORDINATOR_COUNT: usize = 3;
+/// Left outside a volume, for the coordinators' logs.
+const SPARE_DISK_BYTES: u64 = 256 << 20;
 const IDLE_SAMPLE_COUNT: usize = 5;
 const DATA_DIRECTORY: &str = "volume/node";
 /// Covers a rebuild of the index.
@@ -257,8 +259,10 @@ fn create_storage(
     let directory = TempDir::new_in(&context.cluster_options.log_directory)?;
     let volume_directory = directory.path().join("volume");
     fs::create_dir(&volume_directory)?;
-    // The image is sparse, so its size only has to be ample.
-    let volume_bytes = workload.keys_per_node * get_row_bytes(workload) * 2 + (32 << 30);
+    // The image is sparse, but keeps the blocks of deleted files, so it must fit in the free space.
+    let statistics = rustix::fs::statvfs(directory.path())?;
+    let volume_bytes = (workload.keys_per_node * get_row_bytes(workload) * 2 + (32 << 30))
+        .min((statistics.f_bavail * statistics.f_frsize).saturating_sub(SPARE_DISK_BYTES));
     let volume = uses_volume.then(|| PowerLossVolume::create(&volume_directory, volume_bytes)).transpose()?;
     Ok((directory, volume))
 }

@@ -21,6 +21,9 @@ use crate::{
     workload::Workload,
 };
 
+/// A node serves a stream on one thread, and needs all eight to reach the disk's bound.
+const COORDINATOR_COUNT: usize = 2;
+const STREAMS_PER_COORDINATOR: usize = 4;
 /// A row outside the workload, which is read often enough to stay in memory.
 const CACHED_KEY: &[u8] = b"cached";
 const CACHED_VALUE: &[u8] = &[7; 400];
@@ -36,7 +39,11 @@ pub struct MemoryOptions {
 /// Runs `larger-than-memory.toml` with each row count.
 pub async fn measure_memory(context: &ScenarioContext, options: &MemoryOptions) -> Result<()> {
     let base_workload: Workload = include_str!("../../../../workloads/larger-than-memory.toml").parse()?;
-    let load_options = LoadOptions::new(Pace::Concurrency(options.concurrency), options.duration);
+    let load_options = LoadOptions {
+        coordinator_count: Some(COORDINATOR_COUNT),
+        streams_per_node: STREAMS_PER_COORDINATOR,
+        ..LoadOptions::new(Pace::Concurrency(options.concurrency), options.duration)
+    };
     for &keys_per_node in &options.row_counts {
         let mut fixture =
             Fixture::start(context, Workload { keys_per_node, ..base_workload.clone() }, false).await?;

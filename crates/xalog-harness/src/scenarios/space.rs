@@ -102,6 +102,7 @@ impl WriteMeter {
                 .add_value("written_mib", convert_to_mib(written_bytes))
                 .add_value("seconds", self.start_time.elapsed().as_secs())
                 .add_figures(self.samples.describe_samples())
+                .add_value("peak_resident_mib", convert_to_mib(usage.peak_resident_bytes))
                 .add_value(
                     "write_amplification",
                     divide_by_row_bytes(usage.written_bytes - midpoint_usage.written_bytes),

@@ -69,7 +69,7 @@ enum Scenario {
         /// Branches that stay prepared
         #[arg(long, value_name = "COUNT", default_value_t = 5000)]
         prepared: u64,
-        #[arg(long, value_name = "COUNT", default_value_t = 256, value_parser = create_count_parser(1 << 20))]
+        #[arg(long, value_name = "COUNT", default_value_t = 384, value_parser = create_count_parser(1 << 20))]
         concurrency: usize,
         /// Of the warm-up, and of the measurement
         #[arg(long, default_value = "15s", value_parser = parse_positive_duration)]

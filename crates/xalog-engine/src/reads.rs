@@ -1,11 +1,12 @@
-//! Reads of the index and of values. Each runs on the calling thread if its data is in memory, and
-//! otherwise on a blocking thread, so a cold read never delays a cached one.
+//! Reads of the index and of values. Each runs on the calling thread if its data is in memory. Otherwise
+//! the missing range is loaded asynchronously or by a blocking thread, so a cold read never delays a cached one.
 //!
 //! A request's first cold read waits for admission, and its later ones do not. In a single queue, an
 //! overloaded disk would advance every request a little and finish none before its client's timeout.
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::timeout,
@@ -24,7 +25,9 @@ use crate::{
     refusal::Refusal,
 };
 
-/// Enough to keep every blocking thread busy.
+/// A read starts over after each range that it loads, so one that needs more goes to a blocking thread.
+const MAX_LOAD_COUNT: usize = 4;
+/// Enough to keep the disk busy.
 const MAX_FIRST_COLD_READ_COUNT: usize = 128;
 /// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
 const COLD_READ_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,17 +127,28 @@ impl Node {
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         mut failure: ReadFailure,
     ) -> Result<T, Refusal> {
+        let mut load_count = 0;
         loop {
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
+                    let load = self
+                        .environment
+                        .file_system
+                        .take_missed_read()
+                        .filter(|_| load_count < MAX_LOAD_COUNT);
+                    load_count += 1;
                     self.warm_up.add_cold_read();
                     let _permit = match std::mem::replace(priority, ReadPriority::Admitted) {
                         ReadPriority::Unadmitted => Some(self.admission.cold_reads.acquire_permit().await?),
                         ReadPriority::Admitted => None,
                     };
-                    let (node, read) = (self.clone(), read.clone());
-                    let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
-                    job.await.ok_or_else(|| self.refuse_stopped())?
+                    if OptionFuture::from(load).await == Some(true) {
+                        read(self, ReadMode::CachedOnly)
+                    } else {
+                        let (node, read) = (self.clone(), read.clone());
+                        let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
+                        job.await.ok_or_else(|| self.refuse_stopped())?
+                    }
                 }
                 ReadFailure::NotWritten(sequence) => {
                     self.log.wait_until_durable(sequence).await.map_err(|_| self.refuse_stopped())?;

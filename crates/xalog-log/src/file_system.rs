@@ -9,10 +9,16 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::BoxFuture;
 use rustix::{
     fs::{Advice, FallocateFlags},
     io::{Errno, ReadWriteFlags},
     process::{Resource, getrlimit},
+};
+
+use crate::{
+    page_loader,
+    random_access_file::{self, RandomAccessFile},
 };
 
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
@@ -69,6 +75,15 @@ pub trait FileSystem: Send + Sync {
     fn get_max_cached_file_count(&self) -> usize {
         usize::MAX
     }
+    /// Takes this thread's latest read that failed in [`ReadMode::CachedOnly`]. The future loads its
+    /// range into the cache without blocking a thread, and returns whether it did.
+    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+        None
+    }
+    /// The number of such futures that are waiting for the device.
+    fn count_pending_reads(&self) -> usize {
+        0
+    }
 }
 
 /// The operating system's file system.
@@ -91,9 +106,9 @@ impl File for fs::File {
         let length = buffer.len();
         match rustix::io::preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
             Ok(read_count) if read_count == length => Ok(()),
-            Ok(_) | Err(Errno::AGAIN | Errno::OPNOTSUPP | Errno::INTR) => {
-                Err(io::ErrorKind::WouldBlock.into())
-            }
+            Ok(_) | Err(Errno::AGAIN) => Err(Errno::AGAIN.into()),
+            // Without an error code, because loading the range would not make the next attempt succeed.
+            Err(Errno::OPNOTSUPP | Errno::INTR) => Err(io::ErrorKind::WouldBlock.into()),
             Err(error) => Err(error.into()),
         }
     }
@@ -133,7 +148,7 @@ impl FileSystem for OsFileSystem {
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let file = fs::File::open(path)?;
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-        Ok(Arc::new(file))
+        Ok(Arc::new(RandomAccessFile(Arc::new(file))))
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -179,6 +194,14 @@ impl FileSystem for OsFileSystem {
         getrlimit(Resource::Nofile)
             .current
             .map_or(usize::MAX, |limit| (limit / FILE_DESCRIPTOR_DIVISOR) as usize)
+    }
+
+    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+        random_access_file::take_missed_read()
+    }
+
+    fn count_pending_reads(&self) -> usize {
+        page_loader::count_loads()
     }
 }
 

@@ -53,6 +53,8 @@ impl Shared {
             // A task that waits for a mirror's confirmation does not return to write later records.
             && state.unconfirmed.is_empty()
             && !self.is_closing()
+            // The thread would neither submit nor finish its cold reads during the sync.
+            && self.directory.environment.file_system.count_pending_reads() == 0
     }
 
     /// Has whoever is responsible write what is queued. The caller has just stopped writing.

@@ -62,7 +62,7 @@ pub struct Environment {
 }
 
 impl Environment {
-    /// The real disk and threads. Must be called inside a Tokio runtime.
+    /// The real disk and threads. Must be called and used inside a Tokio runtime with its I/O driver.
     pub fn from_os() -> Self {
         Self { file_system: Arc::new(OsFileSystem), scheduler: Arc::new(OsScheduler(Handle::current())) }
     }

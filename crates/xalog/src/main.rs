@@ -1,5 +1,6 @@
 //! The `xalog` command line.
 
+mod allocator;
 mod arguments;
 mod commands;
 mod exit_status;
@@ -11,7 +12,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// A storage node whose database is an append-only log and which is an XA participant.
 #[derive(Parser)]

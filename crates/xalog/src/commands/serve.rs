@@ -11,7 +11,10 @@ use super::{
     daemon::{DaemonArguments, parse_address},
     mirror::parse_mirror_address,
 };
-use crate::arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size};
+use crate::{
+    allocator::confine_huge_pages,
+    arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size},
+};
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
@@ -92,5 +95,12 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_server_options(&arguments);
 
-    arguments.daemon.run(async |announce, shutdown| Ok(run_server(options?, announce, shutdown).await?))
+    arguments.daemon.run(async |announce, shutdown| {
+        let options = options?;
+        // A kernel without huge pages refuses the advice, and then they cost no memory either.
+        if let Err(error) = confine_huge_pages(options.engine.cache_size) {
+            tracing::debug!(%error, "the node has no pool of huge pages");
+        }
+        Ok(run_server(options, announce, shutdown).await?)
+    })
 }

@@ -1,0 +1,148 @@
+//! The global allocator: mimalloc, with a node's huge pages confined to a pool of fixed size.
+//!
+//! mimalloc puts its whole heap on transparent huge pages, which makes each thread's barely used pages
+//! and every hole resident: 600 MiB for 290 MiB of live data. Only large blocks, which hold the caches
+//! and memtables, are dense and read at random. See `journal/memory.md`.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::Cell,
+    ptr::{self, NonNull},
+    sync::OnceLock,
+};
+
+use anyhow::{Context, Result};
+use mimalloc::{
+    Arena, ExternalMemory, Heap, MiMalloc,
+    sys::{mi_option_allow_thp, mi_option_arena_reserve, mi_option_purge_delay},
+};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+
+/// The chunk size of memtables and of the value cache.
+const CHUNK_SIZE: usize = 32 << 10;
+/// Below this, each thread would keep a mostly empty mimalloc page of 512 KiB for each size class.
+const MIN_LARGE_SIZE: usize = 96 << 10;
+/// mimalloc waits four times this long before it returns free memory. Its default is a second.
+const PURGE_DELAY_MS: std::ffi::c_long = 200;
+/// For memtables and buffers, beside three quarters of the cache size for the row and value caches.
+const BASE_POOL_SIZE: usize = 128 << 20;
+/// A failed allocation collects the heap first, so a thread skips a full pool for this many blocks.
+const FULL_POOL_SKIP_COUNT: u32 = 1000;
+
+static POOL: OnceLock<Heap> = OnceLock::new();
+
+thread_local! {
+    static REMAINING_SKIP_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+pub struct Allocator;
+
+/// From now on, large blocks come from a pool of huge pages while it has room. All other memory uses
+/// small pages, and returns to the operating system when it is freed.
+pub fn confine_huge_pages(cache_size: usize) -> Result<()> {
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+    mimalloc::option_set(mi_option_allow_thp, 0);
+    // That option affects only later arenas. The heap is still small, so any block is near the start of the first.
+    let (heap_block, alignment) = (Box::new(0u8), Arena::min_alignment());
+    let arena_start =
+        ptr::from_ref(&*heap_block).cast_mut().map_addr(|address| address - address % alignment);
+    let arena_size = (mimalloc::option_get(mi_option_arena_reserve) as usize) << 10;
+    // SAFETY: the advice changes no contents.
+    unsafe { madvise(arena_start.cast(), arena_size, Advice::LinuxNoHugepage) }?;
+
+    let pool_size = cache_size / 4 * 3 + BASE_POOL_SIZE;
+    let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    // Returning part of a huge page would split it, so the pool is pinned.
+    let properties =
+        ExternalMemory { exclusive: true, committed: true, zeroed: true, pinned: true, numa_node: None };
+    // SAFETY: the mapping is new and is never unmapped, and it contains the aligned pool.
+    let arena = unsafe {
+        let mapping = mmap_anonymous(ptr::null_mut(), pool_size + alignment, protection, flags)?.cast::<u8>();
+        let start = NonNull::new_unchecked(mapping.add(mapping.align_offset(alignment)));
+        madvise(start.as_ptr().cast(), pool_size, Advice::LinuxHugepage)?;
+        Arena::from_external_memory(NonNull::slice_from_raw_parts(start, pool_size), properties)
+    };
+    let heap = arena.and_then(Heap::try_new_in_arena).context("mimalloc refuses the pool")?;
+    POOL.get_or_init(|| heap);
+    Ok(())
+}
+
+/// Returns `None` if a block of `size` bytes does not belong in the pool, or does not fit.
+#[inline(always)]
+fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Option<*mut u8> {
+    if size != CHUNK_SIZE && size < MIN_LARGE_SIZE {
+        return None;
+    }
+    let pool = POOL.get()?;
+    if let Some(skip_count) = REMAINING_SKIP_COUNT.get().checked_sub(1) {
+        REMAINING_SKIP_COUNT.set(skip_count);
+        return None;
+    }
+    let block = allocate(pool);
+    if block.is_null() {
+        REMAINING_SKIP_COUNT.set(FULL_POOL_SKIP_COUNT);
+        return None;
+    }
+    Some(block)
+}
+
+// SAFETY: each method forwards its contract to mimalloc, which frees blocks of any heap.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        allocate_in_pool(layout.size(), |pool| pool.alloc(layout))
+            .unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        allocate_in_pool(layout.size(), |pool| pool.alloc_zeroed(layout))
+            .unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if layout.size().max(new_size) < CHUNK_SIZE || POOL.get().is_none() {
+            return unsafe { MiMalloc.realloc(block, layout, new_size) };
+        }
+        // mimalloc does not move a block between heaps, not even out of a full one.
+        unsafe {
+            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !new_block.is_null() {
+                ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
+                self.dealloc(block, layout);
+            }
+            new_block
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_blocks_fill_the_pool_and_then_overflow_with_their_contents() {
+        if !std::path::Path::new("/sys/kernel/mm/transparent_hugepage").exists() {
+            return assert!(confine_huge_pages(0).is_err());
+        }
+        confine_huge_pages(0).unwrap();
+        let is_pooled = |block: &Vec<u8>| POOL.get().unwrap().contains(block.as_ptr());
+        let mut growing = vec![7; CHUNK_SIZE / 2];
+        assert!(!is_pooled(&growing));
+        growing.resize(CHUNK_SIZE, 7);
+        assert!(is_pooled(&growing));
+
+        let blocks: Vec<Vec<u8>> = (0..200).map(|_| vec![0; 1 << 20]).collect();
+        let pooled_count = blocks.iter().filter(|block| is_pooled(block)).count();
+        assert!((64..=BASE_POOL_SIZE >> 20).contains(&pooled_count), "{pooled_count} blocks are pooled");
+        assert!(blocks.iter().all(|block| block.iter().step_by(4096).all(|byte| *byte == 0)));
+        growing.resize(4 << 20, 7);
+        assert!(!is_pooled(&growing) && growing.iter().all(|byte| *byte == 7));
+    }
+}

@@ -6,13 +6,14 @@ mod commands;
 mod exit_status;
 mod narayana;
 mod output;
+mod thread_cache;
 
 use std::process::ExitCode;
 
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: thread_cache::ThreadCachingAllocator = thread_cache::ThreadCachingAllocator;
 
 /// A storage node whose database is an append-only log and which is an XA participant.
 #[derive(Parser)]

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
-use xalog_log::prefetch::prefetch_for_write;
+use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 use xalog_proto::{Operation, operation::Kind};
 
 use crate::{
@@ -39,10 +39,12 @@ impl Node {
 
     pub fn prefetch_decision(&self, vote: &Vote) {
         let keys = &vote.keys[..vote.keys.len().min(MAX_PREFETCHED_KEY_COUNT)];
+        prefetch_for_read(keys);
         keys.iter().for_each(|locked| self.locks.prefetch_key(&locked.key));
         let writes =
             keys.iter().filter(|locked| matches!(locked.access, Access::Put { .. } | Access::Delete { .. }));
         let written_keys = writes.map(|locked| &*locked.key).chain([vote.id.as_key()]);
         self.state.index.prefetch_keys(written_keys.map(|key| (key, KeyUse::Insert)));
+        keys.iter().for_each(|locked| self.locks.prefetch_held_lock(&locked.key));
     }
 }

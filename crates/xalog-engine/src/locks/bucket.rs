@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use xalog_index::Key;
+use xalog_log::prefetch::prefetch_for_write;
 
 use super::{Fence, LockMode, key_lock::KeyLock};
 
@@ -80,6 +81,11 @@ impl LockSlots {
             self.tags[index] == hash.get_tag()
                 && self.slots[index].as_ref().is_some_and(|lock| *lock.key == *key)
         })
+    }
+
+    pub fn prefetch_lock(&self, hash: KeyHash) {
+        let slots = self.tags.iter().zip(&self.slots).filter(|(tag, _)| **tag == hash.get_tag());
+        slots.filter_map(|(_, slot)| slot.as_deref()).for_each(prefetch_for_write);
     }
 
     pub fn find_lock(&mut self, hash: KeyHash, key: &[u8]) -> Option<&mut KeyLock> {

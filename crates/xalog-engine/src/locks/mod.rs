@@ -105,6 +105,12 @@ impl LockTable {
         prefetch_for_write(&self.buckets[KeyHash::from_key(key).get_bucket_index(self.buckets.len())]);
     }
 
+    /// Loads the lock that a release of `key` will change. It waits for [`Self::prefetch_key`].
+    pub fn prefetch_held_lock(&self, key: &[u8]) {
+        let hash = KeyHash::from_key(key);
+        self.lock_bucket(hash).locks.prefetch_lock(hash);
+    }
+
     fn lock_each_bucket(&self) -> impl Iterator<Item = MutexGuard<'_, Bucket>> {
         self.buckets.iter().map(|line| line.0.lock())
     }

@@ -36,7 +36,7 @@ impl Default for Limits {
 pub struct EngineOptions {
     /// The size that segments grow to.
     pub segment_size: u64,
-    /// Memory for index blocks. Values are cached by the operating system.
+    /// Memory for the index and for small values. The operating system caches the rest.
     pub cache_size: usize,
     /// Discards outcomes after this time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.

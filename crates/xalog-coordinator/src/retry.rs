@@ -30,9 +30,6 @@ impl Coordinator {
         let (mut retry_count, mut backoff, mut is_contended) = (0, MIN_BACKOFF, false);
         let (mut priority, mut conflict_period) = (None, None);
         let mut silence_policy = SilencePolicy::Abort;
-        if *crate::silence::IS_DISABLED {
-            silence_policy = SilencePolicy::Ignore;
-        }
         loop {
             let mut transaction = Transaction::begin(self, silence_policy);
             transaction.options.is_contended = is_contended;

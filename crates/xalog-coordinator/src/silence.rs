@@ -19,8 +19,6 @@ use crate::{
     branches::{BranchSet, BranchStatus},
 };
 
-pub(crate) static IS_DISABLED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("XALOG_IGNORE_SILENCE").is_ok());
 /// A waiting transaction checks its nodes this often.
 pub(crate) const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A node is silent after this many checks without any response. Checks are counted, and not time,

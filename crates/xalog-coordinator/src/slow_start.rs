@@ -3,7 +3,8 @@
 //! Its caches are empty and every retried transaction reaches it at once, so a branch takes tens of
 //! times longer there. Its siblings would hold their locks for as long, and delay transactions that
 //! never use that node. Such branches therefore run first, while their transaction holds nothing
-//! else. Their number is limited at first, so that the retries queue here and not behind locks. See `journal/storm.md`.
+//! else. Their number is limited at first, so that the retries queue here and not behind locks.
+//! See `journal/storm.md`.
 
 use std::{
     sync::{
@@ -40,8 +41,8 @@ const MAX_DURATION: Duration = Duration::from_secs(60);
 /// This ends such a deadlock.
 const MAX_SECOND_STAGE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 
-struct Comparison {
-    restart_time: Instant,
+struct Restart {
+    time: Instant,
     window: Arc<Semaphore>,
     window_size: usize,
     period_start_time: Instant,
@@ -51,61 +52,56 @@ struct Comparison {
 
 /// The state of one store.
 pub(crate) struct SlowStart {
-    /// Whether `comparison` is set. Every transaction reads it.
+    /// Whether `restart` is set. Every transaction reads it.
     is_active: AtomicBool,
     /// 0 if none is known.
     incarnation: AtomicU64,
-    comparison: Mutex<Option<Comparison>>,
+    restart: Mutex<Option<Restart>>,
 }
 
 impl SlowStart {
     pub fn new(incarnation: u64) -> Self {
-        Self { is_active: false.into(), incarnation: incarnation.into(), comparison: Mutex::default() }
+        Self { is_active: false.into(), incarnation: incarnation.into(), restart: Mutex::default() }
     }
 
     /// Begins a slow start if the node has restarted since the previous connection.
     pub fn record_connection(&self, incarnation: u64, now: Instant) {
-        if ![0, incarnation].contains(&self.incarnation.swap(incarnation, Ordering::Relaxed))
-            && std::env::var("XALOG_NO_SLOW_START").is_err()
-        {
-            let new_comparison = Comparison {
-                restart_time: now,
+        if ![0, incarnation].contains(&self.incarnation.swap(incarnation, Ordering::Relaxed)) {
+            let new_restart = Restart {
+                time: now,
                 window: Arc::new(Semaphore::new(0)),
                 window_size: 0,
                 period_start_time: now,
                 stage_latencies: Default::default(),
             };
-            self.update_comparison(|comparison| *comparison = Some(new_comparison));
+            self.update_restart(|restart| *restart = Some(new_restart));
         }
     }
 
     /// Returns whether the slow start is active afterwards.
-    fn update_comparison(&self, update: impl FnOnce(&mut Option<Comparison>)) -> bool {
-        let mut comparison = self.comparison.lock();
-        update(&mut comparison);
-        self.is_active.store(comparison.is_some(), Ordering::Relaxed);
-        comparison.is_some()
+    fn update_restart(&self, update: impl FnOnce(&mut Option<Restart>)) -> bool {
+        let mut restart = self.restart.lock();
+        update(&mut restart);
+        self.is_active.store(restart.is_some(), Ordering::Relaxed);
+        restart.is_some()
     }
 
     fn is_active(&self, get_time: impl FnOnce() -> Instant) -> bool {
         self.is_active.load(Ordering::Relaxed)
-            && self.update_comparison(|comparison| {
-                comparison.take_if(|comparison| get_time() - comparison.restart_time >= MAX_DURATION);
+            && self.update_restart(|restart| {
+                restart.take_if(|restart| get_time() - restart.time >= MAX_DURATION);
             })
     }
 
     /// Grows the window to its size at `now`. Returns it with the time of its end, unless that has passed.
     fn grow_window(&self, now: Instant) -> Option<(Arc<Semaphore>, Instant)> {
-        let mut comparison = self.comparison.lock();
-        let comparison =
-            comparison.as_mut().filter(|comparison| now < comparison.restart_time + WINDOW_DURATION)?;
-        let doubling_count = (now - comparison.restart_time).div_duration_f64(WINDOW_DOUBLING_TIME);
-        let size = (std::env::var("XALOG_INITIAL_WINDOW")
-            .map_or(INITIAL_WINDOW as f64, |w| w.parse().unwrap())
-            * doubling_count.exp2()) as usize;
-        comparison.window.add_permits(size.saturating_sub(comparison.window_size));
-        comparison.window_size = comparison.window_size.max(size);
-        Some((comparison.window.clone(), comparison.restart_time + WINDOW_DURATION))
+        let mut restart = self.restart.lock();
+        let restart = restart.as_mut().filter(|restart| now < restart.time + WINDOW_DURATION)?;
+        let doubling_count = (now - restart.time).div_duration_f64(WINDOW_DOUBLING_TIME);
+        let size = (INITIAL_WINDOW as f64 * doubling_count.exp2()) as usize;
+        restart.window.add_permits(size.saturating_sub(restart.window_size));
+        restart.window_size = restart.window_size.max(size);
+        Some((restart.window.clone(), restart.time + WINDOW_DURATION))
     }
 
     async fn enter_window(&self) -> Option<OwnedSemaphorePermit> {
@@ -116,8 +112,8 @@ impl SlowStart {
     }
 
     fn record_latencies(&self, latencies: [Duration; 2], now: Instant) {
-        self.update_comparison(|comparison| {
-            comparison.take_if(|Comparison { period_start_time, stage_latencies, .. }| {
+        self.update_restart(|restart| {
+            restart.take_if(|Restart { period_start_time, stage_latencies, .. }| {
                 *stage_latencies = [0, 1].map(|stage| stage_latencies[stage] + latencies[stage]);
                 if now - *period_start_time < COMPARISON_PERIOD {
                     return false;
@@ -200,6 +196,16 @@ mod tests {
             assert_eq!(slow_start.is_active(|| now), is_active);
         }
         assert!(!slow_start.is_active(|| now + MAX_DURATION));
+    }
+
+    #[test]
+    fn window_doubles_periodically_and_then_ends() {
+        let (slow_start, start_time) = (SlowStart::new(1), Instant::now());
+        slow_start.record_connection(2, start_time);
+        let sizes = [Duration::ZERO, 2 * WINDOW_DOUBLING_TIME, WINDOW_DURATION].map(|age| {
+            slow_start.grow_window(start_time + age).map(|(window, _)| window.available_permits())
+        });
+        assert_eq!(sizes, [Some(INITIAL_WINDOW), Some(4 * INITIAL_WINDOW), None]);
     }
 
     #[test]

@@ -67,16 +67,27 @@ fn fault_that_cannot_be_injected_is_refused() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("the fault kill cannot be injected"));
 }
 
-#[test]
-fn storm_with_a_second_crash_loses_nothing() {
+fn run_small_storm(further_arguments: &str) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let workload = include_str!("../../../workloads/fleet.toml")
         .replace("node_count = 40", "node_count = 4")
         .replace("keys_per_node = 250000", "keys_per_node = 2000")
         .replace("{ min = 2, max = 4 }", "{ min = 2, max = 2 }");
     fs::write(directory.path().join("small.toml"), workload).unwrap();
-    let arguments = "storm --workload small.toml --crash kill --second-crash --rate 200 --duration 1s --json";
-    let report = parse_report(run_xalog(arguments, &directory));
+    let arguments = "storm --workload small.toml --crash kill --rate 200 --duration 1s --json";
+    parse_report(run_xalog(&format!("{arguments} {further_arguments}"), &directory))
+}
+
+#[test]
+fn storm_of_silent_nodes_in_their_own_directory_loses_nothing() {
+    let report = run_small_storm("--silence 1s --rack-directory rack --prepared 500");
+    assert_eq!(report["duplicate_count"], 1000);
+    assert!(report["resolved_at_ms"].as_f64().unwrap() >= report["crashed_at_ms"].as_f64().unwrap() + 1000.0);
+}
+
+#[test]
+fn storm_with_a_second_crash_loses_nothing() {
+    let report = run_small_storm("--second-crash");
     assert_eq!(report["in_doubt_count"], 10_000);
     assert_eq!(report["duplicate_count"], 10_000);
     assert!(report["in_doubt_count_after_second_crash"].as_u64().unwrap() < 10_000);

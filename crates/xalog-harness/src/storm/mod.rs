@@ -112,21 +112,14 @@ pub async fn run_storm(options: &StormOptions) -> Result<StormReport> {
     let coordinator = open_coordinator(options, rack_endpoints).await?;
     let undelivered = in_doubt.prepare_transactions(&coordinator).await?;
 
-    let cpu_split = if options.cluster.cpu_list.is_none() && std::env::var("XALOG_NO_CPU_SPLIT").is_err() {
-        CpuSplit::new()?
-    } else {
-        CpuSplit::default()
-    };
+    let cpu_split = if options.cluster.cpu_list.is_none() { CpuSplit::new()? } else { CpuSplit::default() };
     cpu_split.restrict_processes(&rack.get_process_ids(), survivor_count)?;
     // After the outage, a generator works off its backlog at about twice its rate.
     let coordinator_count = LoadOptions::new(Pace::Rate(options.bookings_per_second), Duration::MAX)
         .get_coordinator_count(workload);
     let load_options = LoadOptions {
         warm_up: WARM_UP,
-        coordinator_count: Some(
-            std::env::var("XALOG_COORDINATOR_COUNT")
-                .map_or(coordinator_count, |count| count.parse().unwrap()),
-        ),
+        coordinator_count: Some(coordinator_count),
         ..LoadOptions::new(Pace::Rate(options.bookings_per_second / 2.0), Duration::MAX)
     };
     let survivor_workload = Workload { node_count: survivor_count, ..workload.clone() };
@@ -137,11 +130,7 @@ pub async fn run_storm(options: &StormOptions) -> Result<StormReport> {
             .await
     };
     let mut survivor_load = open_load(&survivor_workload, "survivor-load").await?;
-    let mut fleet_load = open_load(
-        if std::env::var("XALOG_NO_FLEET_LOAD").is_ok() { &survivor_workload } else { workload },
-        "fleet-load",
-    )
-    .await?;
+    let mut fleet_load = open_load(workload, "fleet-load").await?;
     let control = survivor_load.start_load(0);
     let fleet_control = fleet_load.start_load(survivor_load.get_thread_count() as u64);
     control.sleep_until(WARM_UP + options.steady_duration).await;

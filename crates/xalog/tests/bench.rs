@@ -280,3 +280,18 @@ fn nodes_end_when_the_cluster_process_is_killed() {
         thread::sleep(Duration::from_millis(10));
     }
 }
+
+#[test]
+fn report_relates_the_hottest_keys_rate_to_the_lock_hold_time() {
+    let bench = TestBench::start(0);
+    let report = read_passing_report(bench.spawn_bench("--duration 1s --concurrency 8"));
+    let rate = report["hottest_key_updates_per_second"].as_f64().unwrap();
+    for bound in [&report["idle_key_bound"], &report["loaded_key_bound"]] {
+        let [hold_time_ms, max_rate, share] =
+            ["hold_time_ms", "updates_per_second", "share_reached"].map(|name| bound[name].as_f64().unwrap());
+        assert!(
+            (hold_time_ms * max_rate - 1e3).abs() < 10.0 && (share - rate / max_rate).abs() < 0.01,
+            "{report}"
+        );
+    }
+}

@@ -23,7 +23,7 @@ use super::{
     hold_time::{measure_idle_hold_times, measure_loaded_hold_times},
     load::{LoadControl, LoadOptions, Pace, StartSignal},
     pacing::PreciseTimer,
-    statistics::LoadStatistics,
+    statistics::{LatencyHistogram, LoadStatistics},
 };
 use crate::workload::{Booking, BookingGenerator, Workload};
 
@@ -77,13 +77,19 @@ impl LoadThread {
                 let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;
                 let result = async {
                     resolve_transactions(&coordinator).await?;
-                    let mut idle_hold_times = Default::default();
-                    if self.measures_hold_time() {
-                        idle_hold_times = measure_idle_hold_times(&coordinator, &self.workload).await;
-                    }
-                    let _ = ready.send(());
-                    let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
-                    Ok(LoadStatistics { idle_hold_times, ..statistics })
+                    let idle_workload = self.measures_hold_time().then(|| self.workload.clone());
+                let measure_idle = async || match &idle_workload {
+                    Some(workload) => measure_idle_hold_times(&coordinator, workload).await,
+                    None => Default::default(),
+                };
+                let hold_times_before = measure_idle().await;
+                let _ = ready.send(());
+                let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
+                // A node's background work can slow either measurement, which would lower the bound.
+                // Both take equally long, so the faster has more samples.
+                let idle_hold_times =
+                    std::cmp::max_by_key(hold_times_before, measure_idle().await, LatencyHistogram::get_count);
+                Ok(LoadStatistics { idle_hold_times, ..statistics })
                 }
                 .await;
                 coordinator.close().await;

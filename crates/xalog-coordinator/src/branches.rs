@@ -134,7 +134,7 @@ impl BranchSet {
             (index, self.get_stream(index).decision_client.send_request(request))
         };
         let responses = open_indexes.map(send_request).collect();
-        // After a rollback, the next transaction's requests need not wait for its response.
+        // The next transaction's requests follow the decision, so they need not wait for its response.
         self.schedule.finish(self.coordinator.get_shared());
         responses
     }

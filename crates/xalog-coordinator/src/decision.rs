@@ -156,9 +156,7 @@ impl PreparedTransaction {
             });
         }
         branch_set.keeps_entry = true;
-        // This transaction needs no further lock, so waiting for it on a node is safe. The next one
-        // on a hot key prepares its other branches meanwhile, and its vote shares this commit's sync.
-        branch_set.schedule.finish(branch_set.coordinator.get_shared());
+        branch_set.schedule.release_keys_to_writers(branch_set.coordinator.get_shared());
         let start_time = Instant::now();
         let mut decided =
             DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };

@@ -276,16 +276,28 @@ impl KeyQueues {
         (KeyClaims::Queued(claims), Some(receiver))
     }
 
-    /// For a transaction that is not waiting.
     pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
+        self.release_selected_keys(key_claims, |key_use| key_use.is_shared());
+    }
+
+    /// Releases the keys whose first waiter is a writer.
+    pub(crate) fn release_keys_to_writers(&self, key_claims: &mut KeyClaims) {
+        self.release_selected_keys(key_claims, |key_use| {
+            let key_id = key_use.get_key_id();
+            self.lock_shard(key_id)[&key_id].waiters.front().is_some_and(|waiter| !waiter.key_use.is_shared())
+        });
+    }
+
+    /// For a transaction that is not waiting.
+    fn release_selected_keys(&self, key_claims: &mut KeyClaims, is_selected: impl Fn(&KeyUse) -> bool) {
         let key_uses = match std::mem::take(key_claims) {
             KeyClaims::None => return,
             KeyClaims::Immediate(key_uses) => key_uses,
             KeyClaims::Queued(claims) => std::mem::take(&mut claims.lock().key_uses),
         };
-        let (shared, exclusive) = key_uses.into_iter().partition(|key_use| key_use.is_shared());
-        *key_claims = KeyClaims::Immediate(exclusive);
-        self.release_keys(&mut KeyClaims::Immediate(shared));
+        let (selected, kept) = key_uses.into_iter().partition(is_selected);
+        *key_claims = KeyClaims::Immediate(kept);
+        self.release_keys(&mut KeyClaims::Immediate(selected));
     }
 
     /// Also ends a wait. May be repeated.

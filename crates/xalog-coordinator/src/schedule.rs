@@ -67,6 +67,13 @@ impl Schedule {
         shared.key_queues.release_shared_keys(&mut self.key_claims);
     }
 
+    /// Call it once the transaction has every vote. The next writer of a hot key then prepares its
+    /// other branches during the decision's sync, and its vote shares the commit's sync. Readers stay
+    /// in the queue: they are many, and would hold all of their other keys while they wait on the node.
+    pub fn release_keys_to_writers(&mut self, shared: &Shared) {
+        shared.key_queues.release_keys_to_writers(&mut self.key_claims);
+    }
+
     /// Lets other transactions start. May be repeated.
     pub fn finish(&mut self, shared: &Shared) {
         shared.key_queues.release_keys(&mut self.key_claims);

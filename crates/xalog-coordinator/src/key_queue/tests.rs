@@ -62,6 +62,19 @@ fn writer_that_gives_up_admits_the_readers_behind_it() {
 }
 
 #[test]
+fn only_keys_that_a_writer_awaits_first_are_released_to_writers() {
+    let queues = KeyQueues::default();
+    let mut holder = Claimant::start(&queues, 0, &[1, 2, 3], &[]);
+    let mut writer = Claimant::start(&queues, 1, &[1], &[]);
+    let mut reader = Claimant::start(&queues, 2, &[], &[2]);
+    queues.release_keys_to_writers(&mut holder.0);
+    let mut late_writer = Claimant::start(&queues, 3, &[3], &[]);
+    assert!(writer.has_keys() && !reader.has_keys() && !late_writer.has_keys());
+    queues.release_keys(&mut holder.0);
+    assert!(reader.has_keys() && late_writer.has_keys());
+}
+
+#[test]
 fn key_that_is_read_and_written_is_claimed_once_and_exclusively() {
     let operations = vec![operation::get("a"), operation::put("a", ""), operation::scan("a", "", 1)];
     let key_uses = KeyQueues::default()

@@ -1,6 +1,9 @@
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use xalog_client::operation;
 use xalog_coordinator::*;
 use xalog_proto::{BranchState::*, ErrorCode};
@@ -164,10 +167,13 @@ async fn next_writer_of_a_key_prepares_its_other_branches_before_the_commit_is_s
     let cluster = Cluster::start(2).await;
     let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
     let coordinator = cluster.open_with(options).await;
-    let decided = prepare_puts(&coordinator, [1], "k").await.log_commit().await.unwrap();
+    let prepared = prepare_puts(&coordinator, [1], "k").await;
     let next = coordinator.begin();
     let xid = next.get_xid();
-    let commit = tokio::spawn(next.execute_and_commit(build_puts(0..2, "k")));
+    let mut commit = Box::pin(next.execute_and_commit(build_puts(0..2, "k")));
+    assert!(commit.as_mut().now_or_never().is_none());
+    let commit = tokio::spawn(commit);
+    let decided = prepared.log_commit().await.unwrap();
     cluster.wait_for_states(&xid, &[Prepared, Active]).await;
     decided.deliver().await.unwrap();
     assert_eq!(commit.await.unwrap().unwrap().0, Delivery::Complete);

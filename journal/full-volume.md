@@ -1,0 +1,62 @@
+# A full volume
+
+## Problem
+
+Three things were open. A test's minimum usable share had been lowered from 60% to 40% when fixes enlarged the reserve. Deletes had once
+been refused for 120 s, without diagnostics. And the simulation's full-volume test had a few keys, so it never had to free space in steps.
+
+## Capacity
+
+New values needed the reserve, and as much again free. With 64 MiB branches the reserve holds two such segments, one to write and one to
+clean, so a 1 GiB volume set aside four.
+
+| Option | Usable, 64 MiB branches | 500-byte values |
+|---|---|---|
+| The reserve's size again | 50 to 56% | About 70% |
+| Without one of the two large segments | Not built: 56 to 62% by calculation, so the test would be unreliable | |
+| **The reserve's size for segments of the current target size** | 62 to 68% | 72 to 73% |
+
+The free space only keeps routine background work from releasing the reserve; every guarantee rests on the reserve itself, which keeps
+both large segments. The cost: cleaning a large segment on a nearly full volume now releases the reserve, and new values are refused until that pass ends.
+Ten runs gave 62% twice, which is ten branches, and 68% eight times; nine branches would fail the test.
+
+## Two deadlocks
+
+A new test on the simulated disk fills a volume with rows of 20 to 4,000 bytes, lets another process take the rest, decides up to 1,500
+branches singly, and deletes two thirds of the rows in random order, with power losses. The old code failed 17 of its first 48 seeds, for good.
+
+**The index took what the cleaner freed** (most of them). A pass writes a new index entry for each survivor. At 10% dead, rows below about
+130 bytes cost more in entries than they free. Compaction needed room for the whole index, and spare segments were allowed to take that room,
+so it never ran again. With default options, 200 MiB and 30-byte values, the node ended with 124 runs, an index larger than its live data, and
+0.8 MB free. It now finishes the same deletes in 30 simulated seconds.
+
+| Change | Why |
+|---|---|
+| Spare segments leave room for a merge too | Otherwise deletes starve compaction. |
+| A step needs room for one table, not for a merge | A merge that had started had already used part of that room, and stopped halfway. |
+| The cleaner can ask for a merge of the whole index | The usual rule waits until the newer runs are as large as the oldest. |
+| Passes and steps take turns | Both checked the same free bytes. |
+| Below 10% dead when deletes are refused | Scattered deletes can use up the reserve before any segment reaches 10%. |
+| Dead data before tombstones | Rewriting the oldest segments came first, and frees nothing until all are done. |
+
+These were not measured apart. The first version kept the old estimate of a merge, four tables, and failed 2 of 200 seeds: a merge keeps
+one partly read table of *each* run. The estimate now counts them.
+
+**Decisions took the checkpoint's space** (the others, and 15 of 200 after the changes above). A decision that comes alone takes a 4 KiB block.
+Those segments are all dead, but cleaning them needs two checkpoints, and the writer may take the last byte first.
+
+| Option | Result |
+|---|---|
+| Keep the checkpoint's space from the writer | Deadlocks: a checkpoint waits for the log's sync. |
+| A block in the reserve for each branch in doubt | Not built: 800 MB at the limit of 200,000 branches. |
+| **Decisions wait for up to 1 s, once, on entering the last segment** | No failure in 200 seeds. |
+
+This is a delay and not a proof: a cleaner that needs over a second for each remaining segment can still lose.
+
+## The 120 s
+
+It is not reproduced. The old code passed 6 of 6 simulations of that test at its own size (500-byte values, 1 GiB), and rows of that size gain
+space in every pass. It had the first deadlock's symptom, and becomes that deadlock if something else takes part of the released reserve,
+which the test's `dd` can do. That remains a guess.
+
+`a_process_that_takes_the_reserve_too_only_delays_decisions` passed 36 of 36 runs, six at a time on eight shared cores.

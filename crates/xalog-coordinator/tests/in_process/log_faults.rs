@@ -12,10 +12,18 @@ use xalog_proto::BranchState::*;
 
 use crate::cluster::*;
 
-async fn open_on_disk(cluster: &Cluster, disk: &SimulatedDisk) -> Result<Coordinator, OpenError> {
+async fn open_on_disk(
+    cluster: &Cluster,
+    disk: &SimulatedDisk,
+    syncs_inline: bool,
+) -> Result<Coordinator, OpenError> {
     let environment = Environment { file_system: disk.get_file_system(), ..Environment::from_os() };
-    let options =
-        CoordinatorOptions { log_segment_size: 16 << 10, retry_timeout: Duration::ZERO, ..build_options() };
+    let options = CoordinatorOptions {
+        log_segment_size: 16 << 10,
+        retry_timeout: Duration::ZERO,
+        syncs_inline,
+        ..build_options()
+    };
     let coordinator =
         Coordinator::open_in(environment, "/coordinator".as_ref(), &cluster.get_endpoints(), options).await?;
     let report = coordinator.recover(TIMEOUT).await;
@@ -25,8 +33,13 @@ async fn open_on_disk(cluster: &Cluster, disk: &SimulatedDisk) -> Result<Coordin
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_commit_is_sent_when_its_record_fails_to_sync() {
+    check_failed_sync(false).await;
+    check_failed_sync(true).await;
+}
+
+async fn check_failed_sync(syncs_inline: bool) {
     let (cluster, disk) = (Cluster::start(2).await, SimulatedDisk::new(1));
-    let first = open_on_disk(&cluster, &disk).await.unwrap();
+    let first = open_on_disk(&cluster, &disk, syncs_inline).await.unwrap();
     let (failing, later) = (prepare_puts(&first, 0..2, "a").await, prepare_puts(&first, 0..2, "b").await);
     let xid = failing.get_xid();
     disk.crash_process();
@@ -37,7 +50,7 @@ async fn no_commit_is_sent_when_its_record_fails_to_sync() {
     assert_eq!(cluster.list_presence("b").await, [false; 2]);
     first.close().await;
 
-    open_on_disk(&cluster, &disk).await.unwrap();
+    open_on_disk(&cluster, &disk, syncs_inline).await.unwrap();
     assert_eq!(cluster.list_states(&xid).await, [RolledBack; 2]);
 }
 
@@ -45,14 +58,14 @@ async fn no_commit_is_sent_when_its_record_fails_to_sync() {
 #[tokio::test(flavor = "multi_thread")]
 async fn logged_decisions_survive_a_power_loss_at_any_write_or_compaction_step() {
     let cluster = Cluster::start(2).await;
-    for seed in 0..24 {
+    for (seed, syncs_inline) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
         let disk = SimulatedDisk::new(seed);
-        let first = open_on_disk(&cluster, &disk).await.unwrap();
+        let first = open_on_disk(&cluster, &disk, syncs_inline).await.unwrap();
         let path_substring = if seed % 2 == 0 { "" } else { "manifest" };
         disk.schedule_fault(Fault { path_substring, ..Fault::crash_after(seed * (3 - seed % 2 * 2)) });
         let mut decided = Vec::new();
         while disk.get_crash_count() == 0 {
-            let keys = (0..4).map(|index| format!("{seed}-{}", decided.len() + index));
+            let keys = (0..4).map(|index| format!("{seed}-{syncs_inline}-{}", decided.len() + index));
             let results =
                 join_all(keys.map(async |key| prepare_puts(&first, 0..2, &key).await.log_commit().await))
                     .await;
@@ -66,7 +79,7 @@ async fn logged_decisions_survive_a_power_loss_at_any_write_or_compaction_step()
         first.close().await;
         disk.lose_power();
 
-        let second = open_on_disk(&cluster, &disk).await.unwrap();
+        let second = open_on_disk(&cluster, &disk, syncs_inline).await.unwrap();
         assert_eq!((second.get_id(), cluster.count_in_doubt().await), (first.get_id(), 0), "seed {seed}");
         for transaction in decided {
             assert_eq!(cluster.list_states(&transaction.get_xid()).await, [Committed; 2], "seed {seed}");

@@ -100,7 +100,8 @@ impl Index {
         state: IndexState,
     ) -> Result<Self, IndexError> {
         let storage = Storage::new(file_system, directory, options);
-        let snapshot = Snapshot { trees: state.into_trees(&storage)?, ..Snapshot::default() };
+        let trees = state.into_trees(&storage)?;
+        let snapshot = Snapshot { trees, active_generation: Generation(1), ..Snapshot::default() };
         let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
         catalog.register_tables(snapshot.list_tables());
 
@@ -120,8 +121,8 @@ impl Index {
             }),
             deleted_ranges: DeletedRanges::default(),
             is_behind: compaction::is_behind(&snapshot).into(),
+            generation: snapshot.active_generation.0.into(),
             snapshot: ArcSwap::from_pointee(snapshot),
-            generation: 1.into(),
             is_stopped: false.into(),
             memtable_bytes: CachePadded::default(),
             catalog: Mutex::new(catalog).into(),
@@ -287,6 +288,7 @@ impl Index {
         shards.iter_mut().for_each(|shard| shard.key_order = key_order.clone());
         self.update_snapshot(&mut catalog, |_, snapshot| {
             snapshot.key_order = key_order;
+            snapshot.active_generation = Generation(generation + 1);
             snapshot.frozen_memtables.insert(0, Arc::new(memtable));
         });
         // After the snapshot, so that a thread that reads the new generation also sees the memtable.

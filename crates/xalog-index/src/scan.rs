@@ -203,14 +203,16 @@ impl Index {
     pub fn is_scan_current(&self, witness: &ScanWitness) -> bool {
         let ScanWitness { generation, range: (start, end), active_entries } = witness;
         let snapshot = self.snapshot.load();
+        // Not `get_generation`: an empty memtable is read without a shard's lock, so even during a freeze.
+        if snapshot.active_generation != *generation {
+            return false;
+        }
         let lock_shard = |index| self.lock_active_shard(&snapshot, index);
         let keys =
             snapshot.key_order.list_keys(lock_shard, start, &mut end.clone(), active_entries.len() + 1);
         let is_unchanged =
             |(key, entry): &(Key, Entry)| self.get_active_entry(&snapshot, key) == Some(*entry);
-        keys.is_some_and(|keys| keys.len() == active_entries.len())
-            && active_entries.iter().all(is_unchanged)
-            && self.get_generation() == *generation
+        keys.is_some_and(|keys| keys.len() == active_entries.len()) && active_entries.iter().all(is_unchanged)
     }
 
     /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    Generation,
     key::{compare_keys, get_key_space},
     key_order::KeyOrder,
     memtable::FrozenMemtable,
@@ -60,6 +61,8 @@ pub(crate) struct Tree {
 pub(crate) struct Snapshot {
     /// Of the memtable that is active for as long as the shards have this order too.
     pub key_order: Arc<KeyOrder>,
+    /// Of the same memtable. During a freeze it changes before [`crate::Index::get_generation`] does.
+    pub active_generation: Generation,
     /// Newest first.
     pub frozen_memtables: Vec<Arc<FrozenMemtable>>,
     /// By key space.

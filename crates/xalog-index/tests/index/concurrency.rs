@@ -138,3 +138,19 @@ fn scans_see_each_completed_insert_into_a_deleted_range() {
     };
     run_concurrently(1 << 20, check, &[&|index, _| drop(scan_head(index))]);
 }
+
+/// A freeze takes the insert out of the active memtable, which is all that the check reads.
+#[test]
+fn an_outdated_scan_is_not_current_at_any_moment_of_a_freeze() {
+    let check: Task = &|index, _| {
+        for number in 0..200 {
+            let page = index.scan(&create_key(number), END_KEY, 1, Blocking).unwrap();
+            let generation = index.get_generation();
+            insert_entries(index, number..number + 1, create_location);
+            while index.get_generation() == generation {
+                assert!(!index.is_scan_current(&page.witness), "the insert of key {number} was missed");
+            }
+        }
+    };
+    run_concurrently(1 << 20, check, &[]);
+}

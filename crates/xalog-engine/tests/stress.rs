@@ -8,7 +8,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicI64, Ordering},
         mpsc::{self, RecvTimeoutError},
     },
     time::Duration,
@@ -25,6 +25,11 @@ use xalog_proto::*;
 const ACCOUNT_COUNT: usize = 200;
 const TRANSFER_CLIENT_COUNT: usize = 6;
 const RANGE_CLIENT_COUNT: usize = 4;
+const MOVING_ROW_COUNT: usize = 12;
+/// Too small for a value cache, so every value is read from the log.
+const SMALL_CACHE_SIZE: usize = 64 << 10;
+/// Its value cache takes all but the largest values.
+const LARGE_CACHE_SIZE: usize = 16 << 20;
 const TRANSACTIONS_PER_ROUND: usize = 150;
 /// Only a deadlock or a lost wake-up takes this long.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(180);
@@ -267,19 +272,21 @@ async fn verify_state(engine: &Engine, clients: &[Client]) {
     assert!(page.branches.into_iter().map(|branch| branch.xid).eq(expected));
 }
 
-fn open_engine(directory: &Path, syncs_inline: bool) -> Engine {
-    let options = EngineOptions { syncs_inline, cache_size: 64 << 10, ..get_small_options() };
-    Engine::open(Environment::from_os(), directory, options, &RecoveryProgress::default()).unwrap()
+fn open_engine(directory: &Path, options: &EngineOptions) -> Engine {
+    Engine::open(Environment::from_os(), directory, options.clone(), &RecoveryProgress::default()).unwrap()
 }
 
-async fn run_rounds(syncs_inline: bool, progress: mpsc::Sender<()>) {
-    let round_count = std::env::var("XALOG_STRESS_ROUNDS").map_or(3, |count| count.parse().unwrap());
+fn get_round_count() -> usize {
+    std::env::var("XALOG_STRESS_ROUNDS").map_or(3, |count| count.parse().unwrap())
+}
+
+async fn run_rounds(options: EngineOptions, progress: mpsc::Sender<()>) {
     let directory = tempfile::tempdir().unwrap();
     create_store(&Environment::from_os(), directory.path()).unwrap();
-    let mut engine = open_engine(directory.path(), syncs_inline);
+    let mut engine = open_engine(directory.path(), &options);
     let mut clients: Vec<_> = (0..TRANSFER_CLIENT_COUNT + RANGE_CLIENT_COUNT).map(Client::new).collect();
     let (mut cleaned_segment_count, mut committed_count) = (0, 0);
-    for round in 0..round_count {
+    for round in 0..get_round_count() {
         clients = run_load(&engine, clients, round % 2 == 0).await;
         verify_state(&engine, &clients).await;
         let status = engine.get_status();
@@ -291,7 +298,7 @@ async fn run_rounds(syncs_inline: bool, progress: mpsc::Sender<()>) {
         if rebuilds {
             std::fs::remove_dir_all(directory.path().join("index")).unwrap();
         }
-        engine = open_engine(directory.path(), syncs_inline);
+        engine = open_engine(directory.path(), &options);
         assert_eq!(engine.get_status().recovery.was_rebuilt, rebuilds);
         verify_state(&engine, &clients).await;
         progress.send(()).unwrap();
@@ -305,11 +312,92 @@ async fn run_rounds(syncs_inline: bool, progress: mpsc::Sender<()>) {
     engine.close().await;
 }
 
+/// The value holds the row's move count and its key.
+fn put_moving_row(key: &str, move_count: i64) -> Operation {
+    put(key, [&move_count.to_be_bytes(), key.repeat(30).as_bytes()].concat())
+}
+
+fn parse_move_count(key: &[u8], value: &Vec<u8>) -> i64 {
+    assert_eq!(value[8..], key.repeat(30));
+    parse_balance(Some(value))
+}
+
+/// Replaces the only row of a range with one at another key. Only the range lock protects the row.
+async fn move_row(engine: &Engine, client: &mut Client) -> Option<()> {
+    let (name, range_index) = (client.allocate_name(), client.random.random_range(0..MOVING_ROW_COUNT));
+    let prefix = format!("range{range_index:02}/");
+    let scans = vec![scan(&prefix, &format!("{prefix}~"), client.random.random_range(0..3))];
+    let active = execute(engine, &name, Vec::new(), scans, Completion::Unspecified).await?;
+    let [row] = &active.results[0].rows[..] else { panic!("{prefix} has {:?}", active.results) };
+    let new_key = format!("{prefix}{:03}", client.random.random_range(0..200));
+    let writes = vec![
+        delete(str::from_utf8(&row.key).unwrap()),
+        put_moving_row(&new_key, parse_move_count(&row.key, &row.value) + 1),
+    ];
+    if client.random.random_bool(0.5) {
+        return execute(engine, &name, active.branch_token, writes, Completion::Commit).await.map(drop);
+    }
+    execute(engine, &name, active.branch_token, writes, Completion::Prepare).await?;
+    decide_branch(engine, &name, true).await;
+    Some(())
+}
+
+async fn count_moves(engine: &Engine) -> Option<i64> {
+    let rows = scan_prefix(engine, "range").await?;
+    assert_eq!(rows.len(), MOVING_ROW_COUNT, "{:?}", rows.keys());
+    Some(rows.iter().map(|(key, value)| parse_move_count(key.as_bytes(), value)).sum())
+}
+
+async fn run_row_moves(options: EngineOptions, progress: mpsc::Sender<()>) {
+    let directory = tempfile::tempdir().unwrap();
+    create_store(&Environment::from_os(), directory.path()).unwrap();
+    let engine = open_engine(directory.path(), &options);
+    let puts = (0..MOVING_ROW_COUNT).map(|index| put_moving_row(&format!("range{index:02}/"), 0));
+    execute(&engine, "load", Vec::new(), puts.collect(), Completion::Commit).await.unwrap();
+    let move_count = Arc::new(AtomicI64::new(0));
+    for round in 0..get_round_count() {
+        let mut movers = JoinSet::new();
+        for index in 0..TRANSFER_CLIENT_COUNT {
+            let (engine, move_count) = (engine.clone(), move_count.clone());
+            let mut client = Client::new(round * TRANSFER_CLIENT_COUNT + index);
+            movers.spawn(async move {
+                for _ in 0..TRANSACTIONS_PER_ROUND {
+                    let is_moved = move_row(&engine, &mut client).await.is_some();
+                    let min_count = move_count.fetch_add(is_moved.into(), Ordering::SeqCst);
+                    if client.random.random_ratio(1, 10) {
+                        assert!(count_moves(&engine).await.is_none_or(|count| count >= min_count));
+                    }
+                }
+            });
+        }
+        let freeze_and_clean = async {
+            for count in 0.. {
+                match count % 4 {
+                    0 => engine.clean_log().await.unwrap(),
+                    _ => engine.write_checkpoint().await.unwrap(),
+                }
+            }
+        };
+        tokio::select! { _ = movers.join_all() => {}, () = freeze_and_clean => {} }
+        assert_eq!(count_moves(&engine).await, Some(move_count.load(Ordering::SeqCst)));
+        progress.send(()).unwrap();
+    }
+    let status = engine.get_status();
+    println!("{move_count:?} moves, {} cleaned segments", status.cleaned_segment_count);
+    assert!(move_count.load(Ordering::SeqCst) > 0);
+    engine.close().await;
+}
+
 /// The timeout runs outside the runtime, whose threads a deadlock may block.
-fn run_stress_test(syncs_inline: bool) {
+fn run_stress_test<F: Future<Output = ()> + Send + 'static>(
+    syncs_inline: bool,
+    cache_size: usize,
+    run: impl FnOnce(EngineOptions, mpsc::Sender<()>) -> F,
+) {
+    let options = EngineOptions { syncs_inline, cache_size, ..get_small_options() };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(6).enable_all().build().unwrap();
     let (sender, progress) = mpsc::channel();
-    let task = runtime.spawn(run_rounds(syncs_inline, sender));
+    let task = runtime.spawn(run(options, sender));
     let end = std::iter::repeat_with(|| progress.recv_timeout(ROUND_TIMEOUT)).find_map(Result::err);
     let result = (end == Some(RecvTimeoutError::Disconnected)).then(|| runtime.block_on(task));
     runtime.shutdown_background();
@@ -318,10 +406,20 @@ fn run_stress_test(syncs_inline: bool) {
 
 #[test]
 fn concurrent_clients_match_their_models_with_the_writer_thread() {
-    run_stress_test(false);
+    run_stress_test(false, SMALL_CACHE_SIZE, run_rounds);
 }
 
 #[test]
 fn concurrent_clients_match_their_models_with_inline_syncs() {
-    run_stress_test(true);
+    run_stress_test(true, SMALL_CACHE_SIZE, run_rounds);
+}
+
+#[test]
+fn concurrent_clients_match_their_models_with_a_value_cache() {
+    run_stress_test(true, LARGE_CACHE_SIZE, run_rounds);
+}
+
+#[test]
+fn scans_see_no_phantom_while_rows_move_within_their_ranges() {
+    run_stress_test(true, LARGE_CACHE_SIZE, run_row_moves);
 }

@@ -77,7 +77,7 @@ impl Client {
         self.owner.0.state.lock().history_point.clone()
     }
 
-    /// The responses received so far, late ones included.
+    /// The responses received so far, late ones and those to handshakes included.
     pub fn get_response_count(&self) -> u64 {
         self.owner.0.state.lock().response_count
     }

@@ -206,6 +206,7 @@ impl Connection {
                 let mut state = self.state.lock();
                 state.history_point = Some(point);
                 state.phase = Phase::Connected;
+                state.response_count += 1;
                 state.wake_stream();
                 Ok(responses)
             }

@@ -121,6 +121,12 @@ impl BranchSet {
         node.store.get().expect("a handle is created only for a node whose store is known")
     }
 
+    /// Whether `run_with_retries` runs the transaction. Only then may scheduling risk a lock conflict
+    /// on a node with another transaction of the same key queues.
+    fn is_retried(&self) -> bool {
+        self.silence_policy != SilencePolicy::Ignore
+    }
+
     pub fn get_stream(&self, handle_index: usize) -> &Stream {
         self.get_store(handle_index).get_stream(self.id)
     }
@@ -185,7 +191,7 @@ impl BranchSet {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
-        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id)).await
+        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id), self.is_retried()).await
     }
 
     fn build_context(&self) -> Vec<u8> {
@@ -204,7 +210,9 @@ impl BranchSet {
         self.avoid_silent_nodes()?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
-            if let Some(stages) = self.plan_stages() {
+            if self.is_retried()
+                && let Some(stages) = self.plan_stages()
+            {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
             }
             self.wait_for_turn(&branches, &handle_indexes, options.priority).await?;

@@ -61,6 +61,7 @@ type FreedKeys = SmallVec<[u64; 4]>;
 struct Waiter {
     priority: u64,
     key_use: KeyUse,
+    is_retried: bool,
     claims: Arc<Mutex<Claims>>,
 }
 
@@ -94,6 +95,7 @@ pub struct KeyQueues {
 pub(crate) struct Claims {
     key_uses: KeyUses,
     priority: u64,
+    is_retried: bool,
     /// The transaction holds this many of `key_uses`, from the first on.
     claimed_count: usize,
     awaited_key_id: u64,
@@ -174,8 +176,13 @@ impl KeyQueues {
     }
 
     /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
-    /// to that key's queue. Returns the number claimed.
-    fn claim_prefix(&self, key_uses: &[KeyUse], priority: u64, claims: Option<&Arc<Mutex<Claims>>>) -> usize {
+    /// to that key's queue, with its `is_retried`. Returns the number claimed.
+    fn claim_prefix(
+        &self,
+        key_uses: &[KeyUse],
+        priority: u64,
+        claims: Option<(&Arc<Mutex<Claims>>, bool)>,
+    ) -> usize {
         let claim_key = |&&key_use: &&KeyUse| {
             let mut shard = self.lock_shard(key_use.get_key_id());
             let state = shard.entry(key_use.get_key_id()).or_default();
@@ -184,8 +191,8 @@ impl KeyQueues {
             if is_granted {
                 state.holder_count += 1;
                 state.is_shared = key_use.is_shared();
-            } else if let Some(claims) = claims {
-                state.waiters.insert(index, Waiter { priority, key_use, claims: claims.clone() });
+            } else if let Some((claims, is_retried)) = claims {
+                state.waiters.insert(index, Waiter { priority, key_use, is_retried, claims: claims.clone() });
             }
             is_granted
         };
@@ -212,7 +219,8 @@ impl KeyQueues {
         let claims = &mut *shared_claims.lock();
         let Some(completion) = claims.completion.take() else { return };
         let remaining = &claims.key_uses[claims.claimed_count..];
-        claims.claimed_count += self.claim_prefix(remaining, claims.priority, Some(shared_claims));
+        claims.claimed_count +=
+            self.claim_prefix(remaining, claims.priority, Some((shared_claims, claims.is_retried)));
         let Some(awaited) = claims.key_uses.get(claims.claimed_count) else {
             // If the receiver is gone, its owner is about to release the keys.
             let _ = completion.send(());
@@ -254,6 +262,7 @@ impl KeyQueues {
         &self,
         key_uses: KeyUses,
         priority: u64,
+        is_retried: bool,
     ) -> (KeyClaims, Option<oneshot::Receiver<()>>) {
         let claimed_count = self.claim_prefix(&key_uses, priority, None);
         if claimed_count == key_uses.len() {
@@ -264,6 +273,7 @@ impl KeyQueues {
         let claims = Claims {
             key_uses,
             priority,
+            is_retried,
             claimed_count,
             awaited_key_id: 0,
             wait_count: 0,
@@ -280,11 +290,14 @@ impl KeyQueues {
         self.release_selected_keys(key_claims, |key_use| key_use.is_shared());
     }
 
-    /// Releases the keys whose first waiter is a writer.
+    /// Releases the keys whose first waiter is a writer that is retried: it may time out on the node.
     pub(crate) fn release_keys_to_writers(&self, key_claims: &mut KeyClaims) {
         self.release_selected_keys(key_claims, |key_use| {
             let key_id = key_use.get_key_id();
-            self.lock_shard(key_id)[&key_id].waiters.front().is_some_and(|waiter| !waiter.key_use.is_shared())
+            self.lock_shard(key_id)[&key_id]
+                .waiters
+                .front()
+                .is_some_and(|waiter| waiter.is_retried && !waiter.key_use.is_shared())
         });
     }
 

@@ -30,6 +30,9 @@ const MIN_LIMIT: usize = 8;
 const MAX_CONFLICT_PERCENT: usize = 4;
 /// Fewer conflicts in a period are no evidence.
 const MIN_CONFLICT_COUNT: usize = 3;
+/// A limit rises only while it is in use. After this many periods in a row without, it is removed, so
+/// that it cannot delay a later burst of unrelated transactions.
+const MAX_UNUSED_PERIOD_COUNT: usize = 40;
 const TIMEOUT_HOLD_COUNT: u32 = 3;
 /// The longest that the parallel lock timeout grows by itself.
 const MAX_ADAPTIVE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -52,6 +55,8 @@ struct State {
     conflict_count: usize,
     /// The period in which the limit was last lowered. Older conflicts say nothing about the new limit.
     decrease_period: usize,
+    /// The last period in which at least half of the limit was in use.
+    last_used_period: usize,
     waiters: BTreeMap<Ticket, oneshot::Sender<Permit>>,
 }
 
@@ -72,6 +77,7 @@ impl Default for LoadControl {
             finished_count: 0,
             conflict_count: 0,
             decrease_period: 0,
+            last_used_period: 0,
             waiters: BTreeMap::new(),
         };
         Self { state: Mutex::new(state), commit_latency_us: AtomicU32::new(0) }
@@ -154,6 +160,11 @@ impl LoadControl {
         } else if !has_many_conflicts && state.max_permit_count >= state.limit / 2 {
             state.limit = state.limit.saturating_add(state.limit / 8);
         }
+        if state.max_permit_count >= state.limit / 2 || state.decrease_period == state.period {
+            state.last_used_period = state.period;
+        } else if state.period - state.last_used_period >= MAX_UNUSED_PERIOD_COUNT {
+            state.limit = usize::MAX;
+        }
         (state.finished_count, state.conflict_count) = (0, 0);
         state.max_permit_count = state.count_permits();
         state.admit_waiters();
@@ -227,6 +238,13 @@ mod tests {
         let control = create_limited_control();
         assert_eq!(run_period(&control, 1000, 0), MIN_LIMIT);
         assert!((0..60).any(|_| run_period(&control, 1000, 0) == 1000));
+    }
+
+    #[test]
+    fn unused_limit_is_removed() {
+        let control = create_limited_control();
+        (0..MAX_UNUSED_PERIOD_COUNT).for_each(|_| _ = run_period(&control, 1, 0));
+        assert_eq!(run_period(&control, 5000, 0), 5000);
     }
 
     #[test]

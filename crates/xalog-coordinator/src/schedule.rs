@@ -28,6 +28,7 @@ impl Schedule {
         shared: &Shared,
         key_uses: KeyUses,
         ticket: Ticket,
+        is_retried: bool,
     ) -> Result<(), TransactionError> {
         let Shared { key_queues, load_control, options, .. } = shared;
         // One timeout covers both waits. The clock is read only if there is one.
@@ -47,7 +48,7 @@ impl Schedule {
             }
         };
         let completion;
-        (self.key_claims, completion) = key_queues.claim_keys(key_uses, ticket.0);
+        (self.key_claims, completion) = key_queues.claim_keys(key_uses, ticket.0, is_retried);
         let Some(completion) = completion else {
             self.permit = Some(permit);
             return Ok(());

@@ -4,6 +4,7 @@
 //! times longer there. Its siblings would hold their locks for as long, and delay transactions that
 //! never use that node. Such branches therefore run first, while their transaction holds nothing
 //! else. Their number is limited at first, so that the retries queue here and not behind locks.
+//! The second stage bypasses the key queues, so this applies only to transactions that are retried.
 //! See `journal/storm.md`.
 
 use std::{

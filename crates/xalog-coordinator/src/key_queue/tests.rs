@@ -12,7 +12,7 @@ impl Claimant {
         let writes = written_ids.iter().map(|&id| KeyUse::new(id, false));
         let mut key_uses: KeyUses = writes.chain(read_ids.iter().map(|&id| KeyUse::new(id, true))).collect();
         key_uses.sort_unstable();
-        let (claims, completion) = queues.claim_keys(key_uses, priority);
+        let (claims, completion) = queues.claim_keys(key_uses, priority, true);
         Self(claims, completion)
     }
 

@@ -58,6 +58,14 @@ pub async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(TIMEOUT, poll_condition).await.expect("the condition did not become true");
 }
 
+/// An attempt of `run_with_retries`, for a test that drives it and expects no retry. It is the one after
+/// `Unavailable`, which does not roll back when a node is silent.
+pub async fn begin_retried(coordinator: &Coordinator) -> Transaction {
+    let mut first_error = Some(TransactionError::Unavailable { node_index: 0, reason: String::new() });
+    let attempt = |transaction| std::future::ready(first_error.take().map_or(Ok(transaction), Err));
+    coordinator.run_with_retries(attempt).await.result.unwrap()
+}
+
 pub fn build_puts(node_indexes: impl IntoIterator<Item = usize>, key: &str) -> Vec<Branch> {
     node_indexes
         .into_iter()

@@ -168,7 +168,7 @@ async fn next_writer_of_a_key_prepares_its_other_branches_before_the_commit_is_s
     let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
     let coordinator = cluster.open_with(options).await;
     let prepared = prepare_puts(&coordinator, [1], "k").await;
-    let next = coordinator.begin();
+    let next = begin_retried(&coordinator).await;
     let xid = next.get_xid();
     let mut commit = Box::pin(next.execute_and_commit(build_puts(0..2, "k")));
     assert!(commit.as_mut().now_or_never().is_none());
@@ -207,4 +207,18 @@ async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys
     let (_, opened) =
         tokio::join!(join_all((0..400).map(write_locked_key)), try_join_all((0..1000).map(open_transaction)));
     opened.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_that_nobody_retries_stays_in_the_key_queue_until_a_slow_commit_is_sent() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    let holder = prepare_puts(&coordinator, [1], "k").await;
+    let commit_holder = async {
+        let decided = holder.log_commit().await.unwrap();
+        tokio::time::sleep(3 * SHORT_WAIT).await;
+        decided.deliver().await.unwrap();
+    };
+    let commit_next = coordinator.begin().execute_and_commit(build_puts(0..2, "k"));
+    tokio::join!(biased; commit_next, commit_holder).0.unwrap();
 }

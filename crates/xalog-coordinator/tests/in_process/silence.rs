@@ -40,3 +40,32 @@ async fn transaction_that_nobody_retries_waits_for_a_silent_node() {
     tokio::join!(coordinator.begin().execute_and_commit(build_puts(0..2, "key")), resume_node).0.unwrap();
     assert_eq!(cluster.list_presence("key").await, [true; 2]);
 }
+
+/// Recovery scans on the first stream only, so nothing but its handshake answers on the second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_stream_of_a_silent_node_is_used_again_after_a_reconnection() {
+    let mut cluster = Cluster::start(2).await;
+    let options = xalog_coordinator::CoordinatorOptions {
+        streams_per_node: 2,
+        retry_timeout: Duration::ZERO,
+        ..build_options()
+    };
+    let coordinator = cluster.open_with(options).await;
+    // Consecutive transactions use different streams.
+    let count_commits = async || {
+        let mut commit_count = 0;
+        for key in ["first", "second"] {
+            let booking = coordinator
+                .run_with_retries(|transaction| transaction.execute_and_commit(build_puts(0..2, key)));
+            commit_count += usize::from(booking.await.result.is_ok());
+        }
+        commit_count
+    };
+    wait_until(async || count_commits().await == 2).await;
+    cluster.nodes[1].proxy.set_flow(Flow::RequestsHeld);
+    assert_eq!(count_commits().await, 0);
+
+    cluster.nodes[1].stop().await;
+    cluster.nodes[1].start().await;
+    wait_until(async || count_commits().await == 2).await;
+}

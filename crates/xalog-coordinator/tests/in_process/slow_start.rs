@@ -16,7 +16,7 @@ async fn transaction_that_waits_for_a_restarted_node_holds_no_key_of_another_nod
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
     let mut branches = build_puts(0..3, "key");
     branches.iter_mut().for_each(|branch| branch.operations.push(operation::get("old")));
-    let transaction = coordinator.begin();
+    let transaction = begin_retried(&coordinator).await;
     let xid = transaction.get_xid();
     let use_other_nodes = async {
         wait_until(async || cluster.nodes[1].get_state(&xid).await == Some(BranchState::Prepared)).await;
@@ -40,11 +40,27 @@ async fn failure_on_another_node_rolls_back_the_restarted_nodes_prepared_branch(
 
     let mut branches = build_puts(0..2, "key");
     branches[1].operations.push(operation::add("stock", -1, Some(0)));
-    let transaction = coordinator.begin();
+    let transaction = begin_retried(&coordinator).await;
     let xid = transaction.get_xid();
     let error = transaction.execute_and_commit(branches).await.unwrap_err();
 
     assert!(matches!(error, TransactionError::Node { node_index: 1, .. }), "{error}");
     cluster.wait_for_states(&xid, &[BranchState::RolledBack; 2]).await;
     assert_eq!(cluster.list_presence("key").await, [false; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transaction_that_nobody_retries_queues_for_all_of_its_keys_after_a_restart() {
+    let mut cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_coordinator().await;
+    cluster.nodes[1].stop().await;
+    cluster.nodes[1].start().await;
+    assert!(coordinator.recover(TIMEOUT).await.is_complete());
+
+    let holder = prepare_puts(&coordinator, [0], "key").await;
+    let commit_holder = async {
+        tokio::time::sleep(3 * SHORT_WAIT).await;
+        holder.commit().await.unwrap();
+    };
+    tokio::join!(coordinator.begin().execute_and_commit(build_puts(0..2, "key")), commit_holder).0.unwrap();
 }

@@ -286,13 +286,6 @@ impl KeyQueues {
         (KeyClaims::Queued(claims), Some(receiver))
     }
 
-    /// The length of the queue that the transaction joined last.
-    pub(crate) fn count_waiters(&self, key_claims: &KeyClaims) -> usize {
-        let KeyClaims::Queued(claims) = key_claims else { return 0 };
-        let key_id = claims.lock().awaited_key_id;
-        self.lock_shard(key_id).get(&key_id).map_or(0, |state| state.waiters.len())
-    }
-
     pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
         self.release_selected_keys(key_claims, |key_use| key_use.is_shared());
     }

@@ -9,8 +9,6 @@ use crate::{
     load_control::{Permit, Ticket},
 };
 
-const MIN_HOT_KEY_WAITER_COUNT: usize = 4;
-
 /// Its owner must call [`Self::finish`], also after it has dropped the future of `wait_for_turn`.
 #[derive(Default)]
 pub(crate) struct Schedule {
@@ -18,8 +16,6 @@ pub(crate) struct Schedule {
     permit: Option<Permit>,
     /// Set while the transaction waits for its permit.
     ticket: Option<Ticket>,
-    /// The wait for its turn succeeded.
-    has_started: bool,
     /// A node refused a lock.
     pub has_conflict: bool,
     /// When the previous attempt met its first conflict on a node, as a period of the load control.
@@ -53,20 +49,18 @@ impl Schedule {
         };
         let completion;
         (self.key_claims, completion) = key_queues.claim_keys(key_uses, ticket.0, is_retried);
+        let Some(completion) = completion else {
+            self.permit = Some(permit);
+            return Ok(());
+        };
         // A hot key's queue limits its transactions already. They must not use up the permits, and
         // their conflicts with other processes must not lower the limit for those on other keys.
-        if key_queues.count_waiters(&self.key_claims) >= MIN_HOT_KEY_WAITER_COUNT {
-            load_control.return_permit(permit);
-        } else {
-            self.permit = Some(permit);
-        }
-        if let Some(completion) = completion {
-            let Ok(Ok(())) = Box::pin(timeout(get_remaining_time(), completion)).await else {
-                return Err(timeout_error);
-            };
-        }
-        self.has_started = true;
-        Ok(())
+        load_control.return_permit(permit);
+        Box::pin(timeout(get_remaining_time(), completion))
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .ok_or(timeout_error)
     }
 
     /// Call it once the transaction has all of its locks, so that waiting for it on a node is safe.
@@ -88,9 +82,7 @@ impl Schedule {
             shared.load_control.cancel_wait(ticket);
         }
         if let Some(permit) = self.permit.take() {
-            if let Some(period) =
-                self.retried_conflict_period.filter(|_| self.has_started && !self.has_conflict)
-            {
+            if let Some(period) = self.retried_conflict_period.filter(|_| !self.has_conflict) {
                 shared.load_control.record_resolved_conflict(period);
             }
             shared.load_control.return_permit(permit);

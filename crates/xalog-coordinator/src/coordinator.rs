@@ -171,7 +171,11 @@ impl Coordinator {
         let nodes = validate_endpoints(endpoints, &options)?;
         let (directory, log_options) = (
             directory.to_owned(),
-            LogOptions { segment_size: options.log_segment_size, syncs_inline: options.syncs_inline },
+            LogOptions {
+                segment_size: options.log_segment_size,
+                syncs_inline: options.syncs_inline,
+                ..LogOptions::default()
+            },
         );
         let (log, mut state) =
             run_blocking(environment, move |environment| open_log(environment, &directory, log_options))

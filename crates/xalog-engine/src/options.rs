@@ -58,6 +58,8 @@ pub struct EngineOptions {
     pub is_cleaner_enabled: bool,
     /// See [`xalog_log::LogOptions::syncs_inline`]. `xalog serve` turns it on.
     pub syncs_inline: bool,
+    /// See [`xalog_log::LogOptions::sync_interval`].
+    pub sync_interval: Duration,
     /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
     pub incarnation: Option<u64>,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
@@ -78,6 +80,7 @@ impl Default for EngineOptions {
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,
             syncs_inline: false,
+            sync_interval: Duration::ZERO,
             incarnation: None,
             has_mirrors: false,
         }

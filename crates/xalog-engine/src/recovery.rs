@@ -91,8 +91,11 @@ pub(crate) fn recover_node(
     let start_time = Instant::now();
     let mut must_rebuild = false;
     loop {
-        let log_options =
-            LogOptions { segment_size: options.segment_size, syncs_inline: options.syncs_inline };
+        let log_options = LogOptions {
+            segment_size: options.segment_size,
+            syncs_inline: options.syncs_inline,
+            sync_interval: options.sync_interval,
+        };
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         progress.report_locked();

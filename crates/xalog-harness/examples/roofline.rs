@@ -1,5 +1,5 @@
 //! The syncs and messages of `xalog bench`, without a database: no values, no index, no gRPC, no
-//! background writes. Its latency is the bound that the disk, the scheduler and the hot keys set.
+//! checkpoints. Its latency is the bound that the disk, the scheduler and the hot keys set.
 //!
 //! A node is a thread that reads 8-byte requests from loopback sockets, writes one batch, syncs and
 //! answers. A coordinator's decision log is such a thread too. See `docs/fleet-performance.md`.
@@ -63,6 +63,9 @@ struct Arguments {
     /// The least time from the start of a node's sync to the start of its next
     #[arg(long, default_value_t = 0)]
     sync_interval_us: u64,
+    /// Each node also zero-fills this many MB a second, as one whose data grows does
+    #[arg(long)]
+    fill_rate: Option<f64>,
 }
 
 /// Sockets with their buffers. A flush makes one `write` call for each socket that has output.
@@ -153,6 +156,19 @@ fn run_log(mut log: LogFile, mut connections: Connections, sync_interval: Durati
             connections.flush_messages()?;
         }
         thread::sleep(sync_interval.saturating_sub(start_time.elapsed()));
+    }
+}
+
+/// Runs until the process exits.
+fn fill_file(mut file: File, megabytes_per_second: f64) -> Result<()> {
+    const PIECE_SIZE: usize = 256 << 10;
+    let interval = Duration::try_from_secs_f64(PIECE_SIZE as f64 / 1e6 / megabytes_per_second)?;
+    let mut due_time = Instant::now() + interval.mul_f64(rand::random());
+    loop {
+        thread::sleep(due_time.duration_since(Instant::now()));
+        file.write_all(&BATCH[..PIECE_SIZE])?;
+        file.sync_data()?;
+        due_time += interval;
     }
 }
 
@@ -287,6 +303,12 @@ fn main() -> Result<()> {
     let arguments = &Arguments::parse();
     let workload = Workload::read_file(&arguments.workload)?;
     let (mut connections, locked_keys) = (start_logs(arguments, workload.node_count)?, &Mutex::default());
+    if let Some(fill_rate) = arguments.fill_rate {
+        for _ in 0..workload.node_count {
+            let file = tempfile::tempfile_in(&arguments.directory)?;
+            thread::spawn(move || fill_file(file, fill_rate).expect("cannot zero-fill at --fill-rate"));
+        }
+    }
     let mut statistics = LoadStatistics::default();
     thread::scope(|scope| {
         let spawn_coordinator = |(connections, stream_number)| {

@@ -26,7 +26,6 @@ use crate::{
     reader::SegmentReader,
     scheduler::Environment,
     segment::{Location, SegmentId},
-    variants::VARIANTS,
 };
 
 const MAX_OPEN_FILE_COUNT: usize = 8192;
@@ -272,7 +271,7 @@ impl LogDirectory {
             self.open_segments.remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
             let mut recyclable_files = self.recyclable_files.lock();
-            if VARIANTS.segment_source == "recycled" && recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
+            if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
                 recyclable_files.push((segment, length));
             } else {
                 drop(recyclable_files);

@@ -18,7 +18,6 @@ use crate::{
     error::{IoContext, LogError},
     log::Shared,
     segment::SegmentId,
-    variants::VARIANTS,
 };
 
 /// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
@@ -78,7 +77,7 @@ async fn pace_fill(shared: &Shared, offset: usize) -> Option<usize> {
     // An idle log has an infinite pause, and no syncs to delay.
     let pause = Duration::try_from_secs_f64(PACED_FILL_SIZE as f64 / (FILL_RATE_FACTOR * write_rate as f64));
     let size = match pause {
-        Ok(pause) if pause >= MIN_FILL_PAUSE && has_spare && VARIANTS.paces_zero_fill => {
+        Ok(pause) if pause >= MIN_FILL_PAUSE && has_spare => {
             if offset > 0 {
                 // The writer signals when it opens a segment, which may have been the last spare.
                 let _ = timeout(pause.min(MAX_FILL_PAUSE), shared.allocator_signal.notified()).await;
@@ -134,15 +133,7 @@ impl LogDirectory {
         pace_fill: impl Fn(usize) -> F,
     ) -> Result<(), LogError> {
         let file = self.environment.file_system.create_file(path).with_path("create", path)?;
-        if VARIANTS.segment_source == "appended" {
-            // A sparse file: each batch allocates its blocks, as an append would.
-            file.write_at(&[0], length as u64 - 1).with_path("write", path)?;
-            return file.sync().with_path("sync", path);
-        }
         file.allocate(length as u64).with_path("allocate", path)?;
-        if VARIANTS.segment_source == "fallocated" {
-            return file.sync().with_path("sync", path);
-        }
         let (zeros, mut offset) = (vec![0; BACKGROUND_WRITE_SIZE.min(length)], 0);
         while offset < length {
             let size = pace_fill(offset).await.ok_or(LogError::Closed)?.min(length - offset);

@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     error::LogError,
     log::{Shared, WriterState},
-    variants::VARIANTS,
     writer::write_batch,
 };
 
@@ -68,17 +67,15 @@ impl Shared {
 
     pub async fn sync_until_durable(&self, sequence: u64) -> Result<(), LogError> {
         while self.durable.get_sequence() < sequence {
-            let start_time = (!self.sync_interval.is_zero()).then(|| self.state.lock().next_sync_time);
-            let start_time = start_time.filter(|time| *time > Instant::now());
-            run_arrived_requests().await;
-            if let Some(start_time) = start_time.filter(|_| self.durable.get_sequence() < sequence) {
-                if VARIANTS.blocks_for_interval {
-                    std::thread::sleep(start_time.duration_since(Instant::now()));
-                } else {
-                    let _ = timeout_at(start_time, self.durable.wait_for(sequence)).await;
+            if !self.sync_interval.is_zero() {
+                let start_time = self.state.lock().next_sync_time;
+                if start_time > Instant::now()
+                    && let Ok(result) = timeout_at(start_time, self.durable.wait_for(sequence)).await
+                {
+                    return result;
                 }
-                continue;
             }
+            run_arrived_requests().await;
             let handed_over = self.waiter_signal.notified();
             if self.durable.get_sequence() < sequence {
                 self.try_sync_inline();

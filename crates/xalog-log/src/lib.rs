@@ -28,7 +28,6 @@ pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
 mod statistics;
-mod variants;
 mod watermark;
 mod writer;
 

@@ -28,7 +28,6 @@ use crate::{
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
-    variants::VARIANTS,
     watermark::Watermark,
     writer::{self, HeadFile},
 };
@@ -49,11 +48,15 @@ pub struct LogOptions {
     /// `journal/threading.md`. Off by default because it stalls the caller's runtime. Turn it on where
     /// the waiting threads do little but serve this log.
     pub syncs_inline: bool,
+    /// Inline syncs start at least this far apart, on average. With 2 ms, 40 logs on one disk queue less
+    /// and commit 10% sooner; see `journal/log-writes.md`. Zero by default, because on a disk of its own
+    /// a log only waits longer. Set it where dozens of logs saturate one disk with small syncs.
+    pub sync_interval: Duration,
 }
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self { segment_size: 64 << 20, syncs_inline: false }
+        Self { segment_size: 64 << 20, syncs_inline: false, sync_interval: Duration::ZERO }
     }
 }
 
@@ -183,12 +186,8 @@ impl Log {
             max_segment_size,
             is_out_of_space: AtomicBool::new(false),
             is_closing: AtomicBool::new(false),
-            syncs_inline: options.syncs_inline && VARIANTS.syncs_inline,
-            sync_interval: Duration::from_micros(if options.syncs_inline {
-                VARIANTS.sync_interval_us
-            } else {
-                0
-            }),
+            syncs_inline: options.syncs_inline,
+            sync_interval: options.sync_interval,
             writer_signal: Notify::new(),
             waiter_signal: Notify::new(),
             allocator_signal: Notify::new(),

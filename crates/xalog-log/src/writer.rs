@@ -17,7 +17,6 @@ use crate::{
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
-    variants::{DirectFile, VARIANTS},
 };
 
 /// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
@@ -39,11 +38,8 @@ pub(crate) struct HeadFile {
 impl HeadFile {
     fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
-        let file = match &*VARIANTS.write_method {
-            "buffered" => shared.directory.environment.file_system.open_for_writing(&path),
-            method => DirectFile::open(&path, method == "io-uring"),
-        };
-        let file = file.with_path("open", &path)?;
+        let file =
+            shared.directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
         Ok(Self { segment, length: file.get_length().with_path("open", &path)?, path, file })
     }
 }

@@ -1,12 +1,15 @@
 //! Which records share a sync, and when it starts, if waiters sync.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use tokio::task::yield_now;
+use tokio::{
+    task::yield_now,
+    time::{Instant, sleep},
+};
 use xalog_log::{
     Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
     simulated_disk::SimulatedDisk,
-    simulated_scheduler::{SimulatedScheduler, build_runtime},
+    simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };
 
 fn append_record(log: &Log) -> u64 {
@@ -15,7 +18,9 @@ fn append_record(log: &Log) -> u64 {
 
 /// The writer thread syncs the first batch, because it opens the segment.
 async fn open_log(options: LogOptions) -> Arc<Log> {
-    let environment = SimulatedScheduler::new(1).create_environment(&SimulatedDisk::new(1));
+    let scheduler = SimulatedScheduler::new(1);
+    scheduler.set_delays(Delays::NONE);
+    let environment = scheduler.create_environment(&SimulatedDisk::new(1));
     create_log(&environment, Path::new("/log")).unwrap();
     let options = LogOptions { syncs_inline: true, ..options };
     let mut log = RecoveringLog::open(&environment, Path::new("/log"), options).unwrap();
@@ -39,5 +44,20 @@ fn request_that_is_read_by_one_task_and_executed_by_another_joins_the_next_sync(
         });
         waiter.await.unwrap().unwrap();
         assert_eq!(log.get_durable_sequence(), reader.await.unwrap());
+    });
+}
+
+#[test]
+fn sync_interval_spaces_syncs_but_lets_two_start_at_once_after_a_pause() {
+    build_runtime().block_on(async {
+        let log =
+            open_log(LogOptions { sync_interval: Duration::from_millis(3), ..LogOptions::default() }).await;
+        sleep(Duration::from_millis(20)).await;
+        let (start_time, mut sync_times_ms) = (Instant::now(), Vec::new());
+        for _ in 0..5 {
+            log.wait_until_durable(append_record(&log)).await.unwrap();
+            sync_times_ms.push(start_time.elapsed().as_millis());
+        }
+        assert_eq!(sync_times_ms, [0, 0, 3, 6, 9]);
     });
 }

@@ -36,10 +36,13 @@ pub(crate) fn has_file(disk: &SimulatedDisk, name: &str) -> bool {
 
 /// Sizes so small that a few requests roll a segment, cut a checkpoint and compact the index.
 fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) -> EngineOptions {
+    let (syncs_inline, sync_interval_ms) =
+        choose_one(random, &[(false, 0), (false, 0), (true, 0), (true, 2)]);
     EngineOptions {
         outcome_retention,
         limits: Limits { scan_response_bytes: SCAN_RESPONSE_BYTES, ..Limits::default() },
-        syncs_inline: choose_one(random, &[false, true]),
+        syncs_inline,
+        sync_interval: Duration::from_millis(sync_interval_ms),
         segment_size: choose_one(random, &[16 << 10, 16 << 10, 32 << 10, 64 << 10]),
         cache_size: choose_one(random, &[0, 16 << 10, 1 << 20]),
         checkpoint_log_bytes: choose_one(random, &[8 << 10, 32 << 10, 1 << 20]),

@@ -58,7 +58,12 @@ fn serve_refuses_a_newer_format() {
 #[test]
 fn invalid_flags_are_refused_with_their_name() {
     let directory = create_directory();
-    for (flag, value) in [("--segment-size", "4 parsecs"), ("--segment-size", "4"), ("--threads", "0")] {
+    for (flag, value) in [
+        ("--segment-size", "4 parsecs"),
+        ("--segment-size", "4"),
+        ("--threads", "0"),
+        ("--sync-interval", "2s"),
+    ] {
         run_serve(directory.path(), &[flag, value]).assert_failure(2, flag);
     }
     let data_directory = directory.path().to_str().unwrap();

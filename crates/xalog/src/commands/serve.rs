@@ -17,6 +17,8 @@ use crate::{
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// Every prepare and commit may wait this long.
+const MAX_SYNC_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Run a node until SIGTERM or SIGINT
 #[derive(Args)]
@@ -54,6 +56,10 @@ pub struct Arguments {
     /// Threads that run requests [default: one for each core, at most 8]
     #[arg(long, env = "XALOG_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
+    /// Average time from one small log sync to the next, at least; for many nodes on one disk
+    #[arg(long, env = "XALOG_SYNC_INTERVAL", value_name = "DURATION", default_value = "0ms")]
+    #[arg(value_parser = parse_sync_interval)]
+    sync_interval: Duration,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
@@ -66,9 +72,16 @@ fn parse_segment_size(text: &str) -> Result<u64, String> {
     Ok(size)
 }
 
+fn parse_sync_interval(text: &str) -> anyhow::Result<Duration> {
+    let interval = parse_duration(text)?;
+    anyhow::ensure!(interval <= MAX_SYNC_INTERVAL, "must be at most {MAX_SYNC_INTERVAL:?}");
+    Ok(interval)
+}
+
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
     let mut engine = EngineOptions {
         syncs_inline: true,
+        sync_interval: arguments.sync_interval,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
         index_table_size: arguments.index_table_size,

@@ -41,6 +41,10 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
     world.model.tolerated_codes =
         vec![if is_in_log { ErrorCode::DataCorrupted } else { ErrorCode::Unavailable }];
     world.is_index_damaged = !is_in_log;
+    if is_in_log {
+        // Too small for a value cache, which would answer the reads after cleaning in place of the copies.
+        world.options.cache_size = world.options.cache_size.min(16 << 10);
+    }
     for _ in 0..2 {
         let result = world.try_run_process(async |process, workload| {
             let damaged_keys = list_damaged_keys(process, workload).await?;

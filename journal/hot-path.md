@@ -7,7 +7,7 @@ changes to threads.
 Figures here are **single runs** of 6 to 20 s on an otherwise idle 32-core AMD EPYC VM, and identical runs differ by about 10%.
 Only the total, from [the baseline](baseline.md) to the current code, was measured three times alternately.
 
-## One node
+## One node, from 60 to 46 µs
 
 The estimate before any code was 25 µs of CPU a branch. The first measurement was 53 to 60 µs. The profile is flat: no symbol has
 more than 3%, and most of the top ones wait for memory, as cache lines move between cores.
@@ -19,7 +19,7 @@ more than 3%, and most of the top ones wait for memory, as cache lines move betw
 | A read checks the manifest only after a removal | `79c3e41` | Not visible |
 | These three, with the index's row cache | | 53.1 to 46.6 µs a branch, and 127,189 to 147,082 branches/s. They were not measured one by one, and the first run had 2,048 clients for 20 s, the second 1,536 for 8 s |
 
-What remains at saturation, of 44.6 µs:
+What remained at saturation, of 44.6 µs:
 
 | Threads | Share | Largest parts |
 |---|---|---|
@@ -28,8 +28,93 @@ What remains at saturation, of 44.6 µs:
 | Compaction; checkpoints | 5%; 4% | |
 | Log writer | 3% | |
 
-Not tried yet: prefetching the index and lock buckets of a whole batch of requests, a write-through value cache in place of
-`pread`, fewer allocations, sorted lookups in the cleaner, profile-guided optimization.
+## From 46 to 28 µs
+
+A ping-pong between two cores showed why the profile was flat: a cache line takes 220 ns to move between most pairs of these
+cores, and an uncontended atomic operation takes 8 ns. A branch took about 150 such misses, one after another. A call tree, in µs
+of a branch that took 51 on a busy host, gave the order of work:
+
+| Part | Before | After, of 35 on a busy host | What changed |
+|---|---|---|---|
+| Reading two values | 6.8 | 1.0 | The value cache |
+| Looking up two hot keys | 4.8 | 1.9 | The row cache keeps its entries when it grows, and is prefetched |
+| Three locks, taken and released | 4.4 | 2.0 | [The lock table](lock-table.md), prefetched |
+| Four index inserts | 2.8 | 0.9 | Prefetched; the memtable's table has one line a lookup |
+| Prefetching itself | | 2.8 | |
+| Decoding | 2.2 | 1.7 | The thread cache |
+| Cleaner | 6.7 | 6.0 | Sorted lookups, one run at a time |
+| Flush and compaction | 4.8 | 2.9 | Prefetching in the sort; half as many checkpoints at saturation |
+
+The caches were still filling in both profiles.
+
+### The value cache (`c6b9056`)
+
+A `pread` of a cached page cost 3 µs: the file table, the page cache's tree, the copy, and the checksum. The options:
+
+- **Map the segments.** A cold page would block a request thread, and a media error would be `SIGBUS`. Not built.
+- **Values in the row cache.** One lookup finds both, but seven times fewer keys fit, and a miss then costs both searches. Not built.
+- **A separate ring, labelled by position.** Chosen. The bytes at a position never change, so nothing needs invalidation, and a wrong or
+  stale slot is only a miss. A prepare overwrites its key's record, which nobody can read before the decision, and the cleaner relabels it.
+
+### Prefetching (`c6b9056`, `a604a77`)
+
+A key needs three dependent lines: its shard's mutex, a set or bucket, and a slot or record. Before a request runs, all its keys take each
+step together. Looking ahead to the next request would hide the waits that remain, but with 32 shards another core takes a mutex's line
+about every 9 µs. `hashbrown` does not expose the address of a bucket, so the memtable has its own table.
+
+### The allocator (`f3ded4b`)
+
+`mi_wmalloc_small` was the top symbol, all of it in the load of a free block's link. mimalloc reuses a freed block only after the rest of
+its page, so every short-lived block was cold. jemalloc, whose thread cache is last in, first out, confirmed that: see the table below. It was not
+adopted, because [the huge-page pool](memory.md) is built on mimalloc's arenas. A cache of 8 KiB a size class in front of mimalloc has the same effect on the profile.
+
+### Each change by itself
+
+Three runs each, alternately, on an idle 32-core AMD EPYC VM (append and sync 185 to 460 µs), 4 s after a warm-up of 6 s. Its host
+slowed whole runs by up to 40%, so the last column divides the node's CPU by the load generator's in the same run.
+
+| One feature of `abbe826` turned off, 2,048 clients | Node CPU per branch, µs | Over the generator's |
+|---|---|---|
+| None | 34.3, 39.2, 30.7 | 1.84, 1.57, 1.65 |
+| Prefetching | 33.7, 49.0, 37.6 | 1.91, 1.87, 1.95 |
+| The value cache | 30.1, 35.5, 41.7 | 1.80, 1.73, 1.77 |
+| The thread cache, in the generator too | 30.1, 27.4, 27.3 | 1.70, 1.67, 1.59 |
+| The longer checkpoint interval | 28.6, 27.6, 27.3 | 1.73, 1.76, 1.74 |
+
+The first three rows always ran on a slower host than the last two. So this shows a gain for prefetching only.
+
+| Build of `bc58c89`, 1,536 clients, 16 coordinators | Branches/s | Node CPU per branch, µs |
+|---|---|---|
+| Thin LTO | 143,446, 173,317, 180,966 | 42.2, 36.6, 35.1 |
+| The same with jemalloc, on huge pages | 182,372, 197,636, 194,550 | 33.8, 31.5, 32.4 |
+| Fat LTO, one code generation unit (`abbe826`) | 194,423, 192,506, 205,671 | 32.1, 32.3, 30.6 |
+| The same, profile-guided | 212,714, 210,350, 208,770 | 27.7, 28.2, 27.6 |
+
+Fat LTO triples the time of a release build on 32 cores. A profile belongs to one compiler and one source tree, so that build is a script.
+
+### Tried without gain
+
+| Idea | Result |
+|---|---|
+| Background threads under `SCHED_IDLE` | One run had p99 of 12 ms against 20, and the next three 40, 17 and 60 against 45, 17 and 17. An idle thread that holds a shard's lock stops everyone |
+| Each request thread pinned to a core | 194,914 against 227,451 branches/s, one run. Threads migrated only about 10 times a second anyway |
+| `sync_file_range` in place of the intermediate syncs of cleaner outputs, tables and zero fills | p99 of 13.2, 14.0, 15.9 ms against 19.5, 13.1, 12.2 |
+| Sending responses after 32 or 16 requests instead of 128, to break up convoys | p50 of 6.7 and 6.9 ms against 6.8, one run each |
+| Six coordinators and connections instead of eight | p99 of 18.8 ms against 19.8, one run each |
+
+## Scans
+
+A scan of 20 rows cost 137 µs beside writes. Each of the memtable's 32 shards kept its own order, and was searched under its lock, twice:
+once to plan and once under the range lock.
+
+| Change | Node CPU for a branch with one such scan, one run each on a busy machine |
+|---|---|
+| Before | 214 µs |
+| One order for the memtable, built by the scans; values prefetched (`bc58c89`) | 131 µs |
+
+`a77aa3e` then replaced the second plan by a check that the active memtable is unchanged in the range. It was not timed by itself. Its first version
+compared generations after it had read the snapshot, and a freeze between the two let a phantom through. The simulation has one thread and could not
+see that; a review did (`26d8821`).
 
 ## The tail at 100,000 branches/s
 

@@ -57,7 +57,26 @@ At high rates the writer thread is no worse, and it lets requests run during the
 and so does everything while syncs take over 10 ms, or with a mirror. The cost of an inline sync is that a read on that thread
 waits for it.
 
-The coordinator's log keeps its writer thread. Inline syncs were not tried there.
+The coordinator's log keeps its writer thread, because an inline sync would stop every other transaction of that thread. A single client has
+no others, and `syncs_inline` (`749d57b`) saves it two wake-ups. That is worth about 0.1 ms in a trace of its system calls, but the one direct comparison
+showed nothing: 816 against 828 bookings/s.
+
+### The sync that every request missed
+
+A booking should wait about five sync cycles, and waited eight. The report's new stage latencies showed a prepare and a commit taking three times as
+long as a decision, on the same disk. A trace of one node's system calls showed why: `epoll_wait`, four `recv`, and at once `pwrite`, with no time in between
+to execute anything.
+
+The waiter yielded once before it synced. Tokio then polls the sockets and queues their tasks, and the waiter after them. But those tasks only read, and wake the tasks that
+execute, which are queued *behind* the waiter. So whatever arrived during one sync was executed after the next, and was durable after the third. The waiter now
+passes through the run queue four times (`64c8472`). On the isolated machine, with a smaller data set, p50 was then 11.6 ms, where the full fleet had had 19 to 20 ms.
+
+With that fixed, inline syncs still win, also for interactive bookings, whose reads wait for the running sync (`6420df0`; runs of 2 s):
+
+| Fleet at 30,000/s | Writer thread | Inline |
+|---|---|---|
+| One-shot: p50, p99; node CPU per booking | 14.9, 39 ms; 543 µs | 11.7, 22 ms; 363 µs |
+| Interactive | 25.2, 71 ms; 599 µs | 18.9, 56 ms; 469 µs |
 
 ## Waking many tasks from another thread
 
@@ -69,6 +88,19 @@ writer thread woke each committing task itself, a task woken from outside goes t
 task at a time between local ones. So each commit ran alone, through to its own three `write` calls. Now one task follows the log and
 wakes the others locally. This was measured only together with inline syncs, but the writer-thread column above has it too:
 the fleet went from 15,456 to 29,926 bookings/s of 30,000 offered, and generator CPU from 258 to 138 µs a booking.
+
+## The generator's CPU
+
+Its profile is flat: 35 to 40% in the kernel, nearly all of it in `writev`, and the rest mostly cache misses. Both changes are in `776010f`. One run of 2 s each, 40 nodes, 8,192 bookings in flight:
+
+| | CPU per booking |
+|---|---|
+| Before | 71 µs |
+| The caller encodes its request into the stream's next chunk; deadlines are polled only when a timer fires | 64 µs |
+| Sockets are polled every 2,048 tasks instead of 61, so that a round of tasks ends in one write to each node | 58 µs |
+
+At 30,000 bookings/s it still shows 135 µs, which is four threads at 100%. That is not a fixed cost: a thread with time to spare writes smaller batches. Three threads also sustain
+the rate (107 µs, p50 15.0 against 12.3 ms), and six gain nothing at p50 (179 µs, 12.3 ms). Interactive bookings did saturate four threads (p99 385 ms), so they now get eight (57 ms).
 
 ## Tried without gain
 

@@ -1,0 +1,71 @@
+# The rack storm
+
+## Problem
+
+The storm lost nothing, but resolved its 100,000 branches in 2.3 to 8.0 s instead of 1, and the survivors' p99 rose thirtyfold instead of
+twofold. [docs/chaos.md](../docs/chaos.md#figures) has the current figures.
+
+## Tracing it
+
+Single runs with 100,000 rows a node, on a shared 32-core VM (syncs of 0.3 to 0.5 ms), with the disk and each generator thread sampled every 250 ms.
+
+| Run | Resolved, ms | Survivors' p99: normal, worst second, ms | What it showed |
+|---|---|---|---|
+| As it was | 821 | 67, 918 | |
+| `--crash kill` | 192 | 56, 99 | Neither the coordinator's restart nor the decisions are slow. The cold cache is. |
+| Loop devices with direct I/O | 309 | 35, 614 | Half of the resolution time was the buffered loop device. |
+| The same, with no bookings on the rack | 131 | 40, 150 | The rest comes from bookings that use both halves. |
+| Restarted nodes first (below), no warm-up | 229 to 291 | 33 to 46, 246 to 561 | The generator threads waited for a CPU for up to 70% of the restart. |
+| The same, each half on its own CPUs | 134 | 20, 151 | |
+| The same, survivors off the rack's disk | 100 | 18, 90 | The backlog of retries arrives all at once. |
+
+The wrong guess was cold index reads at commit. A commit reads nothing: its branch is in memory, and an insert needs no lookup.
+
+So there were two faults of the benchmark, which made 40 machines share what they would not, and two of the coordinator.
+
+## Locks held while a cold node works
+
+A booking ran on all of its nodes at once. On a survivor it was prepared within a millisecond, and then kept hot keys for the hundreds of
+milliseconds that a cold node took. Thousands of retries did so together.
+
+| Option | Result |
+|---|---|
+| Read the keys first, without locks | Not built: it hides cold reads, but not slow syncs or the backlog. |
+| A limit that follows each node's latency at all times | Not built: lock waits look like slowness, and coordinators would keep disagreeing on the order of nodes. |
+| The restarted nodes' branches first | Below. It costs such bookings one more sync. |
+| **The same, within a window that starts at 2 a node and doubles every 400 ms** | Below. No other size was tried. |
+
+`fleet.toml` at 10,000 bookings/s, three runs each, on an otherwise idle 32-core AMD EPYC VM with syncs of 0.2 to 0.3 ms. Commit `8b3e7ae`
+selects the variants with environment variables, and `acb2770` removes them.
+
+| Survivors' files | Variant | Resolved, ms | Survivors' normal p99, ms | In the worst second |
+|---|---|---|---|---|
+| In memory | Neither | 298, 255, 553 | 34, 15, 9 | 954, 219, 451 |
+| In memory | Restarted nodes first | 935, 610, 747 | 24, 13, 8 | 82, 45, 38 |
+| In memory | **And the window** | 301, 258, 212 | 21, 8, 7 | 33, 13, 10 |
+| On the rack's disk | Neither, shared CPUs, one generator thread | 700, 785, 677 | 14, 13, 11 | 553, 713, 553 |
+| On the rack's disk | Restarted nodes first | 863, 453, 596 | 18, 14, 14 | 350, 186, 246 |
+| On the rack's disk | **And the window** | 154, 191, 200 | 14, 13, 16 | 134, 156, 208 |
+
+The order alone made resolution slower, probably because the whole backlog's cold reads then compete with the decisions. The window was
+meant for the survivors, and helped resolution as much. It did not cost the delayed bookings anything visible: their worst p99 was 0.7 to 0.9 s
+with it, and 0.8 to 1.3 s with neither.
+
+What remains on one disk is the disk. Twenty nodes warm their caches at 1.1 to 1.9 GB/s together, which is all that it delivers, and
+a flush then takes 3.7 ms instead of 0.5. Slowing the warm-up for the sake of other nodes' syncs was not tried, because nodes do not share a disk outside this benchmark.
+
+## A power loss closes no connection
+
+The storm killed processes, so the kernel reset their connections at once. A machine without power is silent, and the client's keepalive takes
+6 s to notice. `--silence` freezes the rack first. With 3 s of it the survivors fell from 4,956 bookings/s to 161, and their p99 rose to
+2.9 s (one run, on the shared VM). That was the worst fault, and the benchmark could not show it.
+
+| Option | Result |
+|---|---|
+| A keepalive of 200 ms | Not built: one slow sync would close the connection and fail every request, decisions included. |
+| Only keep new transactions away | Not built: those of the first 200 ms would still hold their keys for 6 s. |
+| **Roll back and retry after 200 ms without any response** | 4,943 bookings/s or more during the silence, and a p99 of 109 ms in its first second (one run). |
+
+It applies only under `run_with_retries`, where a wrong suspicion is invisible, and once for each transaction, because a large request can
+silence its own stream. An external transaction manager has the same problem and must solve it itself. The 200 ms show in the survivors' p99, so
+the target of twice the normal cannot be met in that second. The cost of one timer for each call was not measured.

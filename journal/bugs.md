@@ -9,6 +9,7 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | `ReleaseOutcomes` released a range that held an in-doubt branch, because the order of XIDs compared their trailing length byte. | The simulation's model, at seed 0 |
 | With an old decision log, a `Commit` still in flight from the dead coordinator reached a node after recovery had read the branch as prepared, and split the booking. Streams are now fenced. | Reasoning, then a test |
 | A one-phase commit was reported as rolled back when a duplicate of its `Execute` won the race. | `xalog chaos`, first run |
+| During a freeze of the memtable, a scan could accept an outdated plan, and miss a row or return a stale one. Never released. | Review, then a test on real threads |
 | A promoted mirror ignored its own promise when it chose an epoch, so a returning old disk outranked acknowledged records. | The mirrored simulation, 1 seed in 3,000 |
 | A visibly old node disk was trusted although one mirror was empty and the other lagged. | The Spin model |
 | If a mirror was emptied between a starting node's two fences, the old node could refill it, and both acknowledged. | The Spin model |
@@ -26,12 +27,11 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | The first fix for that could block the cleaner itself. Passes now alternate with checkpoints. | A longer run, 1 of 1,700 seeds |
 | A head segment that a large record had extended kept its old length in the manifest, so the cleaner saw no dead data in it. | A real 1 GiB volume |
 | A 64 MiB prepare that arrived as the volume filled did not fit in the reserve, and blocked the writer and every later decision. | Reasoning, then a test |
+| With small rows, the cleaner's new index entries took more than it freed, and compaction never had room again. Deletes were refused for good. | A simulation of scattered deletes; with the next row, 17 of 48 seeds |
+| Decisions that came singly took the space of the checkpoint that would have freed their segments. | The same |
 
-The last two fixes enlarge the reserve. A 1 GiB volume of 64 MiB branches went from 62 to 75% usable to 50 to 56%, and that test's minimum was
-lowered from 60% to 40% to match.
-
-One failure is unexplained: in the first run of the small-rows test, deletes were refused for 120 s. It had no diagnostics yet, and has not recurred in
-about 20 runs. Either the test's filler took the released reserve, or it was a bug that `587d2f2` fixed.
+The third and fourth fixes had enlarged the reserve, and a test's minimum usable share had been lowered from 60% to 40% to match. It is 60% again.
+One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-volume.md) has both.
 
 ## Memory and file descriptors
 
@@ -41,6 +41,9 @@ about 20 runs. Either the test's filler took the released reserve, or it was a b
 | Requests being received were unbounded, and 40 of 64 MiB got the node killed under a 1 GiB cap. | The overload tests |
 | An idle stream kept its largest buffers for life. | The overload tests |
 | Connections, and separately the cache of open segments, could take the last file descriptor, and the next manifest write stopped the node. | The overload tests; review |
+| `EMFILE` or `ENOMEM` in a read was reported as `DATA_CORRUPTED`, and the cleaner skipped that segment until a restart. In the index it stopped the node. | Review |
+| A mirror's metrics listener had no limit on connections. | Review |
+| Each cleaner thread held three copies of a large prepare record: 96 MiB in all for records of 16 MiB. | Review, then a counting allocator |
 
 ## Stalls and collapses
 
@@ -50,6 +53,12 @@ about 20 runs. Either the test's filler took the released reserve, or it was a b
 | Background work locked every branch shard and then waited for the segment table, so all requests stopped while the cleaner planned. | Review of the lock order |
 | After a restart under open-loop load, 21,000 branches shared one queue of disk reads, and none finished before its timeout for 25 s. | `bench-storage many-files` |
 | While a node was down, each retry still prepared and rolled back a branch on every healthy participant. | `xalog storm` |
+| After a restart, bookings waited for cold nodes while they held hot keys on the others. | `xalog storm`; see [storm.md](storm.md) |
+| A node that went silent without closing its connections stopped the other nodes' bookings too: 161 a second of 5,000. | Reasoning, then `xalog storm --silence` |
+| With several streams to a node, one that had been found silent stayed so after a reconnection. Never released. | Review, then a test |
+| One burst of conflicts left the admission limit at 8 for any later burst on other keys. Never released. | Review, then a test |
+| The early hand-over of keys and the slow start made a transaction that nobody retries fail with `LOCK_CONFLICT` where it used to wait. Never released. | Comparison with the documentation, then two tests |
+| The holders of a shared lock were a list, so restoring prepared branches that share one key was quadratic. | Review |
 | An overload became a storm of `ReleaseOutcomes` calls. | A profile of the fleet |
 | The cleaner's throttle ignored spare and retired segments, so the log reached 701 MiB against a bound of 655. | `bench-storage stalled` |
 | All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. Neither this fix nor the previous one has a test. | `bench-storage cleaning` |
@@ -64,11 +73,8 @@ about 20 runs. Either the test's filler took the released reserve, or it was a b
 |---|---|
 | Latency histograms had no `+Inf` bucket, so the slow-sync alert could never fire. | Reading a real scrape; the alert's own test used invented series |
 | A restored store refused xalog's coordinator for ever. One damaged value, even a dead one, failed every backup. `status` did not show a dead mirror. Scans made a thread hand-off for each uncached value. | Following the runbook |
+| `xalog bench` and `xalog storm` blamed a 30 s timeout for a rollback that had returned at once. | Reading a storm's report |
 
 ## Known, and not fixed
 
-- A transient `EMFILE` or `ENOMEM` on opening a segment is reported as `DATA_CORRUPTED`, and the cleaner skips that segment until a restart.
-- The holders of a shared lock are a list, so restoring 200,000 prepared branches that share one key is quadratic.
-- The cleaner's buffers for a 64 MiB record, an estimated 200 MiB for each thread, count against no limit.
-- A mirror's listener has no limit on connections.
-- `xalog bench` and `xalog storm` report "a decision was not acknowledged in 30s" also when the decision returned as pending at once.
+- `EMFILE` on creating a file, such as a manifest or a checkpoint, stops the node like any failed write.

@@ -38,7 +38,7 @@ const MAX_STRETCH_FACTOR: u64 = 2;
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
 
-/// [`crate::mirroring::CheckpointHeader`] and [`crate::recovery::read_checkpoint`] repeat the leading fields.
+/// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
     pub store_id: StoreId,

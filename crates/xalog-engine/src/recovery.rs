@@ -11,7 +11,7 @@ use std::{
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
-    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Record, RecoveringLog,
+    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
     SegmentId, StoreId, create_log, file_system::ReadMode, metadata_file,
 };
 
@@ -129,8 +129,11 @@ fn assemble_node(
     must_rebuild: bool,
 ) -> Result<Node, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
-    let checkpoint =
-        if must_rebuild { None } else { read_checkpoint(environment, &index_directory, &mut log)? };
+    let checkpoint = if must_rebuild {
+        None
+    } else {
+        read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?
+    };
     let checkpointed_branches =
         checkpoint.as_ref().map_or(Vec::new(), |checkpoint| checkpoint.prepared.clone());
     // Every step that can fail precedes the start of the log's threads.
@@ -187,38 +190,29 @@ fn assemble_node(
 }
 
 /// Returns a checkpoint that is consistent with the manifest, or `None` if there is no checkpoint.
-/// The log after it is read in the background from then on.
 pub(crate) fn read_checkpoint(
     environment: &Environment,
     index_directory: &Path,
-    log: &mut RecoveringLog,
+    manifest: &Manifest,
 ) -> Result<Option<Checkpoint>, StoreError> {
     let path = index_directory.join(CHECKPOINT_FILE_NAME);
-    let convert_error = |error| match error {
-        LogError::NewerFormat { .. } => error.into(),
-        _ => StoreError::IndexDamaged(error.to_string()),
-    };
-    let Some(bytes) = metadata_file::read_bytes(&*environment.file_system, &path).map_err(convert_error)?
-    else {
-        return Ok(None);
+    let checkpoint: Checkpoint = match metadata_file::read(&*environment.file_system, &path) {
+        Ok(Some(checkpoint)) => checkpoint,
+        Ok(None) => return Ok(None),
+        Err(error @ LogError::NewerFormat { .. }) => return Err(error.into()),
+        Err(error) => return Err(StoreError::IndexDamaged(error.to_string())),
     };
     // After a process crash it may be named only in the page cache, yet it permits deletions.
     environment.file_system.sync_directory(index_directory).with_path("sync", index_directory)?;
-    // The leading fields are decoded first, because the rest grows with the store and its prepared branches.
-    let (_, _, position): (StoreId, u64, LogPosition) =
-        metadata_file::decode(&bytes, &path).map_err(convert_error)?;
-    if !position.batch.segment.is_head() {
-        return Err(StoreError::IndexDamaged(format!("{} is cut in a sealed segment", path.display())));
-    }
-    log.prefetch_tail(position)?;
-    let checkpoint: Checkpoint = metadata_file::decode(&bytes, &path).map_err(convert_error)?;
-    let manifest = log.get_directory().get_manifest();
     if checkpoint.store_id != manifest.store_id {
         return Err(StoreError::IndexDamaged(format!(
             "{} belongs to store {}",
             path.display(),
             checkpoint.store_id
         )));
+    }
+    if !checkpoint.position.batch.segment.is_head() {
+        return Err(StoreError::IndexDamaged(format!("{} is cut in a sealed segment", path.display())));
     }
     let was_listed = |segment: &SegmentId| {
         segment.get_number()
@@ -267,6 +261,8 @@ pub(crate) fn replay_tail(
 
     let index =
         Index::open(environment.file_system.clone(), index_directory, options.to_index_options(), index)?;
+    // Only now, because the index's directory operations would wait behind these reads.
+    log.prefetch_tail(position)?;
     let state = State::new(index, segments, released, prepared);
     let end = log.replay(Some(position), |record| replay_record(&state, &record))?;
     Ok(RecoveredState { state, checkpoint_position: Some(position), replayed_bytes: end.replayed_bytes })

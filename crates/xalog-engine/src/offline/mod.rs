@@ -59,7 +59,7 @@ impl OfflineStore {
         let mut recovery_errors = Vec::new();
         let mut position = None;
         let options = EngineOptions::default();
-        let state = read_checkpoint(&environment, &index_directory, &mut log)
+        let state = read_checkpoint(&environment, &index_directory, &directory.get_manifest())
             .and_then(|checkpoint| {
                 let Some(checkpoint) = checkpoint else { return Ok(None) };
                 position = Some(checkpoint.position);

@@ -168,7 +168,7 @@ impl Node {
             Request::Commit(request) => self.commit(request).await,
             Request::Rollback(request) => self.roll_back(request).await,
             Request::Recover(request) => self.recover(request),
-            Request::Read(request) => self.read(request).await,
+            Request::Read(request) => self.read(request, client).await,
             Request::ReleaseOutcomes(request) => self.release_outcomes(request),
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request).await,

@@ -63,7 +63,8 @@ impl Node {
         })?;
         self.prefetch_operations(Some(&id), &request.operations);
         let is_new_branch = request.branch_token.is_empty();
-        let read_priority = if is_new_branch { ReadPriority::Unadmitted } else { ReadPriority::Admitted };
+        let read_priority =
+            if is_new_branch { ReadPriority::for_new_work(client) } else { ReadPriority::Admitted };
         let branch = if is_new_branch {
             if self.is_throttled() {
                 Box::pin(self.delay_new_branch(estimate_request_memory(&request.operations))).await?;
@@ -83,8 +84,7 @@ impl Node {
         };
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
-        let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms);
-        runner.read_priority = read_priority;
+        let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms, read_priority);
         let mut results = runner.run_operations(request.operations).await;
         if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
             results = Box::pin(self.admit_large_record(&branch)).await.and(results);
@@ -307,7 +307,7 @@ impl Node {
         }
     }
 
-    pub async fn read(self: &Arc<Self>, request: ReadRequest) -> Result<Reply, Refusal> {
+    pub async fn read(self: &Arc<Self>, request: ReadRequest, client: &str) -> Result<Reply, Refusal> {
         let is_read = |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_)));
         if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
             return Err(
@@ -318,7 +318,13 @@ impl Node {
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
         let workspace = Mutex::new(Workspace::default());
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
-        let mut runner = Runner::new(self, &owner, &workspace, request.lock_timeout_ms);
+        let mut runner = Runner::new(
+            self,
+            &owner,
+            &workspace,
+            request.lock_timeout_ms,
+            ReadPriority::for_new_work(client),
+        );
         let results = runner.run_operations(request.operations).await?;
         Ok(Reply { response: Response::Read(ReadResponse { results }), durable_at: runner.durable_at })
     }

@@ -64,6 +64,7 @@ impl<'a> Runner<'a> {
         owner: &'a BranchId,
         workspace: &'a Mutex<Workspace>,
         lock_timeout_ms: Option<u32>,
+        read_priority: ReadPriority,
     ) -> Self {
         let lock_timeout = Duration::from_millis(lock_timeout_ms.unwrap_or(DEFAULT_LOCK_TIMEOUT_MS).into());
         Self {
@@ -74,7 +75,7 @@ impl<'a> Runner<'a> {
             lock_deadline: None,
             durable_at: 0,
             response_bytes: 0,
-            read_priority: ReadPriority::Unadmitted,
+            read_priority,
             request_memory: 0,
         }
     }

@@ -2,13 +2,13 @@
 
 mod support;
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::future::join_all;
 use support::*;
 use tokio::time::sleep;
 use xalog_log::{simulated_disk::IoKind, simulated_scheduler::BLOCKING_JOB_POINT};
-use xalog_proto::{Completion::Commit, ErrorCode};
+use xalog_proto::{Completion::Commit, ErrorCode, ReadRequest, Request, Response};
 
 #[tokio::test(start_paused = true)]
 async fn an_overloaded_disk_finishes_admitted_branches_and_refuses_the_rest() {
@@ -32,6 +32,30 @@ async fn an_overloaded_disk_finishes_admitted_branches_and_refuses_the_rest() {
         assert!(result.err().is_none_or(|error| error.code() == ErrorCode::Overloaded));
         assert_eq!(node.read_value(key).await, Some(expected));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_read_does_not_wait_for_the_backlog_of_another_client() {
+    let node = TestNode::create(get_small_options());
+    node.start("load", vec![put("key", [1; 5000])], Commit).await.unwrap();
+    node.disk.set_cache_miss_probability(1.0);
+    let finished_count = Cell::new(0);
+    let read_value = async |client: &str| {
+        let request = Request::Read(ReadRequest { operations: vec![get("key")], lock_timeout_ms: None });
+        assert!(matches!(node.engine.handle(request, &client.into()).await.response, Response::Read(_)));
+        finished_count.replace(finished_count.get() + 1)
+    };
+    let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);
+    let late_read = async {
+        sleep(Duration::from_millis(100)).await;
+        let resume_disk = async {
+            sleep(Duration::from_millis(100)).await;
+            drop(hold);
+        };
+        tokio::join!(read_value("late"), resume_disk).0
+    };
+    let (_, earlier_count) = tokio::join!(join_all((0..3000).map(|_| read_value("busy"))), late_read);
+    assert!(earlier_count < 1000, "{earlier_count} of 3,000 reads finished first");
 }
 
 #[tokio::test(start_paused = true)]

@@ -98,6 +98,8 @@ impl Fixture {
             log_directory: directory.path().to_owned(),
             ..context.cluster_options.clone()
         })?;
+        // A fork of this process takes 10 to 40 ms under load, which would count as restart time.
+        cluster.nodes[0].should_avoid_fork = true;
         let mut dataset = Dataset::new(connect_session(&mut cluster).await?, &workload, 0);
         dataset.load_batch_bytes = context.load_batch_bytes;
         eprintln!("Loading {} rows", workload.keys_per_node);

@@ -7,7 +7,6 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
-    ops::Range,
     ptr::{self, NonNull},
     sync::OnceLock,
 };
@@ -21,8 +20,8 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
 /// The chunk size of memtables and of the value cache.
 const CHUNK_SIZE: usize = 32 << 10;
-/// In this range, each thread keeps a mostly empty mimalloc page of 512 KiB for each of 12 size classes.
-const MEDIUM_SIZES: Range<usize> = (10 << 10) + 1..(80 << 10) + 1;
+/// Below this, each thread would keep a mostly empty mimalloc page of 512 KiB for each size class.
+const MIN_LARGE_SIZE: usize = 96 << 10;
 /// mimalloc waits four times this long before it returns free memory. Its default is a second.
 const PURGE_DELAY_MS: std::ffi::c_long = 200;
 /// For memtables and buffers, beside five eighths of the cache size for the row and value caches.
@@ -68,21 +67,10 @@ pub fn confine_huge_pages(cache_size: usize) -> Result<()> {
     Ok(())
 }
 
-/// Leaves three size classes for medium blocks. mimalloc frees a block of such a size by its address alone.
-#[inline(always)]
-fn round_layout(layout: Layout) -> Layout {
-    if !MEDIUM_SIZES.contains(&layout.size()) {
-        return layout;
-    }
-    let size =
-        if layout.size() <= CHUNK_SIZE { layout.size().next_power_of_two() } else { MEDIUM_SIZES.end - 1 };
-    Layout::from_size_align(size, layout.align()).unwrap_or(layout)
-}
-
 /// Returns `None` if a block of `size` bytes does not belong in the pool, or does not fit.
 #[inline(always)]
 fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Option<*mut u8> {
-    if size != CHUNK_SIZE && size < MEDIUM_SIZES.end {
+    if size != CHUNK_SIZE && size < MIN_LARGE_SIZE {
         return None;
     }
     let pool = POOL.get()?;
@@ -102,21 +90,19 @@ fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Opt
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let layout = round_layout(layout);
         allocate_in_pool(layout.size(), |pool| pool.alloc(layout))
             .unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let layout = round_layout(layout);
         allocate_in_pool(layout.size(), |pool| pool.alloc_zeroed(layout))
             .unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if layout.size().max(new_size) < MEDIUM_SIZES.start || POOL.get().is_none() {
+        if layout.size().max(new_size) < CHUNK_SIZE || POOL.get().is_none() {
             return unsafe { MiMalloc.realloc(block, layout, new_size) };
         }
         // mimalloc does not move a block between heaps, not even out of a full one.

@@ -230,31 +230,30 @@ async fn a_damaged_node_whose_last_batches_no_mirror_confirmed_is_repaired() {
 
 #[tokio::test]
 async fn a_damaged_node_is_not_overwritten_from_a_mirror_that_was_rolled_back() {
-    let (mut node, _) = start_cluster(1, 1);
-    let (client, old_directory) = (node.create_client(), node.directory.path().join("old-mirror"));
-    fill_store(&client).await;
-    let mirror = &mut node.process.mirrors[0];
-    mirror.kill().unwrap();
-    assert!(
-        Command::new("cp")
-            .arg("-a")
-            .args([&mirror.data_directory, &old_directory])
-            .status()
-            .unwrap()
-            .success()
-    );
-    mirror.start().unwrap();
-    // More than can be unconfirmed, so the result does not depend on a marker.
-    for _ in 0..=xalog_log::MAX_UNCONFIRMED_BATCH_COUNT {
-        try_put(&client, "row", "newer").await.unwrap();
+    // The marker of a clean stop shows that one lost batch was confirmed. Without it, only their number does.
+    for (batch_count, stops_cleanly) in [(1, true), (xalog_log::MAX_UNCONFIRMED_BATCH_COUNT + 1, false)] {
+        let (mut node, _) = start_cluster(1, 1);
+        let (client, old_directory) = (node.create_client(), node.directory.path().join("old-mirror"));
+        fill_store(&client).await;
+        let mirror = &mut node.process.mirrors[0];
+        mirror.kill().unwrap();
+        let status = Command::new("cp").arg("-a").args([&mirror.data_directory, &old_directory]).status();
+        assert!(status.unwrap().success());
+        mirror.start().unwrap();
+        for _ in 0..batch_count {
+            try_put(&client, "row", "newer").await.unwrap();
+        }
+        if stops_cleanly {
+            assert!(node.process.stop().unwrap().success());
+        }
+        node.process.kill().unwrap();
+        damage_manifest(&node.process);
+        let mirror = &mut node.process.mirrors[0];
+        mirror.kill().unwrap();
+        mirror.data_directory = old_directory;
+        mirror.start().unwrap();
+        assert!(node.process.start().unwrap_err().to_string().contains("the mirrors end at record"));
     }
-    node.process.kill().unwrap();
-    damage_manifest(&node.process);
-    let mirror = &mut node.process.mirrors[0];
-    mirror.kill().unwrap();
-    mirror.data_directory = old_directory;
-    mirror.start().unwrap();
-    assert!(node.process.start().unwrap_err().to_string().contains("the mirrors end at record"));
 }
 
 #[tokio::test]

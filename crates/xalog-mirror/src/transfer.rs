@@ -11,6 +11,10 @@ use crate::{
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
 };
 
+/// Chunks grow beyond their minimum size to keep a transfer at about this many, so a mirror whose
+/// checkpoint falls behind gets more bandwidth.
+const TARGET_CHUNK_COUNT: u64 = 512;
+
 /// Bytes of the latest transfer.
 #[derive(Debug, Default)]
 pub struct TransferProgress {
@@ -32,25 +36,26 @@ impl TransferProgress {
 pub struct Pace {
     /// Files that are copied at the same time, each over its own connection.
     connection_count: usize,
-    chunk_size: u32,
+    min_chunk_size: u32,
 }
 
 impl Pace {
-    pub const CATCH_UP: Self = Self { connection_count: 6, chunk_size: MAX_CHUNK_SIZE };
-    /// For a destination whose log syncs share the disk and the network with the transfer.
-    pub const BACKGROUND: Self = Self { connection_count: 2, chunk_size: 1 << 20 };
+    pub const CATCH_UP: Self = Self { connection_count: 6, min_chunk_size: MAX_CHUNK_SIZE };
+    /// For a destination whose log syncs share the disk and the network with the transfer. A batch may
+    /// queue behind one chunk of each connection.
+    pub const BACKGROUND: Self = Self { connection_count: 2, min_chunk_size: 128 << 10 };
 }
 
 /// Pairs of a source and a destination.
 pub struct Transfer {
     links: Vec<(Link, Link)>,
-    chunk_size: u32,
+    min_chunk_size: u32,
 }
 
 impl Transfer {
     pub fn new(pace: Pace, connect: impl Fn() -> Result<(Link, Link)>) -> Result<Self> {
         let links = (0..pace.connection_count).map(|_| connect()).collect::<Result<_>>()?;
-        Ok(Self { links, chunk_size: pace.chunk_size })
+        Ok(Self { links, min_chunk_size: pace.min_chunk_size })
     }
 
     pub async fn copy_snapshot(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
@@ -79,8 +84,11 @@ impl Transfer {
         file: &FileEntry,
         progress: &TransferProgress,
     ) -> Result<()> {
+        let chunk_size = (progress.get_total_bytes() / TARGET_CHUNK_COUNT)
+            .next_power_of_two()
+            .clamp(self.min_chunk_size.into(), MAX_CHUNK_SIZE.into());
         let read_chunk = |offset: u64| async move {
-            let length = file.length.saturating_sub(offset).min(self.chunk_size.into()) as u32;
+            let length = file.length.saturating_sub(offset).min(chunk_size) as u32;
             if length == 0 {
                 return Ok(bytes::Bytes::new());
             }

@@ -54,7 +54,7 @@ because it wakes nobody. Both are in `9566124` with `5c1f82c`; `0d551f3` removed
 | One node at 100,000/s: p50, two runs | 4.9, 3.8 ms | 4.8, 4.4 ms |
 
 At high rates the writer thread is no worse, and it lets requests run during the sync. So a batch above 32 KiB goes to it,
-and so does everything while syncs take over 10 ms, or with a mirror. The cost of an inline sync is that a read on that thread
+and so does everything while syncs take over 10 ms, or an earlier batch waits for a mirror. The cost of an inline sync is that a read on that thread
 waits for it.
 
 The coordinator's log keeps its writer thread, because an inline sync would stop every other transaction of that thread. A single client has

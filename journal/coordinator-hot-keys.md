@@ -52,7 +52,7 @@ Set B ran on `5c1f82c` for 3 s a run, on the same kind of machine beside other w
 
 We kept the key queues. Their median is the best in three of the four comparisons and within the noise in the fourth, though only set B at 1,024 separates the ranges. They needed no retry at 64 in flight, where wait-die needed about two for each booking, and they leave the protocol alone. Wait-die came second on p99, and would be the first thing to bring back if several processes fight over hot keys.
 
-**The target is not shown.** A lone booking took 2.0 ms in the best run of set A. Taking two thirds of that as the minimum hold puts the bound near 770 updates/s, and we reached 30% of it. The simulation below keeps the key 90% busy, so we expect that the rest is holds that grow under load, but we did not measure that. Goodput under overload rose in set B and fell by two thirds in set A. No booking failed with the key queues.
+**The target was not shown then;** see [below](#the-share-of-the-bound). A lone booking took 2.0 ms in the best run of set A. Taking two thirds of that as the minimum hold puts the bound near 770 updates/s, and we reached 30% of it. The simulation below keeps the key 90% busy, so we expect that the rest is holds that grow under load, but we did not measure that. Goodput under overload rose in set B and fell by two thirds in set A. No booking failed with the key queues.
 
 ### fleet.toml
 
@@ -80,6 +80,69 @@ We had taken the limit for a matter of fairness. The last row suggests that prog
 - Ordering the nodes seemed enough to rule out deadlocks. Two keys on one node still deadlock, since a node locks in the order of the operations. Ordered calls now sort them.
 - The queues began as one set per coordinator. The benchmark runs a coordinator per thread, where that would do almost nothing, so coordinators in one process can share a set.
 
+## The share of the bound
+
+The benchmark now measures the hold time, idle and under load. A first run showed that the key was already 76% busy, and that a hold takes about twice as
+long under load. [docs/contention.md](../docs/contention.md) has the current figures and the roofline.
+
+The figures below are alternated runs of 3 or 4 s on the noisy 8-core VM of [lock-release.md](lock-release.md). `5e6b279` and `23b7964` have the
+alternatives behind environment variables, and `d3b3bf2` removes them.
+
+| Hottest key, updates/s | `hot-keys.toml`, 128 in flight | `one-key.toml`, 16 in flight |
+|---|---|---|
+| Keys pass on when the decision is sent | 192, 175, 172, 215, 196 | 439, 368, 524 |
+| **Keys pass on when the votes are in** | 208, 220, 190, 233, 231 | 887, 627, 533 |
+| That, in rounds | 178, 147, 170, 211, 162 | |
+
+**Passing keys on early** is safe because a transaction with every vote needs no further lock. Its successor prepares its other branches during the
+decision's sync, and waits on the node, where its vote then shares the commit's sync.
+
+**Rounds** were meant to remove the wait for a sync in progress: the coordinator sends all commits and new branches together, collects every vote, and
+syncs all decisions once. They took a third less CPU, but every round waits for the slowest of eight nodes. On a 32-core VM they lost too: 344 and 318
+against 373 and 399.
+
+**The fall under overload** came from the benchmark. It started twelve coordinators for 1,024 bookings in flight, although nearly all of those only wait,
+and twelve decision logs slow every sync: 4,480 bookings/s against 5,999 with one (one run each, 32 cores). The default now allows for hot keys. An
+application with a hot key should likewise use few coordinators.
+
+Whoever frees a key now tries its waiters' other keys itself, instead of waking each in turn. That was not measured by itself. In total, from `5e2665b` to
+`a77aa3e`, with the node's other changes:
+
+| In flight | Before, bookings/s | After |
+|---|---|---|
+| 64 | 1,936, 2,409, 2,317 | 3,327, 3,653, 3,472 |
+| 1,024 | 2,156, 1,629, 2,343 | 3,266, 2,459, 4,573 |
+
+Not built: combining the bookings on one key into one transaction, and letting a node prepare on top of an undecided write. Both could exceed the bound,
+but the first changes what a transaction is, and the second makes one branch's vote depend on another's outcome.
+
+## Readers
+
+The queues first covered only exclusive keys. Now readers share a key, and queue behind an older writer. A scan claims its first key, because its end is
+not known in advance.
+
+A one-shot branch that only reads used to be prepared, and so held its locks across two syncs. It cannot vote read-only in the same request, since its
+siblings may still be taking their locks. If at least half of the branches only read, all are now executed first and prepared in a second round trip.
+Doing that for even one read-only branch was no better on `mixed.toml`.
+
+| `read-mostly.toml`, four nodes at 3,000/s | Bookings/s | p99, ms |
+|---|---|---|
+| Only exclusive keys queue | 1,894, 2,054, 2,980 | 2,310, 1,999, 404 |
+| Readers queue, but are prepared | 2,496, 2,327, 3,048 | 1,245, 1,983, 397 |
+| Readers queue and vote read-only | 2,455, 2,607, 2,951 | 1,671, 1,147, 214 |
+| That, with keys passed on only at the decision | 2,986, 2,978, 2,965 | 215, 205, 52 |
+
+The deferred vote's own gain is within this noise. With 24 in flight it gave 1,641, 1,674 and 1,810 bookings/s against 1,336, 1,549 and 1,209.
+
+The last row was a surprise: passing keys on early hurts here. Our explanation is that the successors are many readers, which each hold about 35 other keys
+while they wait on the node. So since `a699354` a key passes early only to a waiting writer. A direct comparison of that rule with the third row was
+inconclusive (p99 of 746, 832 and 227 ms against 1,573, 152 and 516), and it cost `hot-keys.toml` 1 to 11%.
+
+A second event simulation, with readers, confirmed the limit of 16 waits. Queueing for all keys at once, in arrival order, lost to it: 3,500 against 5,400
+bookings/s on `hot-keys.toml`. A transaction now also stops yielding 250 ms after its first wait ends. With holds above 60 ms it used to time out before the
+sixteenth wait, and each retry began again.
+
 ## Limits
 
-The queues cover one process, exclusive key locks, and a transaction's first call of up to 256 operations. Conflicts with other processes, readers and scans fall back to `timeout-then-ordered`, and get that row's figures.
+The queues cover one process, key locks, and a transaction's first call of up to 4,096 operations. Conflicts with other processes and with the rest of a
+scan's range fall back to `timeout-then-ordered`, under [load control](load-control.md). Wait-die has not been compared again with these changes.

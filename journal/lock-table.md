@@ -42,6 +42,9 @@ Three alternated runs of 250 ms, on an 8-core AMD EPYC VM whose host was oversub
 
 Rare scans gain nothing: the order is rebuilt and dropped all the time, and each change stops every writer.
 
+In one profile of `single-node.toml` at 103,000 branches/s, the table's functions had 1.1% of the samples of eight cores, of which the node used 4.7.
+That is about 0.8 µs a branch, with the buckets prefetched. The table's own effect on a node's throughput was not measured.
+
 ## The wrong guess
 
 We took one mutex for all range state to be enough, since its critical section is short. It was worse than the shards wherever scans are the minority,

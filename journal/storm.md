@@ -52,7 +52,17 @@ meant for the survivors, and helped resolution as much. It did not cost the dela
 with it, and 0.8 to 1.3 s with neither.
 
 What remains on one disk is the disk. Twenty nodes warm their caches at 1.1 to 1.9 GB/s together, which is all that it delivers, and
-a flush then takes 3.7 ms instead of 0.5. Slowing the warm-up for the sake of other nodes' syncs was not tried, because nodes do not share a disk outside this benchmark.
+a flush then takes 3.7 ms instead of 0.5. The old and the final code, alternately, on one disk (syncs of 0.2 to 0.4 ms):
+
+| | Resolved, ms | Survivors' normal p99, ms | In the worst second | Bookings on all nodes: p99 in the second after the restart |
+|---|---|---|---|---|
+| Old code and old benchmark | 1,727, 648, 612 | 43, 26, 32 | 2,130, 623, 459 | 2,425, 668, 672 |
+| Final | 157, 143, 173 | 17, 16, 14 | 141, 187, 182 | 782, 795, 836 |
+| Final, with the warm-up turned off | 200, 181, 43 | 16, 15, 12 | 57, 59, 57 | 135, 184, 141 |
+
+The old code took 0.6 to 1.7 s here, so much of the original 2.3 to 8.0 s was a busy host. At 375 branches/s a node, the warm-up costs more than
+it gains. It stays, because it was built for a node at 22,500 branches/s on a disk of its own ([restart.md](restart.md)). Starting it by the
+rate of cold reads, and not by their count, was not tried.
 
 ## A power loss closes no connection
 
@@ -64,8 +74,8 @@ The storm killed processes, so the kernel reset their connections at once. A mac
 |---|---|
 | A keepalive of 200 ms | Not built: one slow sync would close the connection and fail every request, decisions included. |
 | Only keep new transactions away | Not built: those of the first 200 ms would still hold their keys for 6 s. |
-| **Roll back and retry after 200 ms without any response** | 4,943 bookings/s or more during the silence, and a p99 of 109 ms in its first second (one run). |
+| **Roll back and retry after 200 ms without any response** | 4,942 bookings/s or more during the silence, and a p99 of 35 to 37 ms in its first second (three runs, on the idle VM). |
 
 It applies only under `run_with_retries`, where a wrong suspicion is invisible, and once for each transaction, because a large request can
-silence its own stream. An external transaction manager has the same problem and must solve it itself. The 200 ms show in the survivors' p99, so
-the target of twice the normal cannot be met in that second. The cost of one timer for each call was not measured.
+silence its own stream. An external transaction manager has the same problem and must solve it itself. The 200 ms show in the survivors' p99, which
+misses its target in that second. The cost of one timer for each call was not measured.

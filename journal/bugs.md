@@ -59,6 +59,9 @@ One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-
 | One burst of conflicts left the admission limit at 8 for any later burst on other keys. Never released. | Review, then a test |
 | The early hand-over of keys and the slow start made a transaction that nobody retries fail with `LOCK_CONFLICT` where it used to wait. Never released. | Comparison with the documentation, then two tests |
 | The holders of a shared lock were a list, so restoring prepared branches that share one key was quadratic. | Review |
+| Requests that arrived during an inline sync missed the next one, so each prepare and commit waited for one more. | The latency of each stage, and a trace of system calls |
+| A transaction that needed two saturated hot keys could starve: it timed out before its 16th wait, and each retry began the count again. | Review, then a test |
+| Conflicts with a stalled branch lowered the admission limit to its minimum, which delayed transactions on other keys. Never released. | Review, then a test |
 | An overload became a storm of `ReleaseOutcomes` calls. | A profile of the fleet |
 | The cleaner's throttle ignored spare and retired segments, so the log reached 701 MiB against a bound of 655. | `bench-storage stalled` |
 | All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. Neither this fix nor the previous one has a test. | `bench-storage cleaning` |

@@ -109,6 +109,53 @@ async fn a_store_waits_for_its_mirror_without_the_flag_until_it_is_dropped() {
 }
 
 #[tokio::test]
+async fn a_mirror_is_dropped_from_a_stopped_node() {
+    let (mut node, _) = start_cluster(1, 1);
+    fill_store(&node.create_client()).await;
+    node.process.kill().unwrap();
+    node.process.serve_arguments.clear();
+    empty_directory(&mut node.process.mirrors[0]);
+    let address = node.process.mirrors[0].get_endpoint();
+    run_on_directory(&["drop-mirror", &address], &node.process.data_directory).assert_success();
+    check_store(&node.crash_and_restart()).await;
+    assert_eq!(node.run_command(&["mirrors"]).assert_success(), "no mirrors\n");
+}
+
+#[tokio::test]
+async fn a_mirror_at_a_new_address_is_recognized_by_its_directory() {
+    let (mut node, mut spares) = start_cluster(2, 1);
+    fill_store(&node.create_client()).await;
+    node.process.mirrors[0].kill().unwrap();
+    spares[0].mirrors[0].data_directory = node.process.mirrors[0].data_directory.clone();
+    spares[0].mirrors[0].start().unwrap();
+    node.process.serve_arguments = spares[0].serve_arguments.clone();
+    let client = node.crash_and_restart();
+    wait_for_states(&node, &["counting"]).await;
+    try_put(&client, "last", "value").await.unwrap();
+
+    empty_directory(&mut node.process);
+    let client = node.crash_and_restart();
+    check_store(&client).await;
+    assert!(try_get(&client, "last").await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_replaced_node_that_is_started_again_takes_the_store_back_with_its_successors_writes() {
+    let (mut node, mut spares) = start_cluster(2, 1);
+    fill_store(&node.create_client()).await;
+    node.process.kill().unwrap();
+    spares[0].serve_arguments = node.process.serve_arguments.clone();
+    spares[0].start().unwrap();
+    let successor_client = connect(&spares[0]);
+    try_put(&successor_client, "last", "value").await.unwrap();
+
+    let client = node.crash_and_restart();
+    check_store(&client).await;
+    assert!(try_get(&client, "last").await.unwrap().is_some());
+    assert_eq!(spares[0].wait_for_exit().unwrap().code(), Some(8));
+}
+
+#[tokio::test]
 async fn a_replaced_node_that_wakes_answers_nothing_and_exits_for_good() {
     let (mut node, mut spares) = start_cluster(2, 1);
     let old_client = node.create_client();

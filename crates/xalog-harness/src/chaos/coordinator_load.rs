@@ -7,7 +7,10 @@ use futures::future::join_all;
 use prost::Message;
 use rand::{Rng, seq::index::sample};
 use serde::{Deserialize, Serialize};
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::{
+    sync::Mutex,
+    time::{MissedTickBehavior, interval, sleep},
+};
 use tokio_util::sync::CancellationToken;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, LockPolicy, Transaction, TransactionError};
 
@@ -38,6 +41,7 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
         request_timeout: REQUEST_TIMEOUT,
         delivery_timeout: Duration::from_millis(200),
         lock_timeout: Duration::from_millis(50),
+        retry_timeout: Duration::from_millis(200),
         recovery_interval: Duration::from_millis(500),
         // Small enough for the log to be compacted every few seconds.
         log_segment_size: 64 << 10,
@@ -55,10 +59,22 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
         sleep(generator.choose_duration(period)).await;
         let mut ticks = interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let generator = Mutex::new(generator);
+        let run_attempt = async |transaction| {
+            run_and_report_transaction(
+                transaction,
+                coordinator.get_node_count(),
+                &mut *generator.lock().await,
+            )
+            .await
+        };
         while shutdown.run_until_cancelled(ticks.tick()).await.is_some() {
-            if let Some(kind) = run_and_classify_transaction(&coordinator, &mut generator).await {
-                println!("{}", hex::encode(Event { kind: Some(kind), ..Default::default() }.encode_to_vec()));
-            }
+            // Only a retried transaction gets the early key hand-over, the slow start and the rollback
+            // on a silent node. Each attempt has reported its own result.
+            let _ = match client_id % 2 {
+                0 => run_attempt(coordinator.begin()).await,
+                _ => coordinator.run_with_retries(&run_attempt).await.result,
+            };
         }
     };
     join_all((load.first_client_id..).take(CLIENTS_PER_COORDINATOR as usize).map(run_client)).await;
@@ -69,12 +85,16 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
     Ok(())
 }
 
-/// `None` if the coordinator does not know the outcome.
-async fn run_and_classify_transaction(
-    coordinator: &Coordinator,
+fn print_event(kind: EventKind) {
+    println!("{}", hex::encode(Event { kind: Some(kind), ..Default::default() }.encode_to_vec()));
+}
+
+/// Prints nothing if the coordinator does not know the outcome. Returns whether `transaction` committed.
+async fn run_and_report_transaction(
+    mut transaction: Transaction,
+    node_count: usize,
     generator: &mut OperationGenerator,
-) -> Option<EventKind> {
-    let mut transaction = coordinator.begin();
+) -> Result<bool, TransactionError> {
     let lock_timeout = generator.choose_lock_timeout();
     match generator.random.random_range(0..3) {
         0 => transaction.set_lock_policy(LockPolicy::Parallel { lock_timeout }),
@@ -83,25 +103,27 @@ async fn run_and_classify_transaction(
     }
     transaction.set_branch_timeout(BRANCH_TIMEOUT);
     let xid = transaction.get_xid();
-    let node_count = coordinator.get_node_count();
     let branch_count = generator.random.random_range(1..=MAX_NODES_PER_TRANSACTION.min(node_count));
     let nodes = sample(&mut generator.random, node_count, branch_count).into_vec();
     let mut written_nodes = Vec::new();
-    let is_committed = match run_transaction(transaction, &nodes, generator, &mut written_nodes).await {
-        Ok(is_committed) => is_committed,
+    let result = run_transaction(transaction, &nodes, generator, &mut written_nodes).await;
+    let is_committed = match &result {
+        Ok(is_committed) => *is_committed,
         Err(error @ (TransactionError::Conflict(_) | TransactionError::InvalidUse(_))) => {
-            return Some(EventKind::Failure(format!("transaction {xid} failed: {error}")));
+            print_event(EventKind::Failure(format!("transaction {xid} failed: {error}")));
+            return result;
         }
         Err(error) if error.is_rolled_back() => false,
-        Err(_) => return None,
+        Err(_) => return result,
     };
     let (format_id, global_transaction_id) = (xid.format_id, xid.global_transaction_id);
-    Some(EventKind::Result(TransactionResult {
+    print_event(EventKind::Result(TransactionResult {
         format_id,
         global_transaction_id,
         is_committed,
         written_nodes,
-    }))
+    }));
+    result
 }
 
 /// Returns whether the transaction committed.

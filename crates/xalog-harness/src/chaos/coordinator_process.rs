@@ -12,7 +12,7 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -63,8 +63,9 @@ impl CoordinatorProcess {
     /// Fails if the process has exited by itself.
     pub fn send_signal(&mut self, signal: Signal) -> Result<()> {
         let (child, _) = self.running.as_mut().context("the coordinator is down")?;
-        let status = child.try_wait()?;
-        ensure!(status.is_none(), "a coordinator exited with {status:?}; see {:?}", self.log_path);
+        if let Some(status) = child.try_wait()? {
+            bail!("a coordinator exited with {status}; see {:?}", self.log_path);
+        }
         Ok(kill_process(Pid::from_child(child), signal)?)
     }
 

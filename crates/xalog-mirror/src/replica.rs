@@ -305,7 +305,7 @@ impl Replica {
         }
         let is_present = |file: &FileEntry| {
             let is_common_head = is_covered && file.get_segment().is_some_and(SegmentId::is_head);
-            own_files.get(&file.name).is_some_and(|own| is_common_head || file.is_satisfied_by(own))
+            own_files.get(&file.name).is_some_and(|own| is_common_head || self.files.has_content(own, file))
         };
         Ok(files.iter().filter(|file| !is_present(file)).cloned().collect())
     }

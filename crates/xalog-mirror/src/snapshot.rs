@@ -14,13 +14,13 @@ use xalog_engine::{
 };
 use xalog_log::{
     Environment, Identity, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
-    file_system::ReadMode, metadata_file,
+    batch::BATCH_HEADER_SIZE, file_system::ReadMode, metadata_file,
 };
 
 use crate::error::{MirrorError, Result, fail};
 
 pub const MAX_CHUNK_SIZE: u32 = 4 << 20;
-/// Of a sealed segment whose first header is unreadable. Any copy of that name is better.
+/// Of a sealed segment whose first header is unreadable. It equals no other version.
 const UNKNOWN_VERSION: (u64, u64) = (0, 0);
 
 /// Names are reused after a crash, a rebuild or a failover, so the version decides whether two
@@ -28,6 +28,7 @@ const UNKNOWN_VERSION: (u64, u64) = (0, 0);
 ///
 /// - Table: its root checksum and length.
 /// - Sealed segment: the incarnation that wrote it, and its length.
+/// - Sealed segment without a readable header: 0, and a checksum of all bytes after the first header.
 /// - Full head segment: an incarnation that wrote a later batch, and 0. See [`LogTip`].
 /// - Last head segment: the incarnation of the tip, and its offset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +43,8 @@ impl FileEntry {
         SegmentId::from_file_name(&self.name)
     }
 
-    pub fn is_satisfied_by(&self, own: &Self) -> bool {
-        own.version != UNKNOWN_VERSION && (self.version == own.version || self.version == UNKNOWN_VERSION)
+    fn is_satisfied_by(&self, own: &Self) -> bool {
+        own.version != UNKNOWN_VERSION && self.version == own.version
     }
 }
 
@@ -212,6 +213,36 @@ impl StoreFiles {
         entries
     }
 
+    /// The version that `file` has if none of its headers is readable.
+    fn compute_checksum_version(&self, file: &FileEntry) -> Result<(u64, u64)> {
+        let mut checksum = 0;
+        for offset in (BATCH_HEADER_SIZE as u64..file.length).step_by(MAX_CHUNK_SIZE as usize) {
+            let length = (file.length - offset).min(MAX_CHUNK_SIZE.into()) as u32;
+            checksum = crc32c::crc32c_append(checksum, &self.read_chunk(&file.name, offset, length)?);
+        }
+        Ok((0, file.length << 32 | u64::from(checksum)))
+    }
+
+    /// Identifies a sealed segment whose first header is damaged, so that a destination keeps its copy
+    /// only if that is the same segment, and not one of the same name from another incarnation.
+    fn identify_damaged_segment(&self, file: &FileEntry, salt: u64) -> Result<(u64, u64)> {
+        let segment = file.get_segment().expect("only a segment has UNKNOWN_VERSION");
+        let mut reader = self.open_segment(self.get_path(&file.name)?, segment, salt)?;
+        match reader.scan_headers().next() {
+            Some(header) => Ok((header.incarnation, file.length)),
+            None => self.compute_checksum_version(file),
+        }
+    }
+
+    /// Whether `own`, a file in this directory, has the content that a snapshot lists as `file`.
+    pub fn has_content(&self, own: &FileEntry, file: &FileEntry) -> bool {
+        let has_checksum_version = file.get_segment().is_some() && file.version.0 == 0;
+        file.is_satisfied_by(own)
+            || (has_checksum_version
+                && own.version != UNKNOWN_VERSION
+                && self.compute_checksum_version(own).is_ok_and(|version| version == file.version))
+    }
+
     /// `manifest` may be older than `tip`. The caller keeps all files from changing.
     pub fn describe_store(
         &self,
@@ -231,6 +262,9 @@ impl StoreFiles {
         if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(Some(**segment)))
         {
             return Err(MirrorError::DamagedFile(segment.to_string()));
+        }
+        for file in files.iter_mut().filter(|file| file.version == UNKNOWN_VERSION) {
+            file.version = self.identify_damaged_segment(file, identity.salt)?;
         }
         // An incomplete index is left out. Whoever serves the copy rebuilds it.
         let checkpoint = checkpoint.filter(|bytes| {

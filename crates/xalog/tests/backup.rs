@@ -2,7 +2,11 @@
 
 mod support;
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use support::*;
 use xalog_client::{Client, ClientOptions, operation};
@@ -161,6 +165,37 @@ async fn damage_in_the_store_fails_the_backup_and_keeps_the_previous_one() {
     fixture.restore("restored", &["--accept-data-loss"]).assert_success();
     let value = try_get(&fixture.node.crash_and_restart(), "key").await.unwrap();
     assert_eq!(value.as_deref(), Some("a recognizable value"));
+}
+
+#[tokio::test]
+async fn a_sealed_segment_with_a_damaged_header_is_matched_by_content_and_not_by_name() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    try_put(&client, "key", "a recognizable value").await.unwrap();
+    for _ in 0..40 {
+        try_put(&client, "overwritten", vec![7; 20_000]).await.unwrap();
+    }
+    fixture.node.run_command(&["clean"]).assert_success();
+    fixture.back_up().assert_success();
+    fixture.node.process.kill().unwrap();
+    let find_value =
+        |path: &Path| fs::read(path).unwrap().windows(12).position(|bytes| bytes == b"recognizable");
+    let overwrite_bytes = |path: &Path, offset: usize| {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"????", offset as u64).unwrap()
+    };
+    let backup_log = fixture.backup_directory.join("log");
+    let name = fs::read_dir(&backup_log)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+        .find(|name| name.starts_with("sealed") && find_value(&backup_log.join(name)).is_some())
+        .unwrap();
+    overwrite_bytes(&fixture.node.process.data_directory.join("log").join(&name), 0);
+    fixture.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    fixture.back_up().assert_success();
+
+    // Another incarnation's segment of the same name has a valid header and other bytes.
+    overwrite_bytes(&backup_log.join(&name), find_value(&backup_log.join(&name)).unwrap());
+    fixture.back_up().assert_failure(8, &format!("{name} is damaged"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

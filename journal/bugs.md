@@ -64,8 +64,8 @@ One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-
 | Conflicts with a stalled branch lowered the admission limit to its minimum, which delayed transactions on other keys. Never released. | Review, then a test |
 | An overload became a storm of `ReleaseOutcomes` calls. | A profile of the fleet |
 | The cleaner's throttle ignored spare and retired segments, so the log reached 701 MiB against a bound of 655. | `bench-storage stalled` |
-| All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. Neither this fix nor the previous one has a test. | `bench-storage cleaning` |
-| A throttled branch could wait for a record that never came. It has no test: the window is between two atomic loads. | Review |
+| All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. | `bench-storage cleaning` |
+| A throttled branch could wait for a record that never came. | Review |
 | `xalog resolve` left a killed coordinator's active branches locked until their timeout. | A test that kills at each step |
 | A retried startup took a new mirror for a member that had lost its records; a failed engine never exited while it waited for a mirror; an idle node did not notice a lost mirror; a late `Fence` revoked an admission; a damaged heuristic reason was not repaired. | The mirrored simulation |
 | A directory's lock outlived `close` in a child that another thread had forked. | A flaky backup test |

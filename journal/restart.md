@@ -17,8 +17,7 @@ each turn took 10 s, so every branch advanced a little and timed out.
 | **A semaphore of 128 on a request's first cold read, with a 2 s timeout** | Chosen. Later reads and decisions bypass it. |
 
 Before: 0 to 129 branches/s, on a busy 32-core machine. After: 2,000 to 4,000, on an 8-core one. The machines differ, so this shows the
-collapse gone and not a ratio. With 6 and 14 GB on the loop device there are still 5 s windows of 0 to 200 branches/s, which the disk
-itself does not show. Syncs starved by reads in the loop device's queue are a guess, untested.
+collapse gone and not a ratio. With 6 and 14 GB on the loop device there were still 5 s windows of 0 to 200 branches/s; see below.
 
 ## The cache filled too slowly
 
@@ -60,5 +59,39 @@ cache grew together, each faulting in megabytes under its lock. Three runs each,
 | Shards grow together | 208, 212, 247 | 66, 61, 51 |
 | **Growth is staggered** | 48, 57, 60 | 35, 57, 67 |
 
-Huge pages stay on. Without them the peak resident set is 490 instead of 607 MiB, but a saturated branch takes 48 to 54 µs instead
-of 42 to 49, and CPU is what limits throughput.
+[memory.md](memory.md) has the later decision on huge pages.
+
+## Restarts over 0.3 s, and the dips
+
+Three of 15 restarts took 300 to 339 ms. The expected remedy was more frequent checkpoints. Timestamps at each step showed that the node was
+ready after 115 to 198 ms, and that the cold read took up to 123 ms more. **The benchmark's loop device was the cause.** Without direct I/O it serves
+one request at a time, so a read or a sync waited behind every queued read. The node then could not work off its backlog before the next crash, and
+replayed more. The same queue made the dips. One VM, 400 MB, one run for each row:
+
+| | Crashes | Ready, ms | Restart, ms | p99 is normal after |
+|---|---|---|---|---|
+| Buffered loop device | 6 | 115 to 198 | 176 to 270 | 9.9 s or more |
+| With direct I/O, the same node | 6 | 99 to 151 | 111 to 176 | 1.8 to 3.2 s |
+| And the node's changes below | 8 | 80 to 130 | 103 to 154 | 2.5 to 4.2 s |
+
+At 6 GB every whole second after a restart then had 10,900 to 15,800 branches, where there had been 200 to 4,900. The benchmark also counted the fork of
+its own process, 10 to 40 ms under load, as restart time. It now starts the node without one.
+
+The node's changes were these, measured together: a background thread hints the whole tail to the kernel, where the device had idled at each segment boundary;
+the checkpoint's locks are restored on another thread during the replay; and the client asks `Recover` for its largest pages. The replay is now bound by
+one core, at 2 to 3 µs a branch.
+
+## Restart beside stalled branches
+
+Two runs had given 1.47 and 0.96 times the restart of a run with none. Each compared medians of five, taken minutes apart, and the same
+configuration drifted from 58 to 82 ms. The two nodes now take turns. Branches in doubt do have a cost: for 5,000, about 4 ms to decode, 5 ms
+for their locks and 10 ms to list.
+
+| Medians of 15 to 18 crashes | None, ms | 5,000, ms | Ratio |
+|---|---|---|---|
+| Tail hinted before the checkpoint is decoded, 4 KiB rows | 45 | 57 | 1.28 |
+| The same, ordinary rows | 159 | 198 | 1.25 |
+| **Tail hinted after the index is open**, ordinary rows | 146 | 156 | 1.06 |
+
+Starting the reads earlier was meant to hide the decoding. It gave them time to fill the disk's queue, and opening the index then took 28 ms instead of 6.
+The last row also has the queue for each client of [cold-reads.md](cold-reads.md).

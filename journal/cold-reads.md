@@ -42,10 +42,12 @@ cached reads: a submission while the device's queue is full, and a sync behind 1
 
 With up to four loads for a read, the first read after a restart took up to 219 ms instead of 14 to 45. It needs a root, a partition, a block and
 a value, and each load queued again behind the other clients' backlog. A queue for each client left 20 to 135 ms. With two loads at most, and
-the admission held until the read ends, it took 13 to 50 ms; threads alone took 3 to 74 ms on the same machine.
+the admission held until the read ends, it took 14 to 53 ms; threads alone took 10 to 74 ms on the same machine. In 21 later restarts it took 10 to 136 ms, so the
+tail is shorter but not gone.
 
 ## What is left
 
-The eight cores are 80 to 85% busy, the request threads unevenly. A branch costs 150 to 230 µs, depending on the host, and no function takes more than a
+On a disk capped at 4,000 operations a second the node reaches 95% of the bound, and on the uncapped one 59 to 70%. There no single resource is
+saturated. The eight cores are 70 to 75% busy. A branch costs 150 to 230 µs, depending on the host, and no function takes more than a
 few percent of that; the kernel's share is about half. The disk also takes 80 to 100 MB/s of writes and 2,500 flushes a second, which the bound does not count.
-Moving the generator to another VM gained nothing (43,000 reads a second): the tunnel between VMs uses the cores that the generator freed.
+Moving the generator to another VM gained nothing (43,000 reads a second), perhaps because the tunnel between VMs uses the cores that the generator freed.

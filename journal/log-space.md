@@ -23,10 +23,17 @@ The throttle applies only while a pass or a checkpoint is about to remove a file
 victims starts at once in that state, not after its usual second.
 
 With 2 GB live the limit is 39% plus eleven segments. The peak went from 3,374 and 3,390 MiB to between 3,341 and 3,365, against a bound of 3,373.
-The margin is thin. A `--segment-size` far above the default can exceed the bound; the alternative was to throttle such a store permanently.
+That margin was thin because up to four segments are unlisted at a time, and a segment was a 64th of the log. By arithmetic the bound could
+be passed at about 2.4 GiB live. Segments are now a 128th of the log, and the slack is 352 MiB. The peak fell to between 3,242 and 3,269 MiB in four
+uniform runs, and a unit test checks the arithmetic at every size up to 40 GB. A `--segment-size` far above the default can exceed the bound; the
+alternative was to throttle such a store permanently.
+
+The throttle's tests were checked by breaking it. They fail without the throttle, without its regard for retired segments, and with the old race in the
+wait. They still pass if recyclable files are not counted, because a stalled cleaner uses those up first.
 
 ## Write amplification
 
-It is 2.58 for uniform updates and 2.47 for Zipf 0.7, and the new rule did not change it (2.57 before). The 3.1 to 3.2 seen earlier was for
-stores of about 200 MB, which use little of the 512 MiB of slack. A store of many gigabytes gains little from the slack either, so expect
+It was 2.58 for uniform updates and 2.47 for Zipf 0.7, and the first new rule did not change it (2.57 before). With the wider margin it is 2.87 to 2.91 and 2.62 to 2.78.
+The index and the cleaner's speed changed at the same time, so the cause is not isolated. It is 3.1 to 3.3 for
+stores of 200 to 400 MB, which use little of the 512 MiB of slack. A store of many gigabytes gains little from the slack either, so expect
 about 3 there; that was not measured.

@@ -3,12 +3,12 @@
 The bound is the cache size plus 256 MiB, so 512 MiB by default. A node with 40 million rows reached 607 MiB. Without transparent huge pages it
 took 490, at 4 to 14% more CPU. The figures below are from 8-core AMD EPYC VMs.
 
-A counting allocator showed **285 MiB live in 605 MiB resident**. The guess had been the 64 blocking threads; without them nothing changed.
+A counting allocator showed **285 MiB live in 605 MiB resident**. The guess had been the 64 blocking threads; without them little changed.
 
 - Each thread keeps a mimalloc page of up to 512 KiB for each size class, and touches little of it. A huge page makes all of it resident.
 - The block cache shrinks from 122 to 34 MiB as the row cache grows. mimalloc returns only whole huge pages, so the holes stay.
 
-`larger-than-memory.toml`, one run of 35 s each:
+`larger-than-memory.toml`, in runs of 27 to 35 s:
 
 | Option | Peak, MiB | On huge pages at the end, MiB |
 |---|---|---|
@@ -20,7 +20,7 @@ A counting allocator showed **285 MiB live in 605 MiB resident**. The guess had 
 | **A pool of 224 MiB for blocks of exactly 32 KiB or at least 96 KiB; other memory returns after 0.8 s** | 446 to 459 | 222 |
 
 The pool holds the row cache, the value cache and the memtables, which are dense and read at random. What does not fit overflows to small pages.
-The last row also has the row cache growing by exact halves of its maximum, which leaves fewer holes; its parts were not measured apart.
+The scenario `memory` peaked at 475 MiB with the last row. That row also has the row cache growing by exact halves of its maximum, which leaves fewer holes; its parts were not measured apart.
 
 Collapsing dense ranges from a background thread (`MADV_COLLAPSE`) was not built. Returned memory would split those pages again every few
 seconds, and each collapse blocks the process's page faults.
@@ -29,17 +29,17 @@ seconds, and each collapse blocks the process's page faults.
 
 `single-node.toml` at saturation. The hosts were noisy, so two nodes ran at once, each on half of one VM, and swapped halves. Over six pairs a branch
 took 39.5 µs with the pool (31.8 to 44.0) and 38.9 µs with the whole heap on huge pages (33.1 to 40.9). That difference is within the noise. So was
-that of three pairs against no huge pages at all, 42.6 and 42.5 µs; in two sequential pairs, no huge pages cost 8 and 12%.
+that of three pairs against no huge pages at all, 42.6 and 42.5 µs; in seven sequential pairs, no huge pages took from 16% less to 19% more, and more in six.
 
 ## Cleaning at saturation
 
-`bench-storage space` adds the cleaner's buffers and full memtables, and is the worst case found. One run each:
+`bench-storage space` adds the cleaner's buffers and full memtables, and is the worst case found with ordinary branches. Each figure is one run:
 
 | Option | Peak, MiB |
 |---|---|
 | The whole heap on huge pages | 551 |
 | A pool of 320 MiB | 544, 545 |
-| **A pool of 224 MiB** | 498, 516 |
+| **A pool of 224 MiB** | 498, 516; in longer runs 518, 532 |
 | A pool of 192 MiB | 512 |
 | 224 MiB, returning memory after 0.2 s | 518 |
 | 224 MiB, with the 12 medium size classes merged into 3 (`868679a`; `2a226f8` removes it) | 508 |

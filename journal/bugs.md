@@ -11,6 +11,7 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | A one-phase commit was reported as rolled back when a duplicate of its `Execute` won the race. | `xalog chaos`, first run |
 | During a freeze of the memtable, a scan could accept an outdated plan, and miss a row or return a stale one. Never released. | Review, then a test on real threads |
 | A promoted mirror ignored its own promise when it chose an epoch, so a returning old disk outranked acknowledged records. | The mirrored simulation, 1 seed in 3,000 |
+| A snapshot matched a sealed segment whose first header was damaged by its name alone. A backup kept another incarnation's file of that name, reported success, and lacked its rows. | The mirrored simulation, at seed 22,096, just beyond the seeds of earlier runs |
 | A visibly old node disk was trusted although one mirror was empty and the other lagged. | The Spin model |
 | If a mirror was emptied between a starting node's two fences, the old node could refill it, and both acknowledged. | The Spin model |
 
@@ -80,4 +81,5 @@ One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-
 
 ## Known, and not fixed
 
+- A repair cannot check the incarnation of a sealed segment that has no readable header. If the mirror has not received that segment yet, and still has another of the same name from before an old disk or a failover, the repair copies the wrong batch. Found by review and not reproduced: the simulation damages only segments that every mirror has.
 - `EMFILE` on creating a file, such as a manifest or a checkpoint, stops the node like any failed write.

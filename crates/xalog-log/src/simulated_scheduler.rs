@@ -116,16 +116,6 @@ impl SimulatedScheduler {
         self.state.lock().visit_counts.clone()
     }
 
-    /// Ends every worker and pending job, as a crash does, and propagates their panics. Crash the
-    /// disk first, so that destructors cannot reach it.
-    pub async fn kill_tasks(&self) {
-        let mut tasks = std::mem::take(&mut *self.tasks.lock());
-        tasks.abort_all();
-        while let Some(result) = tasks.join_next().await {
-            propagate_panic(result);
-        }
-    }
-
     fn spawn_task(&self, task: BoxFuture<'static, ()>) {
         let mut tasks = self.tasks.lock();
         while let Some(result) = tasks.try_join_next() {

@@ -44,7 +44,7 @@ its output instead.
 
 ## Which victims?
 
-Score = dead share × age^e / (2 − dead share). Commit `47b92f8` makes e a variable, and `ae9cfdb` removes it. One run each, side by
+Score = dead share × age^e / (2 − dead share). Commit `47b92f8` makes e a variable, and `ef3b25d` removes it. One run each, side by
 side: `xalog bench-storage space --live-size 250MB --written-size 2500MB --segment-size 4MiB`. Write amplification, index included:
 
 | e | Uniform | Zipf 0.9 | Largest log, MiB |

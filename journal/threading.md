@@ -21,7 +21,7 @@ Unless a table says otherwise, a figure is **one run** of 6 to 8 s on an otherwi
 
 ## Request threads: work stealing, or one runtime for each thread
 
-Both are in `dc2fdab`, selected by a variable; `0d551f3` removed work stealing.
+Both are in `dc2fdab`, selected by a variable; `bbaf9cf` removed work stealing.
 
 | | Work stealing | A connection stays on one thread |
 |---|---|---|
@@ -44,7 +44,7 @@ divide the cores among their nodes.
 With a writer thread, a small batch takes four wake-ups: the request thread, the writer, the writer again after the sync,
 and the request thread again. Each request that arrives during the sync wakes the request thread too, although it can do
 nothing but join the next batch. If the waiting thread syncs, none of those happen, and the sender's `write` is cheaper
-because it wakes nobody. Both are in `9566124` with `5c1f82c`; `0d551f3` removed the switch.
+because it wakes nobody. Both are in `9566124` with `5c1f82c`; `bbaf9cf` removed the switch.
 
 | | Writer thread | Inline |
 |---|---|---|

@@ -1,5 +1,5 @@
 //! The coordinator against real nodes on real sockets, all in this process.
-//! `crates/xalog/tests/coordinator.rs` has the tests that kill processes.
+//! `crates/xalog/tests/coordinator/` has the tests that kill processes.
 
 mod cluster;
 mod contention;

@@ -79,7 +79,9 @@ One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-
 | A restored store refused xalog's coordinator for ever. One damaged value, even a dead one, failed every backup. `status` did not show a dead mirror. Scans made a thread hand-off for each uncached value. | Following the runbook |
 | `xalog bench` and `xalog storm` blamed a 30 s timeout for a rollback that had returned at once. | Reading a storm's report |
 
+A repair could not check the incarnation of a sealed segment without a readable header, and would have copied a mirror's older segment of the same name. A review found that. The bytes
+after the header must now be equal, so a segment of one batch with damage in both its header and its body is no longer repaired while the node runs.
+
 ## Known, and not fixed
 
-- A repair cannot check the incarnation of a sealed segment that has no readable header. If the mirror has not received that segment yet, and still has another of the same name from before an old disk or a failover, the repair copies the wrong batch. Found by review and not reproduced: the simulation damages only segments that every mirror has.
 - `EMFILE` on creating a file, such as a manifest or a checkpoint, stops the node like any failed write.

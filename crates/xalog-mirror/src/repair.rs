@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use xalog_log::{
-    Batch, IoContext, Location, LogDirectory, LogError, SegmentId, SegmentPin, batch::SegmentTag,
+    Batch, IoContext, Location, LogDirectory, LogError, SegmentId, SegmentPin,
+    batch::{BATCH_HEADER_SIZE, SegmentTag},
+    file_system::ReadMode,
 };
 
 use crate::{
@@ -13,6 +15,21 @@ use crate::{
     protocol::{Request, run_blocking},
     scrub::{get_end_offset, list_used_segments, scrub_segments},
 };
+
+/// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
+/// that names this segment's incarnation, only equal bytes after the header identify the batch.
+fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool, LogError> {
+    if let Some(header) = directory.open_reader(batch.location.segment)?.scan_headers().next() {
+        return Ok(header.incarnation == batch.header.incarnation);
+    }
+    let mut own_bytes = vec![0; batch.bytes.len() - BATCH_HEADER_SIZE];
+    let result = directory.read_at(
+        batch.location.advance_by(BATCH_HEADER_SIZE as u32),
+        &mut own_bytes,
+        ReadMode::Blocking,
+    );
+    Ok(result.is_ok() && own_bytes == batch.bytes[BATCH_HEADER_SIZE..])
+}
 
 /// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
 fn overwrite_batch(
@@ -23,12 +40,8 @@ fn overwrite_batch(
 ) -> Result<bool, LogError> {
     let tag = SegmentTag::new(directory.get_identity().salt, location.segment);
     let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
-    // A mirror may still have a sealed segment of the same number from an earlier node.
-    if !location.segment.is_head() {
-        let own_header = directory.open_reader(location.segment)?.scan_headers().next();
-        if own_header.is_some_and(|header| header.incarnation != batch.header.incarnation) {
-            return Ok(false);
-        }
+    if !location.segment.is_head() && !is_of_own_segment(directory, &batch)? {
+        return Ok(false);
     }
     let path = directory.get_segment_path(location.segment);
     let file = set.node.environment.file_system.open_for_writing(&path).with_path("open", &path)?;

@@ -254,6 +254,41 @@ async fn a_damaged_value_is_repaired_by_the_read_that_finds_it() {
     assert_eq!(find_value(), Some(offset));
 }
 
+#[tokio::test]
+async fn a_sealed_segment_without_a_header_is_not_overwritten_with_other_bytes() {
+    let (node, _) = start_cluster(1, 1);
+    let client = node.create_client();
+    try_put(&client, "key", "a recognizable value").await.unwrap();
+    for _ in 0..40 {
+        try_put(&client, "overwritten", vec![7; 20_000]).await.unwrap();
+    }
+    node.run_command(&["clean"]).assert_success();
+    let find_value =
+        |path: &Path| fs::read(path).ok()?.windows(12).position(|bytes| bytes == b"recognizable");
+    let list_mirror_names = || {
+        fs::read_dir(node.process.mirrors[0].data_directory.join("log"))
+            .unwrap()
+            .map(|entry| entry.unwrap().file_name())
+    };
+    let log_directory = node.process.data_directory.join("log");
+    let list_paths = || {
+        list_mirror_names()
+            .map(|name| log_directory.join(name))
+            .filter(|path| path.to_str().unwrap().contains("/sealed") && find_value(path).is_some())
+    };
+    wait_until("the mirror has the sealed segment", async || list_paths().next().is_some()).await;
+
+    // To the node, this is also what a mirror's segment from another incarnation looks like.
+    let paths: Vec<_> = list_paths().collect();
+    for path in &paths {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"????", find_value(path).unwrap() as u64).unwrap();
+        file.write_all_at(b"????", 0).unwrap();
+    }
+    assert_refused(try_get(&client, "key").await, xalog_proto::ErrorCode::DataCorrupted);
+    assert!(paths.iter().all(|path| fs::read(path).unwrap().starts_with(b"????")));
+}
+
 fn damage_manifest(process: &LocalNode) {
     fs::write(process.data_directory.join("log/manifest"), "damaged").unwrap();
 }

@@ -31,10 +31,6 @@ const COMPACTION_THREAD_COUNT: usize = 2;
 const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// At high rates a checkpoint waits for this time, or for that many intervals of log. Fewer and larger
-/// flushes leave fewer runs to search and to merge, and a restart at such a rate may take longer.
-const MIN_INTERVAL: Duration = Duration::from_millis(700);
-const MAX_STRETCH_FACTOR: u64 = 2;
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
 
@@ -136,8 +132,7 @@ impl Node {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
-        self.get_backlog_factor() >= MAX_STRETCH_FACTOR
-            || (self.get_backlog_factor() >= 1 && has_waited(MIN_INTERVAL))
+        self.get_backlog_factor() >= 1
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)

@@ -81,7 +81,8 @@ slowed whole runs by up to 40%, so the last column divides the node's CPU by the
 | The thread cache, in the generator too | 30.1, 27.4, 27.3 | 1.70, 1.67, 1.59 |
 | The longer checkpoint interval | 28.6, 27.6, 27.3 | 1.73, 1.76, 1.74 |
 
-The first three rows always ran on a slower host than the last two. So this shows a gain for prefetching only.
+The first three rows always ran on a slower host than the last two. So this shows a gain for prefetching only. The longer interval (`9f34e88`: twice the log and memtable
+at high rates) costs memory and restart time, so it was removed after the final figures were taken.
 
 | Build of `bc58c89`, 1,536 clients, 16 coordinators | Branches/s | Node CPU per branch, µs |
 |---|---|---|
@@ -90,7 +91,20 @@ The first three rows always ran on a slower host than the last two. So this show
 | Fat LTO, one code generation unit (`abbe826`) | 194,423, 192,506, 205,671 | 32.1, 32.3, 30.6 |
 | The same, profile-guided | 212,714, 210,350, 208,770 | 27.7, 28.2, 27.6 |
 
-Fat LTO triples the time of a release build on 32 cores. A profile belongs to one compiler and one source tree, so that build is a script.
+Fat LTO triples the time of a release build on 32 cores. That profile came from a workload much like the benchmark's. A script that trained on three
+unlike ones (`811cf44`) gave 237,200, 235,398 and 253,008 branches/s against 225,308, 259,278 and 248,092 without a profile, and was removed.
+
+### In total
+
+| Three runs | [The baseline](baseline.md) | `5e2665b` | `2a226f8` |
+|---|---|---|---|
+| One node, 4,096 clients, 8 GiB cache: branches/s | 145,665, 142,985, 143,780 | | 225,308, 259,278, 248,092 |
+| Node CPU per branch, µs | 45.9, 46.5, 46.2 | | 29.6, 24.7, 25.4 |
+| The fleet at 30,000/s: p99, ms | Collapses | 180, 72, 69 | 68, 20, 20, off the interrupt CPU |
+| Uniform fleet at saturation, first 5 s | | 88,222, 106,970, 125,283 | 40,000, 134,000, 131,000 (`ee0d0ee`) |
+| One client: p50, ms | | 0.89, 0.86, 1.01 | 0.87, 0.80, 0.77 (`ee0d0ee`) |
+
+The last two rows alternated on one machine. The columns of the others come from separate machines of one kind.
 
 ### Tried without gain
 
@@ -132,7 +146,7 @@ in the flush and not in the write, and the threads are busy enough that the back
 So it is none of those. The syncs of checkpoints, index tables and zero fills remain, and so does the host.
 
 Pacing the cleaner at 1.5 times the write rate (`32cda4c`) did not lower p99, and two of three runs began with a backlog.
-It now starts at 3 times and stops pacing early (`ae9cfdb`); one of three runs still did, and the cause is not established.
+It now starts at 3 times and stops pacing early (`ef3b25d`); one of three runs still did, and the cause is not established.
 It is kept for disks slower than this one, where it is untested.
 
 ## The fleet
@@ -163,7 +177,7 @@ cycles. Even at 10,000 bookings/s p50 is 14 ms, because every node is still alwa
 | 1 MiB, 1 writer | 1,498 | 1,867 | |
 
 Direct writes gain up to 10% at the sizes that matter. They would take recent values, and the cleaner's victims, out of the page cache, so
-the node would need a value cache of its own. Neither they nor io_uring have been built into the node.
+the node would need a value cache of its own. Both they and io_uring were later built into the node, and lost: see [log-writes.md](log-writes.md).
 
 ## Reading a value that is not synced yet
 

@@ -85,3 +85,24 @@ Four more workloads were then written before any of them was run: `small-table.t
 first two met the target at once. `short-scans.toml` began with a p99 of 430 to 2,700 ms. We suspected the key queues, but a simulation gave them three
 times the capacity needed, and a trace showed request threads that ran for 10 to 40 ms without a pause. With the faster scans and link-time
 optimization its p99 is 25 to 101 ms. A busy request thread is also what we see in `mixed.toml` and `many-operations.toml`, and is the next thing to fix.
+
+## The interrupt CPU
+
+Only four of twelve workloads held 25 ms, and a request thread was at times busy for 10 to 20 ms on end. The first guesses were cache growth and sorting
+the memtable. Selecting the samples of every run longer than 8 ms showed a third of them in the block layer's soft interrupt: the thread was on the one CPU that takes
+the disk's interrupts. The current figures leave that CPU out. These, with an earlier build and 5 s runs, did not:
+
+| Workload | Bookings/s | p50, ms | p99, ms | Cores: nodes, generator |
+|---|---|---|---|---|
+| `read-mostly.toml` | 5,940 | 2.9 to 3.6 | 23; 20; 21 | 5.6, 2.4 |
+| `large-values.toml` | 5,930 | 5.5 to 7.4 | 22; 20; 27 | 3.6, 1.0 |
+| `all-nodes.toml` | 4,220 | 6.2 to 7.1 | 34; 48; 29 | 5.8, 2.0 |
+| `skewed-bursts.toml`, 10 s † | 8,300 | 6.2 to 9.5 | 36; 41; 41 | 5.0, 2.1 |
+| `sixfold-bursts.toml` | 11,880 | 5.5 to 6.0 | 27; 90; 84 | 4.6, 2.7 |
+| `many-operations.toml` | 5,940 | 6.9 to 7.6 | 101; 79; 42 | 9.1, 2.7 |
+| `mixed.toml` | 5,710 | 5.5 to 12 | 399; 70; 38 | 6.1, 2.4 |
+| `long-scans.toml`, 96 in flight † | 1,855 to 2,415 at most | 32 to 34 | 121; 114; 207 | 10.4, 4.6 |
+| `small-table.toml` | 5,940 | 3.2 to 3.6 | 7.4; 23; 11 | 2.6, 1.0 |
+| `work-queue.toml` | 5,950 | 3.3 to 3.9 | 32; 12; 16 | 3.4, 1.4 |
+| `short-scans.toml` | 5,940 | 4.8 to 5.4 | 101; 25; 41 | 6.0, 1.9 |
+| `validation.toml` | 7,180 | 5.2 to 6.0 | 71; 121; 89 | 5.3, 3.2 |

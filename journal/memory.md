@@ -51,3 +51,8 @@ About 305 MiB is live there, and the pool is full. The remaining 130 MiB or so i
 
 - `mi_heap_realloc` refuses a block of another heap, and returns null. The first version took that for a full pool, and nodes died under load. A block that crosses the threshold is now copied.
 - An arena reserved at the top of `main` is not the first one, because the runtime has already allocated.
+
+## The checkpoint interval
+
+With checkpoints at twice the interval under high rates, `deletes` peaked at 686 MiB, and at 615 when it wrote 1 GB. Without that, one run each on a busy machine gave
+598 MiB for 1 GB, and 516 for `space`. So the memtables are not what exceeds the target there.

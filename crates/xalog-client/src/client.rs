@@ -5,10 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use xalog_proto::*;
 
 use crate::{
@@ -29,6 +26,21 @@ impl Drop for ConnectionOwner {
         self.0.state.lock().is_closed = true;
         self.0.timer_signal.notify_one();
     }
+}
+
+/// How far a node has got with a client's requests. Requests are numbered from 1, in the order of the calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamProgress {
+    pub last_request_number: u64,
+    /// The highest number of a request that has got a response or has failed. A node starts requests in
+    /// order, so those below it are not queued, though they may wait for a lock or a sync.
+    pub last_finished_number: u64,
+    /// The requests that have not finished.
+    pub pending_count: usize,
+    /// As [`Client::get_response_count`].
+    pub response_count: u64,
+    /// Whether [`Client::get_connection_error`] returns an error.
+    pub is_down: bool,
 }
 
 /// A handle to one node. Clones share one stream.
@@ -75,6 +87,44 @@ impl Client {
     /// each reconnection.
     pub fn get_history_point(&self) -> Option<HistoryPoint> {
         self.owner.0.state.lock().history_point.clone()
+    }
+
+    /// The `incarnation` and `synced_position` of [`Self::get_history_point`], without its allocation.
+    pub fn get_history_position(&self) -> Option<(u64, u64)> {
+        let state = self.owner.0.state.lock();
+        state.history_point.as_ref().map(|point| (point.incarnation, point.synced_position))
+    }
+
+    pub fn get_progress(&self) -> StreamProgress {
+        let state = self.owner.0.state.lock();
+        StreamProgress {
+            last_request_number: state.requests.last_request_id,
+            last_finished_number: state.requests.last_finished_id,
+            pending_count: state.requests.get_pending_count(),
+            response_count: state.response_count,
+            is_down: matches!(state.phase, Phase::Down(_)),
+        }
+    }
+
+    /// Returns once [`StreamProgress::last_finished_number`] exceeds `request_number`.
+    pub async fn wait_for_progress(&self, request_number: u64) {
+        let connection = &self.owner.0;
+        loop {
+            let notified = connection.progress_signal.notified();
+            {
+                let mut state = connection.state.lock();
+                if state.requests.last_finished_id > request_number {
+                    return;
+                }
+                state.has_progress_waiter = true;
+            }
+            notified.await;
+        }
+    }
+
+    /// Wakes each task that awaits a response of this stream, so that it can decide to stop waiting.
+    pub fn wake_pending_requests(&self) {
+        self.owner.0.state.lock().requests.wake_pending_requests();
     }
 
     /// The responses received so far, late ones and those to handshakes included.
@@ -145,14 +195,13 @@ impl Client {
     }
 
     fn enqueue_request<T>(&self, request: Request, extract: fn(Response) -> Option<T>) -> ResponseFuture<T> {
-        let (sender, receiver) = oneshot::channel();
         // The node ends a stream that carries an oversized message, which would fail the others.
         let request_size = request.encoded_len();
         let message_size = request_size + MAX_REQUEST_ID_SIZE;
-        if message_size > MAX_REQUEST_SIZE {
+        let slot_index = if message_size > MAX_REQUEST_SIZE {
             let message =
                 format!("request size {message_size} exceeds the limit of {MAX_REQUEST_SIZE} bytes");
-            let _ = sender.send(Err(ClientError::InvalidArgument(message)));
+            Err(ClientError::InvalidArgument(message))
         } else {
             let lock_timeout_ms = match &request {
                 Request::Execute(request) => request.lock_timeout_ms(),
@@ -162,26 +211,51 @@ impl Client {
             let deadline = Instant::now()
                 + self.request_timeout.min(MAX_REQUEST_TIMEOUT)
                 + Duration::from_millis(lock_timeout_ms.into());
-            self.owner.0.enqueue_request(&request, request_size, deadline, self.wait_for_ready, sender);
-        }
-        ResponseFuture { receiver, extract }
+            self.owner.0.enqueue_request(&request, request_size, deadline, self.wait_for_ready)
+        };
+        let state = match slot_index {
+            Ok(slot_index) => FutureState::Enqueued { connection: self.owner.0.clone(), slot_index },
+            Err(error) => FutureState::Refused(Box::new(error)),
+        };
+        ResponseFuture { state, extract }
     }
+}
+
+enum FutureState {
+    Enqueued { connection: Arc<Connection>, slot_index: usize },
+    Refused(Box<ClientError>),
+    Completed,
 }
 
 /// The response to a request that is already enqueued.
 #[must_use = "the request is sent anyway, but its result is lost"]
 pub struct ResponseFuture<T> {
-    receiver: oneshot::Receiver<Result<Response, ClientError>>,
+    state: FutureState,
     extract: fn(Response) -> Option<T>,
+}
+
+impl<T> Drop for ResponseFuture<T> {
+    fn drop(&mut self) {
+        if let FutureState::Enqueued { connection, slot_index } = &self.state {
+            let _waker = connection.state.lock().requests.abandon_slot(*slot_index);
+        }
+    }
 }
 
 impl<T> Future for ResponseFuture<T> {
     type Output = Result<T, ClientError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let response = ready!(Pin::new(&mut self.receiver).poll(context))
-            .expect("the request table answers every request that it removes")?;
-        Poll::Ready((self.extract)(response).ok_or_else(|| ClientError::Unanswered {
+        let result = match &self.state {
+            FutureState::Enqueued { connection, slot_index } => {
+                let (poll, _waker) = connection.state.lock().requests.poll_slot(*slot_index, context.waker());
+                ready!(poll).into()
+            }
+            FutureState::Refused(error) => Err(ClientError::clone(error)),
+            FutureState::Completed => panic!("a ResponseFuture is polled after it has completed"),
+        };
+        self.state = FutureState::Completed;
+        Poll::Ready((self.extract)(result?).ok_or_else(|| ClientError::Unanswered {
             endpoint: "at the other end".into(),
             reason: "the response's type does not match the request's".into(),
         }))

@@ -4,7 +4,7 @@ use std::{
     convert::Infallible,
     pin::Pin,
     sync::Arc,
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use prost::bytes::Bytes;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, Sleep, sleep, timeout, timeout_at},
 };
 use tonic::{Code, Status, Streaming, body::Body, codegen::http, transport::Endpoint};
 use tower::ServiceExt;
@@ -30,7 +30,8 @@ use xalog_proto::{
 use crate::{
     ClientError, ClientOptions,
     error::describe_status,
-    request_table::{HANDSHAKE_REQUEST_ID, RequestTable, ResponseSender},
+    request_table::{HANDSHAKE_REQUEST_ID, RequestTable},
+    send_pacer::SendPacer,
     send_queue::encode_message,
 };
 
@@ -58,18 +59,26 @@ pub(crate) struct State {
     pub is_closed: bool,
     /// Incremented when a stream is abandoned, which ends its `RequestStream`.
     stream_number: u64,
-    requests: RequestTable,
+    pub requests: RequestTable,
+    /// Set while the stream sends nothing.
+    stream_waker: Option<Waker>,
+    /// The stream has a timer for its next write, so only a full chunk wakes it.
+    is_stream_paced: bool,
+    pacer: SendPacer,
+    /// A task may be waiting for `progress_signal`.
+    pub has_progress_waiter: bool,
 }
 
 impl State {
     fn abandon_stream(&mut self, reason: &str) {
         self.stream_number += 1;
+        self.pacer = SendPacer::default();
         self.requests.fail_sent(reason);
         self.wake_stream();
     }
 
     fn wake_stream(&mut self) {
-        if let Some(waker) = self.requests.stream_waker.take() {
+        if let Some(waker) = self.stream_waker.take() {
             waker.wake();
         }
     }
@@ -80,6 +89,8 @@ pub(crate) struct Connection {
     pub state: Mutex<State>,
     /// Signals an earlier deadline, or `is_closed`.
     pub timer_signal: Notify,
+    /// Signals that a request has finished.
+    pub progress_signal: Notify,
     transport: Endpoint,
     options: ClientOptions,
 }
@@ -94,28 +105,40 @@ impl Connection {
             is_closed: false,
             stream_number: 0,
             requests: RequestTable::new(endpoint.clone()),
+            stream_waker: None,
+            is_stream_paced: false,
+            pacer: SendPacer::default(),
+            has_progress_waiter: false,
         };
         let transport = options.build_transport(&endpoint)?;
-        Ok(Self { endpoint, state: Mutex::new(state), timer_signal: Notify::new(), transport, options })
+        Ok(Self {
+            endpoint,
+            state: Mutex::new(state),
+            timer_signal: Notify::new(),
+            progress_signal: Notify::new(),
+            transport,
+            options,
+        })
     }
 
+    /// Returns the request's slot index.
     pub fn enqueue_request(
         self: &Arc<Self>,
         request: &Request,
         request_size: usize,
         deadline: Instant,
         wait_for_ready: bool,
-        sender: ResponseSender,
-    ) {
+    ) -> Result<usize, ClientError> {
         let mut state = self.state.lock();
         let is_idle = matches!(state.phase, Phase::Idle);
         match &state.phase {
-            Phase::Down(error) if !wait_for_ready => return drop(sender.send(Err(error.clone()))),
+            Phase::Down(error) if !wait_for_ready => return Err(error.clone()),
             Phase::Idle => state.phase = Phase::Connecting,
             _ => {}
         }
-        let is_earliest = state.requests.insert_request(request, request_size, deadline, sender);
-        let waker = state.requests.stream_waker.take();
+        let (slot_index, is_earliest) = state.requests.insert_request(request, request_size, deadline);
+        let should_wake = !state.is_stream_paced || state.requests.unsent.has_full_chunk();
+        let waker = state.stream_waker.take_if(|_| should_wake);
         drop(state);
         if let Some(waker) = waker {
             waker.wake();
@@ -126,6 +149,7 @@ impl Connection {
         if is_idle {
             tokio::spawn(BackgroundTask(self.clone()).run());
         }
+        Ok(slot_index)
     }
 
     fn create_not_sent_error(&self, reason: &str) -> ClientError {
@@ -161,6 +185,8 @@ impl Connection {
             state.requests.fail_unsent(&error);
         }
         state.phase = Phase::Down(error);
+        drop(state);
+        self.progress_signal.notify_waiters();
     }
 
     /// No request follows the handshake until the node has accepted the store ID and history point.
@@ -184,7 +210,12 @@ impl Connection {
         encode_message(&mut handshake, HANDSHAKE_REQUEST_ID, &Request::GetStoreInfo(request));
         // The requests are encoded already, so their chunks replace the body that tonic would encode.
         let replace_body = |call: http::Request<Body>| {
-            let requests = RequestStream { connection: self.clone(), stream_number };
+            let requests = RequestStream {
+                connection: self.clone(),
+                stream_number,
+                is_writing: false,
+                timer: Box::pin(sleep(Duration::ZERO)),
+            };
             let chunks = stream::once(future::ready(handshake.clone())).chain(requests);
             let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from(chunk))));
             call.map(|_| Body::new(StreamBody::new(frames)))
@@ -237,10 +268,11 @@ impl Connection {
                 point.synced_position = point.synced_position.max(message.synced_position);
             }
             state.response_count += 1;
-            let sender = state.requests.remove_request(message.request_id);
-            drop(state);
-            if let Some(sender) = sender {
-                let _ = sender.send(result);
+            state.pacer.record_response(message.request_id, Instant::now);
+            state.requests.finish_request(message.request_id, result);
+            if std::mem::take(&mut state.has_progress_waiter) {
+                drop(state);
+                self.progress_signal.notify_waiters();
             }
         }
     }
@@ -255,11 +287,12 @@ impl Connection {
                     let error = if let Phase::Down(error) = &state.phase { Some(error) } else { None };
                     state.requests.fail_expired(now, error);
                 }
-                if state.is_closed && state.requests.is_empty() {
+                if state.is_closed && state.requests.get_pending_count() == 0 {
                     return;
                 }
                 (state.requests.next_deadline, state.is_closed)
             };
+            self.progress_signal.notify_waiters();
             sleep(DEADLINE_RESOLUTION).await;
             match next_deadline {
                 _ if is_closed => {}
@@ -292,6 +325,8 @@ impl Drop for BackgroundTask {
         state.abandon_stream(reason);
         state.requests.fail_unsent(&self.0.create_not_sent_error(reason));
         state.phase = Phase::Idle;
+        drop(state);
+        self.0.progress_signal.notify_waiters();
     }
 }
 
@@ -299,22 +334,44 @@ impl Drop for BackgroundTask {
 struct RequestStream {
     connection: Arc<Connection>,
     stream_number: u64,
+    /// The previous poll returned a chunk. The transport joins consecutive chunks into one write.
+    is_writing: bool,
+    timer: Pin<Box<Sleep>>,
 }
 
 impl Stream for RequestStream {
     type Item = Vec<u8>;
 
     fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
-        let mut state = self.connection.state.lock();
-        if state.stream_number != self.stream_number {
+        let Self { connection, stream_number, is_writing, timer } = self.get_mut();
+        let state = &mut *connection.state.lock();
+        if state.stream_number != *stream_number {
             return Poll::Ready(None);
         }
+        state.is_stream_paced = false;
         if matches!(state.phase, Phase::Connected)
-            && let Some(chunk) = state.requests.unsent.pop_chunk()
+            && let Some(first_request_id) = state.requests.unsent.get_first_request_id()
         {
-            return Poll::Ready(Some(chunk));
+            if !*is_writing {
+                let now = Instant::now();
+                if let Some(write_time) = state.pacer.next_write_time
+                    && now < write_time
+                    && !state.requests.unsent.has_full_chunk()
+                {
+                    timer.as_mut().reset(write_time);
+                    state.is_stream_paced = timer.as_mut().poll(context).is_pending();
+                }
+                if !state.is_stream_paced {
+                    state.pacer.record_write(first_request_id, now);
+                }
+            }
+            if !state.is_stream_paced {
+                *is_writing = true;
+                return Poll::Ready(state.requests.unsent.pop_chunk());
+            }
         }
-        state.requests.stream_waker = Some(context.waker().clone());
+        *is_writing = false;
+        state.stream_waker = Some(context.waker().clone());
         Poll::Pending
     }
 }

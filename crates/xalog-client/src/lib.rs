@@ -20,11 +20,12 @@ mod error;
 pub mod operation;
 mod options;
 mod request_table;
+mod send_pacer;
 mod send_queue;
 
 pub use admin::AdminClient;
 pub use branch::Branch;
-pub use client::{Client, ResponseFuture};
+pub use client::{Client, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
 pub use options::{ClientOptions, HandshakeHook, TlsOptions};
 pub use xalog_proto as proto;

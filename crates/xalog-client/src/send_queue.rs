@@ -19,7 +19,11 @@ const MIN_CHUNK_CAPACITY: usize = 4 << 10;
 
 /// Ordered by request ID. Each chunk holds one or more whole messages.
 #[derive(Default)]
-pub(crate) struct SendQueue(VecDeque<Vec<u8>>);
+pub(crate) struct SendQueue {
+    chunks: VecDeque<Vec<u8>>,
+    /// The next chunk is probably about as long, and growing it would copy it.
+    last_chunk_length: usize,
+}
 
 /// Appends a `MultiplexRequest` with its prefix. `request_id` comes first, even if it is 0.
 pub(crate) fn encode_message(chunk: &mut Vec<u8>, request_id: u64, request: &Request) {
@@ -45,24 +49,29 @@ impl SendQueue {
     /// `request_size` is `request.encoded_len()`.
     pub fn push_request(&mut self, request_id: u64, request: &Request, request_size: usize) {
         let message_size = PREFIX_LENGTH + MAX_REQUEST_ID_SIZE + request_size;
-        if self.0.back().is_none_or(|chunk| chunk.len() >= FULL_CHUNK_LENGTH) {
-            self.0.push_back(Vec::with_capacity(message_size.max(MIN_CHUNK_CAPACITY)));
+        if self.chunks.back().is_none_or(|chunk| chunk.len() >= FULL_CHUNK_LENGTH) {
+            let expected_length = (2 * self.last_chunk_length).min(FULL_CHUNK_LENGTH) + MIN_CHUNK_CAPACITY;
+            self.chunks.push_back(Vec::with_capacity(message_size.max(expected_length)));
         }
-        let chunk = self.0.back_mut().expect("a chunk exists or was just added");
+        let chunk = self.chunks.back_mut().expect("a chunk exists or was just added");
         chunk.reserve(message_size);
         encode_message(chunk, request_id, request);
     }
 
     pub fn pop_chunk(&mut self) -> Option<Vec<u8>> {
-        self.0.pop_front()
+        self.chunks.pop_front().inspect(|chunk| self.last_chunk_length = chunk.len())
+    }
+
+    pub fn has_full_chunk(&self) -> bool {
+        self.chunks.front().is_some_and(|chunk| chunk.len() >= FULL_CHUNK_LENGTH) || self.chunks.len() > 1
     }
 
     pub fn get_first_request_id(&self) -> Option<u64> {
-        Some(split_messages(self.0.front()?).next()?.0)
+        Some(split_messages(self.chunks.front()?).next()?.0)
     }
 
     pub fn retain_requests(&mut self, should_retain: impl Fn(u64) -> bool) {
-        self.0.retain_mut(|chunk| {
+        self.chunks.retain_mut(|chunk| {
             if !split_messages(chunk).all(|(request_id, _)| should_retain(request_id)) {
                 let retained = split_messages(chunk).filter(|(request_id, _)| should_retain(*request_id));
                 *chunk = retained.map(|(_, message)| message).collect::<Vec<_>>().concat();

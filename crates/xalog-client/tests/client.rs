@@ -272,3 +272,46 @@ async fn invalid_endpoints_and_oversized_requests_are_refused_locally() {
     let error = client.execute(ExecuteRequest { operations, ..create_execute("a") }).await.unwrap_err();
     assert!(matches!(error, ClientError::InvalidArgument(_)), "{error}");
 }
+
+#[tokio::test]
+async fn progress_passes_a_request_that_a_later_one_overtakes() {
+    let mut node = ScriptedNode::start();
+    let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();
+    let _responses = ["waiting", "answered", "queued"].map(|name| client.execute(create_execute(name)));
+    let mut stream = node.accept_stream().await;
+    stream.accept_handshake(1).await;
+    stream.receive_request().await;
+    let request_id = stream.receive_request().await.0;
+    stream.receive_request().await;
+    assert!(client.wait_for_progress(0).now_or_never().is_none());
+    stream.send_response(request_id, create_execute_response(""), 0);
+    client.wait_for_progress(0).await;
+    let progress = client.get_progress();
+    assert_eq!(
+        (progress.last_request_number, progress.last_finished_number, progress.pending_count),
+        (3, 2, 2)
+    );
+    tokio::join!(biased; client.wait_for_progress(2), async { drop(stream) });
+    assert_eq!(client.get_progress().pending_count, 0);
+}
+
+#[tokio::test]
+async fn requests_that_wait_for_the_send_interval_are_sent_without_a_further_call_or_response() {
+    let mut node = ScriptedNode::start();
+    let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();
+    drop(client.execute(create_execute("first")));
+    let mut stream = node.accept_stream().await;
+    stream.accept_handshake(1).await;
+    for _ in 0..10 {
+        let request_id = stream.receive_request().await.0;
+        tokio::time::sleep(Duration::from_millis(40)).await;
+        stream.send_response(request_id, create_execute_response(""), 0);
+        client.wait_for_progress(request_id - 1).await;
+        drop(client.execute(create_execute("slow")));
+    }
+    for expected_id in 11..20 {
+        let request = tokio::time::timeout(LONG_TIMEOUT, stream.receive_request()).await;
+        assert_eq!(request.unwrap().0, expected_id);
+        drop(client.execute(create_execute("paced")));
+    }
+}

@@ -67,7 +67,7 @@ impl Acknowledgement {
 }
 
 /// A rollback is neither logged nor remembered: a scan finds whatever this call does not reach.
-pub(crate) async fn roll_back_branches(mut branch_set: BranchSet) -> Result<Delivery, TransactionError> {
+pub(crate) async fn roll_back_branches(mut branch_set: Box<BranchSet>) -> Result<Delivery, TransactionError> {
     if branch_set.coordinator.get_shared().is_closed() {
         return Ok(Delivery::Pending);
     }
@@ -102,10 +102,10 @@ pub(crate) async fn roll_back_branches(mut branch_set: BranchSet) -> Result<Deli
 }
 
 /// A transaction with every vote. Recovery leaves it alone while it exists; dropping it rolls it back.
-pub struct PreparedTransaction(BranchSet);
+pub struct PreparedTransaction(Box<BranchSet>);
 
 impl PreparedTransaction {
-    pub(crate) fn new(branch_set: BranchSet) -> Self {
+    pub(crate) fn new(branch_set: Box<BranchSet>) -> Self {
         let participants = branch_set.handles.iter().enumerate().map(|(index, handle)| {
             Participant::new(branch_set.get_store(index).key, handle.status == BranchStatus::Finished)
         });
@@ -180,7 +180,7 @@ impl PreparedTransaction {
 /// A committed transaction whose participants do not know it yet. Dropping it delivers the decision
 /// in the background.
 pub struct DecidedTransaction {
-    branch_set: BranchSet,
+    branch_set: Box<BranchSet>,
     /// This value, not recovery, is responsible for delivery.
     is_undelivered: bool,
     /// How long the commit record took to become durable.
@@ -201,7 +201,7 @@ impl DecidedTransaction {
     }
 
     fn append_commit(&self) -> u64 {
-        let BranchSet { coordinator, id, handles, .. } = &self.branch_set;
+        let BranchSet { coordinator, id, handles, .. } = &*self.branch_set;
         let participants = (0..handles.len()).map(|index| {
             (self.branch_set.get_store(index).key, self.branch_set.get_stream(index).get_point())
         });
@@ -249,7 +249,7 @@ impl DecidedTransaction {
                     self.branch_set.handles[handle_index].status = BranchStatus::Finished
                 }
                 Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
-                    let BranchSet { coordinator, id, .. } = &self.branch_set;
+                    let BranchSet { coordinator, id, .. } = &*self.branch_set;
                     let store = self.branch_set.get_store(handle_index);
                     coordinator.get_shared().report_conflict(
                         *id,

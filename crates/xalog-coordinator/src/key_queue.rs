@@ -8,25 +8,25 @@
 //! task wakes up only to find another of its keys taken.
 
 use std::{
-    collections::{VecDeque, hash_map},
     fmt,
     hash::BuildHasher,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use foldhash::{HashMap, quality::RandomState};
-use parking_lot::{Mutex, MutexGuard};
+use foldhash::quality::RandomState;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use xalog_proto::{Operation, operation::Kind};
 
+use self::shard::ShardTable;
 use crate::{Branch, StoreKey};
 
+mod shard;
 #[cfg(test)]
 mod tests;
 
-const SHARD_COUNT: u64 = 256;
 /// A call with more operations is a bulk load, whose keys would cost more to track than they save.
 const MAX_OPERATION_COUNT: usize = 4096;
 /// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
@@ -65,30 +65,11 @@ struct Waiter {
     claims: Arc<Mutex<Claims>>,
 }
 
-/// Exists while the key has a holder or a waiter.
-#[derive(Default)]
-struct KeyState {
-    holder_count: u32,
-    is_shared: bool,
-    /// By priority.
-    waiters: VecDeque<Waiter>,
-}
-
-impl KeyState {
-    fn is_compatible(&self, key_use: KeyUse) -> bool {
-        self.holder_count == 0 || (self.is_shared && key_use.is_shared())
-    }
-}
-
-#[derive(Default)]
-#[repr(align(128))]
-struct Shard(Mutex<HashMap<u64, KeyState>>);
-
 /// Coordinators that use the same nodes from one process should share one value.
 pub struct KeyQueues {
     start_time: Instant,
     hasher: RandomState,
-    shards: Box<[Shard]>,
+    shards: ShardTable,
 }
 
 /// The progress of a transaction that had to wait. Its mutex is taken before a shard's.
@@ -129,11 +110,7 @@ pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
 
 impl Default for KeyQueues {
     fn default() -> Self {
-        Self {
-            start_time: Instant::now(),
-            hasher: RandomState::default(),
-            shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
-        }
+        Self { start_time: Instant::now(), hasher: RandomState::default(), shards: ShardTable::default() }
     }
 }
 
@@ -171,10 +148,6 @@ impl KeyQueues {
         key_uses
     }
 
-    fn lock_shard(&self, key_id: u64) -> MutexGuard<'_, HashMap<u64, KeyState>> {
-        self.shards[(key_id % SHARD_COUNT) as usize].0.lock()
-    }
-
     /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
     /// to that key's queue, with its `is_retried`. Returns the number claimed.
     fn claim_prefix(
@@ -184,33 +157,34 @@ impl KeyQueues {
         claims: Option<(&Arc<Mutex<Claims>>, bool)>,
     ) -> usize {
         let claim_key = |&&key_use: &&KeyUse| {
-            let mut shard = self.lock_shard(key_use.get_key_id());
-            let state = shard.entry(key_use.get_key_id()).or_default();
-            let index = state.waiters.partition_point(|waiter| waiter.priority < priority);
-            let is_granted = index == 0 && state.is_compatible(key_use);
+            let mut shard = self.shards.lock_shard(key_use.get_key_id());
+            let state = shard.find_or_insert_key(key_use.get_key_id());
+            let is_granted = state.is_compatible(key_use)
+                && state.get_first_waiter().is_none_or(|waiter| waiter.priority >= priority);
             if is_granted {
                 state.holder_count += 1;
                 state.is_shared = key_use.is_shared();
             } else if let Some((claims, is_retried)) = claims {
-                state.waiters.insert(index, Waiter { priority, key_use, is_retried, claims: claims.clone() });
+                let waiters = state.get_or_create_waiters();
+                let index = waiters.partition_point(|waiter| waiter.priority < priority);
+                waiters.insert(index, Waiter { priority, key_use, is_retried, claims: claims.clone() });
             }
             is_granted
         };
+        self.shards.prefetch_shards(key_uses);
         key_uses.iter().take_while(claim_key).count()
     }
 
     fn unclaim_keys(&self, key_uses: &[KeyUse], freed_keys: &mut FreedKeys) {
+        self.shards.prefetch_shards(key_uses);
         for key_id in key_uses.iter().map(|key_use| key_use.get_key_id()) {
-            let mut shard = self.lock_shard(key_id);
-            let hash_map::Entry::Occupied(mut entry) = shard.entry(key_id) else {
-                unreachable!("it is held")
-            };
-            entry.get_mut().holder_count -= 1;
-            match entry.get() {
-                KeyState { holder_count: 0, waiters, .. } if waiters.is_empty() => drop(entry.remove()),
-                KeyState { holder_count: 0, .. } => freed_keys.push(key_id),
-                _ => {}
+            let mut shard = self.shards.lock_shard(key_id);
+            let state = shard.find_key(key_id).expect("the key is held");
+            state.holder_count -= 1;
+            if state.holder_count == 0 && state.get_first_waiter().is_some() {
+                freed_keys.push(key_id);
             }
+            shard.remove_key_if_unused(key_id);
         }
     }
 
@@ -238,14 +212,12 @@ impl KeyQueues {
     }
 
     fn pop_compatible_waiter(&self, key_id: u64) -> Option<Waiter> {
-        let mut shard = self.lock_shard(key_id);
-        let hash_map::Entry::Occupied(mut entry) = shard.entry(key_id) else { return None };
-        let state = entry.get_mut();
-        let is_compatible = state.waiters.front().is_some_and(|waiter| state.is_compatible(waiter.key_use));
-        let waiter = state.waiters.pop_front_if(|_| is_compatible);
-        if state.holder_count == 0 && state.waiters.is_empty() {
-            entry.remove();
-        }
+        let mut shard = self.shards.lock_shard(key_id);
+        let state = shard.find_key(key_id)?;
+        let is_compatible =
+            state.get_first_waiter().is_some_and(|waiter| state.is_compatible(waiter.key_use));
+        let waiter = state.get_or_create_waiters().pop_front_if(|_| is_compatible);
+        shard.remove_key_if_unused(key_id);
         waiter
     }
 
@@ -294,22 +266,29 @@ impl KeyQueues {
     pub(crate) fn release_keys_to_writers(&self, key_claims: &mut KeyClaims) {
         self.release_selected_keys(key_claims, |key_use| {
             let key_id = key_use.get_key_id();
-            self.lock_shard(key_id)[&key_id]
-                .waiters
-                .front()
+            let mut shard = self.shards.lock_shard(key_id);
+            shard
+                .find_key(key_id)
+                .and_then(|state| state.get_first_waiter())
                 .is_some_and(|waiter| waiter.is_retried && !waiter.key_use.is_shared())
         });
     }
 
     /// For a transaction that is not waiting.
     fn release_selected_keys(&self, key_claims: &mut KeyClaims, is_selected: impl Fn(&KeyUse) -> bool) {
-        let key_uses = match std::mem::take(key_claims) {
+        let mut key_uses = match std::mem::take(key_claims) {
             KeyClaims::None => return,
             KeyClaims::Immediate(key_uses) => key_uses,
             KeyClaims::Queued(claims) => std::mem::take(&mut claims.lock().key_uses),
         };
-        let (selected, kept) = key_uses.into_iter().partition(is_selected);
-        *key_claims = KeyClaims::Immediate(kept);
+        self.shards.prefetch_shards(&key_uses);
+        let mut selected = KeyUses::new();
+        key_uses.retain(|key_use| {
+            let is_selected = is_selected(key_use);
+            selected.extend(is_selected.then_some(*key_use));
+            !is_selected
+        });
+        *key_claims = KeyClaims::Immediate(key_uses);
         self.release_keys(&mut KeyClaims::Immediate(selected));
     }
 
@@ -334,8 +313,9 @@ impl KeyQueues {
 
     /// The waiter is absent if another thread has just popped it.
     fn remove_waiter(&self, claims: &Claims, shared_claims: &Arc<Mutex<Claims>>) {
-        let mut shard = self.lock_shard(claims.awaited_key_id);
-        let Some(KeyState { waiters, .. }) = shard.get_mut(&claims.awaited_key_id) else { return };
+        let mut shard = self.shards.lock_shard(claims.awaited_key_id);
+        let Some(state) = shard.find_key(claims.awaited_key_id) else { return };
+        let waiters = state.get_or_create_waiters();
         let start = waiters.partition_point(|waiter| waiter.priority < claims.priority);
         let mut candidates = waiters.range(start..).take_while(|waiter| waiter.priority == claims.priority);
         if let Some(offset) = candidates.position(|waiter| Arc::ptr_eq(&waiter.claims, shared_claims)) {

@@ -23,8 +23,9 @@ pub struct Transaction {
     owner: CoordinatorId,
     id: TransactionId,
     pub(crate) options: ExecuteOptions,
-    /// A call takes this and returns it only on success, so a dropped future rolls back.
-    branch_set: Option<BranchSet>,
+    /// A call takes this and returns it only on success, so a dropped future rolls back. Boxed because it
+    /// moves from one future to the next, and each copy would miss the cache.
+    branch_set: Option<Box<BranchSet>>,
 }
 
 impl Transaction {
@@ -45,7 +46,7 @@ impl Transaction {
                 priority: coordinator.get_shared().key_queues.create_priority(),
                 ..ExecuteOptions::default()
             },
-            branch_set: Some(branch_set),
+            branch_set: Some(Box::new(branch_set)),
         }
     }
 
@@ -72,7 +73,7 @@ impl Transaction {
         }
     }
 
-    fn take_branch_set(&mut self) -> Result<BranchSet, TransactionError> {
+    fn take_branch_set(&mut self) -> Result<Box<BranchSet>, TransactionError> {
         let branch_set = self.branch_set.take().ok_or_else(|| {
             let xid = self.get_xid();
             TransactionError::InvalidUse(format!(

@@ -131,5 +131,5 @@ fn claims_exclude_each_other_and_cancelled_waits_leak_nothing() {
         }
     };
     std::thread::scope(|scope| (0..12).for_each(|seed| drop(scope.spawn(move || run_transactions(seed)))));
-    assert!(queues.shards.iter().all(|shard| shard.0.lock().is_empty()));
+    assert!(queues.shards.is_empty());
 }

@@ -1,14 +1,8 @@
 //! Phase one: runs a transaction's branches on their nodes and collects the votes.
 
-use std::{
-    future::poll_fn,
-    pin::{Pin, pin},
-    task::Poll,
-    time::Duration,
-};
+use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
-use tokio::time::{Instant, sleep};
 use xalog_client::{ClientError, ResponseFuture};
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
@@ -21,7 +15,7 @@ use crate::{
     id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
     key_order::KeyOrder,
     schedule::Schedule,
-    silence::{SILENCE_CHECK_INTERVAL, SilencePolicy},
+    silence::SilencePolicy,
     store::{Store, Stream},
 };
 
@@ -160,12 +154,7 @@ impl BranchSet {
             }
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
-                // Otherwise each retry during an outage would cost every other participant a prepare,
-                // a rollback and the wait of whoever needs the same keys.
-                let store = self.coordinator.wait_for_store(node_index).await?;
-                if let Some(source) = store.get_stream(self.id).client.get_connection_error() {
-                    return Err(TransactionError::Node { node_index, source });
-                }
+                self.coordinator.wait_for_store(node_index).await?;
                 self.handles.push(BranchHandle {
                     node_index,
                     status: BranchStatus::Unsent,
@@ -181,6 +170,19 @@ impl BranchSet {
         Ok(handle_indexes)
     }
 
+    /// Otherwise each retry during an outage would cost every other participant a prepare, a rollback and
+    /// the wait of whoever needs the same keys.
+    fn check_participants(&self) -> Result<(), TransactionError> {
+        for (index, &BranchHandle { node_index, status, .. }) in self.handles.iter().enumerate() {
+            if status == BranchStatus::Unsent
+                && let Some(source) = self.get_stream(index).client.get_connection_error()
+            {
+                return Err(TransactionError::Node { node_index, source });
+            }
+        }
+        self.avoid_silent_nodes()
+    }
+
     /// Only for the first call. `handle_indexes` has the handle of each branch.
     pub async fn wait_for_turn(
         &mut self,
@@ -191,6 +193,9 @@ impl BranchSet {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
+        if self.wait_for_windows((priority, self.id)).await? {
+            self.check_participants()?;
+        }
         self.schedule.wait_for_turn(shared, key_uses, (priority, self.id), self.is_retried()).await
     }
 
@@ -207,7 +212,7 @@ impl BranchSet {
     ) -> Result<BranchResults, TransactionError> {
         let is_first_call = self.handles.is_empty();
         let handle_indexes = self.add_participants(&branches).await?;
-        self.avoid_silent_nodes()?;
+        self.check_participants()?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
             if self.is_retried()
@@ -316,7 +321,6 @@ impl BranchSet {
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
         let checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
-        let mut timer = pin!(checks_silence.then(|| sleep(SILENCE_CHECK_INTERVAL)));
         while !requests.is_empty() {
             let (request_index, response) = poll_fn(|context| {
                 for (request_index, request) in requests.iter_mut().enumerate() {
@@ -324,11 +328,9 @@ impl BranchSet {
                         return Poll::Ready(Ok((request_index, response)));
                     }
                 }
-                while let Some(mut timer) = timer.as_mut().as_pin_mut()
-                    && timer.as_mut().poll(context).is_ready()
-                {
+                // `run_stream_checks` wakes the requests of a stream that becomes silent.
+                if checks_silence {
                     self.check_awaited_nodes(requests.iter().map(|request| request.handle_index))?;
-                    timer.reset(Instant::now() + SILENCE_CHECK_INTERVAL);
                 }
                 Poll::<Result<_, TransactionError>>::Pending
             })

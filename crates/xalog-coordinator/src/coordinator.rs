@@ -24,6 +24,7 @@ use crate::{
     node::{Node, run_node},
     release::run_release_timer,
     report::Findings,
+    silence::run_stream_checks,
     store::{Store, StoreSet, build_client_options},
     table::{Entry, Participant, Participants, Phase, TransactionTable},
 };
@@ -207,6 +208,7 @@ impl Coordinator {
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
         tasks.spawn(run_load_control(shared.clone()));
+        tasks.spawn(run_stream_checks(shared.clone()));
         tasks.spawn(relay_durable_sequence(shared.clone()));
         if let Some(interval) = shared.options.release_interval {
             tasks.spawn(run_release_timer(shared.clone(), interval));
@@ -296,6 +298,9 @@ impl Coordinator {
         tasks.shutdown().await;
         for node in &shared.nodes {
             node.failure.send_replace(Some(TransactionError::Closed.to_string()));
+        }
+        for store in shared.stores.list_stores() {
+            store.get_streams().iter().for_each(|stream| stream.window.close());
         }
         let _compaction_guard = shared.compaction_lock.lock().await;
         record_deliveries(shared);

@@ -41,6 +41,7 @@ mod slow_start;
 mod store;
 mod table;
 mod transaction;
+mod window;
 
 pub use branches::{Branch, BranchResults, LockPolicy};
 pub use coordinator::Coordinator;

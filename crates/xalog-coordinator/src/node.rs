@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use tokio::{sync::watch, time::sleep};
 use xalog_client::Client;
 use xalog_proto::{GetStoreInfoRequest, Session};
@@ -138,5 +139,6 @@ pub(crate) async fn run_node(shared: Arc<Shared>, node_index: usize) {
     tokio::join!(
         node.retry_until_success(|| node.pin_store(&shared, &store, store_id)),
         RecoveryWorker::new(&shared, &store).run(),
+        join_all(store.get_streams().iter().map(|stream| stream.window.serve_waiters(&stream.client))),
     );
 }

@@ -22,6 +22,9 @@ pub struct CoordinatorOptions {
     /// The default policy's least lock timeout where it can. While commits are slow, it grows to three
     /// times their latency, but not beyond 100 ms or `lock_timeout`.
     pub parallel_lock_timeout: Duration,
+    /// A transaction waits in the coordinator while one of its nodes has more queued requests than it serves
+    /// in this time. It must exceed the network's round trip, or it limits the throughput.
+    pub max_queue_delay: Duration,
     /// Shared with other coordinators of this process, so that their transactions wait for each
     /// other here instead of on the nodes.
     pub key_queues: Option<Arc<KeyQueues>>,
@@ -58,6 +61,7 @@ impl Default for CoordinatorOptions {
             release_interval: Some(Duration::from_millis(200)),
             lock_timeout: Duration::from_secs(1),
             parallel_lock_timeout: Duration::from_millis(5),
+            max_queue_delay: Duration::from_millis(50),
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,
             syncs_inline: false,
@@ -77,6 +81,7 @@ impl CoordinatorOptions {
             ("streams_per_node", self.streams_per_node == 0),
             ("request_timeout", self.request_timeout.is_zero()),
             ("delivery_timeout", self.delivery_timeout.is_zero()),
+            ("max_queue_delay", self.max_queue_delay.is_zero()),
             ("recovery_interval", self.recovery_interval.is_zero()),
             ("release_interval", self.release_interval == Some(Duration::ZERO)),
         ];

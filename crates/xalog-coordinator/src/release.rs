@@ -31,7 +31,8 @@ const MAX_EAGER_RANGE_COUNT: usize = 8;
 fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> Vec<Range<TransactionId>> {
     let mut ranges = Vec::new();
     let mut start = range.start;
-    for &id in excluded_ids.iter().filter(|id| range.contains(id)).chain([&range.end]) {
+    let later_ids = &excluded_ids[excluded_ids.partition_point(|id| *id < range.start)..];
+    for &id in later_ids.iter().take_while(|id| **id < range.end).chain([&range.end]) {
         if start < id {
             ranges.push(start..id);
         }
@@ -53,9 +54,11 @@ fn are_earlier_epochs_known(shared: &Shared) -> bool {
 }
 
 /// For each store, the ranges below `end` that contain none of its unfinished transactions.
+/// `filter_ranges` may remove some.
 fn list_releasable_ranges(
     shared: &Shared,
     end: TransactionId,
+    filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
     let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
     let mut running_ids = Vec::new();
@@ -65,11 +68,16 @@ fn list_releasable_ranges(
         Phase::Running => running_ids.push(id),
         _ => entry.participants.iter().for_each(|each| ids_by_store.entry(each.store).or_default().push(id)),
     });
+    // A backlog is running transactions, so those are sorted and filtered once, and not for each store.
+    running_ids.sort_unstable();
+    let mut common_ranges = split_range(TransactionId { epoch: first_epoch, sequence: 0 }..end, &running_ids);
+    filter_ranges(&mut common_ranges);
     let add_ranges = |store: Arc<Store>| {
         let mut excluded_ids = ids_by_store.remove(&store.key).unwrap_or_default();
-        excluded_ids.extend(&running_ids);
         excluded_ids.sort_unstable();
-        let ranges = split_range(TransactionId { epoch: first_epoch, sequence: 0 }..end, &excluded_ids);
+        let mut ranges =
+            common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
+        filter_ranges(&mut ranges);
         (store, ranges)
     };
     shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
@@ -78,11 +86,12 @@ fn list_releasable_ranges(
 /// Does not wait for the timer. This also ends the active branches that earlier processes left.
 pub(crate) async fn release_earlier_epochs(shared: &Shared) {
     let end = TransactionId { epoch: shared.table.epoch, sequence: 0 };
-    let releases = list_releasable_ranges(shared, end).into_iter().map(|(store, ranges)| async move {
-        if let Err(error) = ReleasedRanges::default().release_outcomes(shared.id, &store, ranges).await {
-            tracing::warn!(store = %store.key, %error, "cannot release the outcomes of earlier epochs");
-        }
-    });
+    let releases =
+        list_releasable_ranges(shared, end, |_| {}).into_iter().map(|(store, ranges)| async move {
+            if let Err(error) = ReleasedRanges::default().release_outcomes(shared.id, &store, ranges).await {
+                tracing::warn!(store = %store.key, %error, "cannot release the outcomes of earlier epochs");
+            }
+        });
     futures::future::join_all(releases).await;
 }
 
@@ -102,8 +111,9 @@ pub(crate) async fn run_release_timer(shared: Arc<Shared>, interval: Duration) {
             continue;
         }
         (released_sequence, skipped_count) = (end.sequence, 0);
-        for (store, mut ranges) in list_releasable_ranges(&shared, end) {
-            omit_short_ranges(&mut ranges, settled_end);
+        for (store, ranges) in
+            list_releasable_ranges(&shared, end, |ranges| omit_short_ranges(ranges, settled_end))
+        {
             *store.releasable_ranges.lock() = Some(ranges);
             store.work_signal.notify_one();
         }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_proto::ErrorCode;
 
 use crate::{Coordinator, Transaction, TransactionError, silence::SilencePolicy};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
+/// A retry waits this long for a node that is down or silent, because the next attempt may choose another.
+const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Retried<T> {
@@ -47,10 +49,32 @@ impl Coordinator {
             if is_node_conflict && !is_contended {
                 is_contended = true;
                 conflict_period = Some(self.get_shared().load_control.get_period());
-            } else {
+            } else if !Box::pin(self.wait_for_failed_node(&error, start_time)).await {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = (backoff * 2).min(MAX_BACKOFF);
             }
         }
+    }
+
+    /// Returns `false` at once unless `error` names a node that is down or silent. An outage accumulates
+    /// transactions, and polling for its end would take the CPU from those on other nodes.
+    async fn wait_for_failed_node(&self, error: &TransactionError, start_time: Instant) -> bool {
+        let shared = self.get_shared();
+        let (TransactionError::Node { node_index, .. } | TransactionError::Unavailable { node_index, .. }) =
+            error
+        else {
+            return false;
+        };
+        let Some(store) = shared.nodes.get(*node_index).and_then(|node| node.store.get()) else {
+            return false;
+        };
+        let signal = store.availability_signal.notified();
+        if store.is_available() {
+            return false;
+        }
+        let remaining_time = shared.options.retry_timeout.saturating_sub(start_time.elapsed());
+        let _ =
+            timeout(MAX_OUTAGE_WAIT.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time), signal).await;
+        true
     }
 }

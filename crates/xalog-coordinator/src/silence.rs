@@ -5,22 +5,25 @@
 //! transactions that are retried anyway. See `journal/storm.md`.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
-use xalog_client::Client;
-use xalog_proto::{GetStoreInfoRequest, Request};
+use tokio::time::{Instant, sleep};
+use xalog_client::{Client, ResponseFuture, StreamProgress};
+use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse};
 
 use crate::{
     TransactionError,
     branches::{BranchSet, BranchStatus},
+    coordinator::Shared,
+    store::Stream,
 };
 
-/// A waiting transaction checks its nodes this often.
-pub(crate) const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A node is silent after this many checks without any response. Checks are counted, and not time,
 /// so that a pause of this process is no evidence.
 const MAX_CHECK_COUNT: u32 = 4;
@@ -36,54 +39,84 @@ pub(crate) enum SilencePolicy {
     Abort,
 }
 
-struct Observation {
-    response_count: u64,
-    check_count: u32,
-    time: Instant,
-}
-
-/// The state of one stream.
+/// The state of one stream. Only `run_stream_checks` writes it.
 #[derive(Default)]
 pub(crate) struct SilenceDetector {
     /// As of the latest check. Every transaction reads it.
     was_silent: AtomicBool,
-    observation: Mutex<Option<Observation>>,
+    response_count: AtomicU64,
+    /// The checks in a row that found `response_count` and an unanswered request.
+    check_count: AtomicU32,
 }
 
-impl SilenceDetector {
-    /// Returns whether the node is silent. Only a caller that awaits a response may call it.
-    fn check_stream(&self, client: &Client) -> bool {
-        let (mut observation, now) = (self.observation.lock(), Instant::now());
-        let response_count = client.get_response_count();
-        observation.take_if(|observation| observation.response_count != response_count);
-        let observation =
-            observation.get_or_insert(Observation { response_count, check_count: 1, time: now });
-        if now - observation.time >= SILENCE_CHECK_INTERVAL {
-            (observation.check_count, observation.time) = (observation.check_count.saturating_add(1), now);
-            if observation.check_count == 2 {
-                // The other requests may all be waiting for locks.
-                drop(client.send_request(Request::GetStoreInfo(GetStoreInfoRequest::default())));
-            }
+/// A request that a node answers without waiting for a lock or a sync.
+pub(crate) fn send_probe(client: &Client) -> ResponseFuture<GetStoreInfoResponse> {
+    client.get_store_info(GetStoreInfoRequest::default())
+}
+
+impl Stream {
+    /// Returns whether `was_silent` changed.
+    fn check_silence(&self, progress: StreamProgress) -> bool {
+        let detector = &self.silence_detector;
+        let has_responded =
+            detector.response_count.swap(progress.response_count, Relaxed) != progress.response_count;
+        let previous_count =
+            if has_responded || progress.is_down { 0 } else { detector.check_count.load(Relaxed) };
+        let check_count =
+            previous_count.saturating_add((previous_count > 0 || progress.pending_count > 0).into());
+        detector.check_count.store(check_count, Relaxed);
+        // The other requests may all be waiting for locks, or may have timed out.
+        if check_count == 2 || (check_count > 2 && progress.pending_count == 0) {
+            drop(send_probe(&self.client));
         }
-        let is_silent = observation.check_count >= MAX_CHECK_COUNT;
-        self.was_silent.store(is_silent, Ordering::Relaxed);
-        is_silent
+        let is_silent = check_count >= MAX_CHECK_COUNT;
+        detector.was_silent.swap(is_silent, Relaxed) != is_silent
     }
 
-    fn is_silent(&self, client: &Client) -> bool {
-        self.was_silent.load(Ordering::Relaxed) && self.check_stream(client)
+    pub fn is_silent(&self) -> bool {
+        let detector = &self.silence_detector;
+        detector.was_silent.load(Relaxed)
+            && detector.response_count.load(Relaxed) == self.client.get_response_count()
+    }
+}
+
+/// One task checks every stream, so that the cost does not grow with the transactions that wait.
+pub(crate) async fn run_stream_checks(shared: Arc<Shared>) {
+    let list_stores = || shared.nodes.iter().filter_map(|node| node.store.get());
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let (now, mut has_changed) = (Instant::now(), false);
+        for store in list_stores() {
+            for stream in store.get_streams() {
+                let progress = stream.client.get_progress();
+                stream.window.update_size(progress, now);
+                if stream.check_silence(progress) {
+                    has_changed = true;
+                    if stream.is_silent() {
+                        stream.window.interrupt_waiters();
+                    }
+                    store.availability_signal.notify_waiters();
+                }
+            }
+        }
+        // A node that responds again also matters to those that wait for another: they now hold its locks.
+        let silent_streams = list_stores()
+            .flat_map(|store| store.get_streams())
+            .filter(|stream| has_changed && stream.is_silent());
+        for stream in silent_streams {
+            stream.client.wake_pending_requests();
+        }
     }
 }
 
 impl BranchSet {
     fn is_silent(&self, handle_index: usize) -> bool {
-        let stream = self.get_stream(handle_index);
-        stream.silence_detector.is_silent(&stream.client)
+        self.get_stream(handle_index).is_silent()
     }
 
     fn refuse_silent_node(&self, handle_index: Option<usize>) -> Result<(), TransactionError> {
         let Some(handle_index) = handle_index else { return Ok(()) };
-        let reason = format!("it has sent no response for {:?}", MAX_CHECK_COUNT * SILENCE_CHECK_INTERVAL);
+        let reason = format!("it has sent no response for {:?}", MAX_CHECK_COUNT * CHECK_INTERVAL);
         Err(TransactionError::Unavailable { node_index: self.handles[handle_index].node_index, reason })
     }
 
@@ -100,11 +133,7 @@ impl BranchSet {
         &self,
         awaited_indexes: impl Iterator<Item = usize>,
     ) -> Result<(), TransactionError> {
-        let silent_indexes = awaited_indexes.filter(|&index| {
-            let stream = self.get_stream(index);
-            stream.silence_detector.check_stream(&stream.client)
-        });
-        let silent_index = silent_indexes.min();
+        let silent_index = awaited_indexes.filter(|&index| self.is_silent(index)).min();
         let holds_other_locks = || {
             (0..self.handles.len())
                 .any(|index| self.handles[index].status == BranchStatus::Open && !self.is_silent(index))

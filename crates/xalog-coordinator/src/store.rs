@@ -22,6 +22,7 @@ use crate::{
     id::TransactionId,
     silence::SilenceDetector,
     slow_start::SlowStart,
+    window::Window,
 };
 
 /// Two handles to one `Multiplex` stream, which differ in their timeouts.
@@ -29,6 +30,7 @@ pub(crate) struct Stream {
     pub client: Client,
     pub decision_client: Client,
     pub silence_detector: SilenceDetector,
+    pub window: Window,
 }
 
 pub(crate) struct Store {
@@ -48,6 +50,8 @@ pub(crate) struct Store {
     pub last_error: Mutex<Option<String>>,
     pub work_signal: Notify,
     pub connection_signal: Notify,
+    /// Signals every waiter that [`Self::is_available`] may have changed.
+    pub availability_signal: Notify,
     pub slow_start: SlowStart,
 }
 
@@ -65,12 +69,18 @@ impl Store {
             last_error: Mutex::default(),
             work_signal: Notify::new(),
             connection_signal: Notify::new(),
+            availability_signal: Notify::new(),
             slow_start: SlowStart::new(logged_point.incarnation),
         })
     }
 
     pub fn is_connected(&self) -> bool {
         self.streams.get().is_some()
+    }
+
+    /// Whether no stream is down or silent.
+    pub fn is_available(&self) -> bool {
+        self.get_streams().iter().all(|stream| !stream.client.get_progress().is_down && !stream.is_silent())
     }
 
     /// Creates the streams, pinned to `store_id`.
@@ -92,6 +102,7 @@ impl Store {
                 decision_client: client.with_request_timeout(options.delivery_timeout),
                 client,
                 silence_detector: Default::default(),
+                window: Window::new(options.max_queue_delay, Instant::now().into()),
             })
         };
         let streams = (0..options.streams_per_node).map(create_stream).collect::<Result<_, _>>()?;
@@ -141,8 +152,8 @@ impl Store {
 impl Stream {
     /// Covers every response received on this stream.
     pub fn get_point(&self) -> Point {
-        let point = self.client.get_history_point().unwrap_or_default();
-        Point { incarnation: point.incarnation, synced_position: point.synced_position }
+        let (incarnation, synced_position) = self.client.get_history_position().unwrap_or_default();
+        Point { incarnation, synced_position }
     }
 }
 
@@ -180,6 +191,7 @@ impl HandshakeHook for StoreHandshake {
             store.slow_start.record_connection(store.get_newest_point().incarnation, Instant::now());
             store.request_scan();
             store.connection_signal.notify_one();
+            store.availability_signal.notify_waiters();
         }
     }
 }

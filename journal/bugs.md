@@ -30,9 +30,10 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | A 64 MiB prepare that arrived as the volume filled did not fit in the reserve, and blocked the writer and every later decision. | Reasoning, then a test |
 | With small rows, the cleaner's new index entries took more than it freed, and compaction never had room again. Deletes were refused for good. | A simulation of scattered deletes; with the next row, 17 of 48 seeds |
 | Decisions that came singly took the space of the checkpoint that would have freed their segments. | The same |
+| The reserve was deleted whole, so a process that was still writing took it. Deletes were refused for good. | A real 1 GiB volume, twice in some dozens of runs; then a simulated process that keeps writing |
 
 The third and fourth fixes had enlarged the reserve, and a test's minimum usable share had been lowered from 60% to 40% to match. It is 60% again.
-One refusal of deletes for 120 s is still not reproduced. [full-volume.md](full-volume.md) has both.
+[full-volume.md](full-volume.md) has the details.
 
 ## Memory and file descriptors
 

@@ -55,8 +55,26 @@ This is a delay and not a proof: a cleaner that needs over a second for each rem
 
 ## The 120 s
 
-It is not reproduced. The old code passed 6 of 6 simulations of that test at its own size (500-byte values, 1 GiB), and rows of that size gain
-space in every pass. It had the first deadlock's symptom, and becomes that deadlock if something else takes part of the released reserve,
-which the test's `dd` can do. That remains a guess.
+It first resisted reproduction: the old code passed 6 of 6 simulations of that test at its own size. Then it failed once in CI, with diagnostics. The
+other process's file had 178 MiB, where 53 had been free and the reserve had 78. The node was left with 25 MB, less than the 41 MB that it keeps for a pass and a
+merge. It had nothing to clean, and refused deletes for good.
+
+The reserve was deleted whole at the first failed write, on the assumption that whatever had filled the volume had stopped by then. On a slow disk `dd` spends
+a long time on the last megabytes, and was still running. A process that logs and ignores errors would never stop.
+
+| Option | Result |
+|---|---|
+| Wait a second before deleting the reserve | Not built: it would pass the test, and fail beside any process that keeps writing. |
+| Make the reserve of files, and rename them into use | Not built: it leaks nothing, but tables and outputs have no size in advance. |
+| Shrink by one write's needs, and refill after each removal, leaving 16 KiB free | A simulated process took those 16 KiB every 230 ms, until the node was stuck. |
+| **The same, and refill to the last block after each such write** | 128 of 128 seeds beside that process, where the old code failed 6 of 8. 192 of 192 without it. |
+
+It is a wrapper around the file system, so the log, the index and recovery use the reserve without knowing of it. That removed the release request, and
+recovery's second attempt. The race remains for the microseconds between a truncation and its write, and between an unlink and the refill.
+
+**When part of the reserve is lost anyway,** keeping room for a merge that cannot run helps nobody. So the floor for spare segments drops to one pass and its
+checkpoint when the cleaner has nothing to do. With a reserve cut to four segments, 63 of 64 seeds recover instead of 56; with five, 64 instead of 62. The first version
+dropped the floor at once, also while a victim only waited to be deleted. Deletes then took the room of a merge that would have fitted, and a seed with a whole reserve deadlocked. The
+stall must now last for 1 s.
 
 `a_process_that_takes_the_reserve_too_only_delays_decisions` passed 36 of 36 runs, six at a time on eight shared cores.

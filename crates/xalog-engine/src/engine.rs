@@ -45,7 +45,7 @@ pub(crate) struct Node {
     pub state: State,
     pub locks: LockTable,
     pub admission: Admission,
-    pub reserve: Reserve,
+    pub reserve: Arc<Reserve>,
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub warm_up: WarmUp,
@@ -100,12 +100,11 @@ impl Node {
         Refusal::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
     }
 
-    /// A full volume makes the monitor give up the reserve, and the work is tried again later. Any
-    /// other failed write or sync stops the node.
+    /// Work that found no space even in the reserve is tried again later. Any other failed write or
+    /// sync stops the node.
     pub fn report_background_error(&self, error: StoreError) {
         if error.is_storage_full() {
             tracing::debug!(%error, "background work waits for free space");
-            self.reserve.request_release();
         } else {
             self.stop_with(error.into());
         }

@@ -36,6 +36,7 @@ mod released;
 mod reserve;
 mod scan;
 mod segments;
+mod space_needs;
 mod state;
 mod status;
 mod trigger;

@@ -8,7 +8,7 @@ use std::{
 use tokio::time::{Instant, sleep};
 use xalog_log::{IoContext, LogError};
 
-use crate::{engine::Node, reserve::SpaceNeeds};
+use crate::{engine::Node, space_needs::SpaceNeeds};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Used while a checkpoint interval would pass in a few idle intervals.
@@ -63,14 +63,15 @@ impl Node {
         is_throttled
     }
 
-    pub fn measure_available_bytes(&self) -> Result<u64, LogError> {
+    /// The free space and the reserve.
+    pub fn measure_usable_bytes(&self) -> Result<u64, LogError> {
         let path = self.log.get_path();
         self.environment.file_system.get_available_bytes(path).with_path("inspect", path)
     }
 
     pub fn has_space_for_compaction(&self) -> bool {
-        self.measure_available_bytes()
-            .is_ok_and(|available_bytes| self.compute_space_needs().permits_compaction_step(available_bytes))
+        self.measure_usable_bytes()
+            .is_ok_and(|usable_bytes| self.compute_space_needs().permits_compaction_step(usable_bytes))
     }
 
     pub fn compute_space_needs(&self) -> SpaceNeeds {
@@ -86,47 +87,43 @@ impl Node {
         write_bytes: u64,
         stores_values: bool,
     ) -> Result<bool, LogError> {
-        let (file_system, segment_size) =
-            (&*self.environment.file_system, self.log.get_target_segment_size());
-        let available_bytes = self.measure_available_bytes()?;
+        let (segment_size, available_bytes) =
+            (self.log.get_target_segment_size(), self.reserve.measure_free_bytes()?);
         let needs = self.compute_space_needs().with_record(record_bytes);
         let length = needs.get_reserve_size(segment_size) + needs.get_write_extension(write_bytes);
         if available_bytes
             >= length.saturating_sub(self.reserve.get_length()) + needs.get_headroom(segment_size)
         {
-            match self.reserve.grow_to(file_system, length, write_bytes) {
+            match self.reserve.grow_to(length, write_bytes) {
                 Err(error) if error.is_storage_full() => {}
                 result => return result.map(|()| true),
             }
         }
-        let usable_bytes = available_bytes + self.reserve.get_length();
-        Ok(!stores_values && self.compute_space_needs().permits_write(write_bytes, usable_bytes))
+        Ok(!stores_values
+            && self.compute_space_needs().permits_write(write_bytes, self.measure_usable_bytes()?))
     }
 
-    /// New values are admitted while the reserve file exists and the headroom is free beside it.
+    /// New values are admitted while the reserve is complete and the headroom is free beside it.
     fn update_storage(&self, needs: SpaceNeeds) -> Result<(), LogError> {
-        let (file_system, segment_size) =
-            (&*self.environment.file_system, self.log.get_target_segment_size());
+        let segment_size = self.log.get_target_segment_size();
         let (reserve_size, headroom) =
             (needs.get_reserve_size(segment_size), needs.get_headroom(segment_size));
-        let mut available_bytes = self.measure_available_bytes()?;
-        let missing_bytes = reserve_size.saturating_sub(self.reserve.get_length());
-        if self.reserve.take_release_request() || self.log.is_out_of_space() {
-            self.log.delete_unused_files()?;
-            self.reserve.release(file_system)?;
-        } else if missing_bytes > reserve_size / 8 && available_bytes >= missing_bytes + headroom {
-            match self.reserve.grow_to(file_system, reserve_size, 0) {
-                Err(error) if !error.is_storage_full() => return Err(error),
-                _ => available_bytes = self.measure_available_bytes()?,
-            }
-        }
-        needs.set_floor(&self.log, &self.reserve);
+        // While space is plentiful, small changes of the size are not worth a change of the file.
+        let is_close = reserve_size.saturating_sub(self.reserve.get_length()) <= reserve_size / 8
+            && !self.admission.is_storage_full.load(Ordering::Relaxed);
+        self.reserve.refill_to(if is_close { 0 } else { reserve_size })?;
+        let available_bytes = self.reserve.measure_free_bytes()?;
+        // Room for a merge is useless if nothing can be cleaned or merged before more rows are deleted.
+        self.log.set_free_space_floor(match self.cleaner.needs_deletes() {
+            true => needs.get_cleaning_floor(),
+            false => needs.get_spare_segment_floor(),
+        });
         self.admission.available_bytes.store(available_bytes, Ordering::Relaxed);
         self.log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let writable_bytes = available_bytes as i64 - (headroom + self.log.get_pending_bytes()) as i64;
         self.admission.usage.writable_bytes.store(writable_bytes, Ordering::Relaxed);
         // The margin is for a record that is refused because it would cross the threshold.
-        let is_full = self.reserve.get_length() == 0 || available_bytes < headroom + headroom / 16;
+        let is_full = !self.reserve.is_complete() || available_bytes < headroom + headroom / 16;
         match (self.admission.is_storage_full.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => tracing::warn!(
                 available_bytes,
@@ -138,7 +135,7 @@ impl Node {
             }
             _ => {}
         }
-        if is_full {
+        if is_full || self.log.is_out_of_space() {
             self.log.delete_unused_files()?;
             self.cleaner.trigger.wake_workers();
         }

@@ -3,7 +3,7 @@
 use std::{
     path::Path,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
@@ -28,7 +28,8 @@ use crate::{
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
     records::{HeuristicDetails, LogRecord, decode_record, get_payload_location},
-    reserve::{Reserve, SpaceNeeds},
+    reserve::{Reserve, ReservedFileSystem},
+    space_needs::SpaceNeeds,
     state::State,
     status::RecoveryReport,
 };
@@ -89,6 +90,9 @@ pub(crate) fn recover_node(
     progress: &RecoveryProgress,
 ) -> Result<Node, StoreError> {
     let start_time = Instant::now();
+    let reserve = Arc::new(Reserve::new(environment.file_system.clone(), data_directory));
+    let environment =
+        Environment { file_system: Arc::new(ReservedFileSystem(reserve.clone())), ..environment };
     let mut must_rebuild = false;
     loop {
         let log_options = LogOptions {
@@ -99,9 +103,16 @@ pub(crate) fn recover_node(
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         progress.report_locked();
-        let reserve = Reserve::open(&*environment.file_system, data_directory)?;
-        let has_reserve = reserve.get_length() > 0;
-        match assemble_node(&environment, data_directory, &options, progress, log, reserve, must_rebuild) {
+        reserve.load()?;
+        match assemble_node(
+            &environment,
+            data_directory,
+            &options,
+            progress,
+            log,
+            reserve.clone(),
+            must_rebuild,
+        ) {
             Ok(mut node) => {
                 node.recovery_report.duration = start_time.elapsed();
                 return Ok(node);
@@ -110,10 +121,7 @@ pub(crate) fn recover_node(
                 tracing::warn!(reason, "the index is damaged; rebuilding it from the log");
                 must_rebuild = true;
             }
-            Err(error) if error.is_storage_full() && has_reserve => {
-                Reserve::open(&*environment.file_system, data_directory)?
-                    .release(&*environment.file_system)?;
-            }
+
             Err(error) => return Err(error),
         }
     }
@@ -125,7 +133,7 @@ fn assemble_node(
     options: &EngineOptions,
     progress: &RecoveryProgress,
     mut log: RecoveringLog,
-    reserve: Reserve,
+    reserve: Arc<Reserve>,
     must_rebuild: bool,
 ) -> Result<Node, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
@@ -148,8 +156,9 @@ fn assemble_node(
         .open_for_reading(&index_directory.join(CHECKPOINT_FILE_NAME))
         .and_then(|file| file.get_length())
         .unwrap_or(0);
-    SpaceNeeds::new(&log.get_directory().get_manifest(), &state.index, checkpoint_length, options)
-        .set_floor(log.get_directory(), &reserve);
+    let needs =
+        SpaceNeeds::new(&log.get_directory().get_manifest(), &state.index, checkpoint_length, options);
+    log.get_directory().set_free_space_floor(needs.get_spare_segment_floor());
     let log = match options.incarnation {
         Some(incarnation) => log.start_incarnation(incarnation)?,
         None => log.start()?,

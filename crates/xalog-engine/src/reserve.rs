@@ -1,181 +1,281 @@
 //! A file that holds disk space for checkpoints, cleaning and decisions on a full volume.
 //!
-//! It is deleted only when a write has failed for lack of space. If it were deleted as soon as
-//! space ran low, whatever is filling the volume would take it too.
+//! Whatever filled the volume may still be writing. So the file shrinks only by what one failed write
+//! needs, just before that write is repeated, and it takes back the space of each removed file.
 
 use std::{
+    any::Any,
     io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use xalog_index::Index;
-use xalog_log::{IoContext, LogDirectory, LogError, Manifest, file_system::FileSystem};
-
-use crate::options::EngineOptions;
+use xalog_log::{
+    IoContext, LogError,
+    file_system::{File, FileSystem, ReadMode},
+    is_resource_exhausted, is_storage_full,
+};
 
 const RESERVE_FILE_NAME: &str = "reserve";
-
-/// A checkpoint writes a table for each key space, its own file and the manifest, in whole blocks.
-const CHECKPOINT_ROUNDING_BYTES: u64 = 32 << 10;
-
-/// The free space that each kind of background work needs before it can free any.
-#[derive(Clone, Copy)]
-pub struct SpaceNeeds {
-    checkpoint_bytes: u64,
-    /// Of a whole merge, and of one step.
-    compaction_bytes: u64,
-    compaction_step_bytes: u64,
-    largest_segment_bytes: u64,
-}
-
-impl SpaceNeeds {
-    pub fn new(manifest: &Manifest, index: &Index, checkpoint_length: u64, options: &EngineOptions) -> Self {
-        let index_bytes = index.get_statistics().disk_bytes;
-        Self {
-            checkpoint_bytes: index.get_memtable_bytes() as u64
-                + 2 * checkpoint_length
-                + CHECKPOINT_ROUNDING_BYTES,
-            compaction_bytes: index_bytes.min(index.estimate_merge_bytes()),
-            compaction_step_bytes: index_bytes.min(options.index_table_size + options.index_table_size / 4),
-            largest_segment_bytes: manifest.segments.values().copied().max().map_or(0, u64::from),
-        }
-    }
-
-    /// Enough to checkpoint, compact and clean, and to allocate at least three more head segments.
-    pub fn get_reserve_size(&self, target_segment_size: u64) -> u64 {
-        let head_bytes = self.largest_segment_bytes + 2 * target_segment_size;
-        self.get_spare_segment_floor() + head_bytes
-    }
-
-    /// The free space below which new values are refused. It lets routine background work run beside
-    /// the reserve. A segment of one large record is not routine: the reserve alone covers it.
-    pub fn get_headroom(&self, target_segment_size: u64) -> u64 {
-        let largest_segment_bytes = self.largest_segment_bytes.min(target_segment_size);
-        Self { largest_segment_bytes, ..*self }.get_reserve_size(target_segment_size)
-    }
-
-    /// The needs once a record of `record_bytes` is in the log. It extends its segment to fit.
-    pub fn with_record(self, record_bytes: u64) -> Self {
-        Self { largest_segment_bytes: self.largest_segment_bytes.max(record_bytes), ..self }
-    }
-
-    /// What the reserve needs beyond its size to take `write_bytes` of unwritten records as well.
-    pub fn get_write_extension(&self, write_bytes: u64) -> u64 {
-        write_bytes.saturating_sub(self.largest_segment_bytes)
-    }
-
-    /// Whether `write_bytes` can be written and still leave room to checkpoint and clean.
-    pub fn permits_write(&self, write_bytes: u64, available_bytes: u64) -> bool {
-        available_bytes >= write_bytes + self.get_spare_segment_floor()
-    }
-
-    /// Enough to clean any one segment, remove it, and merge the index entries of its survivors.
-    fn get_spare_segment_floor(&self) -> u64 {
-        self.checkpoint_bytes + self.compaction_bytes + self.largest_segment_bytes
-    }
-
-    /// Checkpoints and cleaning get the last free bytes before spare segments do.
-    pub fn set_floor(&self, directory: &LogDirectory, reserve: &Reserve) {
-        directory.set_free_space_floor(self.get_spare_segment_floor().saturating_sub(reserve.get_length()));
-    }
-
-    /// Only a checkpoint frees the tables that a compaction replaces.
-    pub fn permits_compaction_step(&self, available_bytes: u64) -> bool {
-        self.get_spendable_bytes(available_bytes) >= self.compaction_step_bytes
-    }
-
-    /// Whether a merge still fits after one more pass has added its entries to the index.
-    pub fn permits_index_growth(&self, available_bytes: u64) -> bool {
-        let growth_bytes = self.largest_segment_bytes.min(self.compaction_bytes);
-        self.get_spendable_bytes(available_bytes) >= self.compaction_bytes + growth_bytes
-    }
-
-    /// What other work may take of `available_bytes` without making a checkpoint impossible.
-    pub fn get_spendable_bytes(&self, available_bytes: u64) -> u64 {
-        available_bytes.saturating_sub(self.checkpoint_bytes)
-    }
-}
+/// Covers a file system's metadata for one write.
+const METADATA_BYTES: u64 = 16 << 10;
 
 pub struct Reserve {
+    file_system: Arc<dyn FileSystem>,
     path: PathBuf,
-    /// Held while the file changes.
+    /// Held while the file changes, and until the space that it gave up is used.
     change_lock: Mutex<()>,
     length: AtomicU64,
+    /// Never decreases.
+    target_length: AtomicU64,
     /// The unwritten log bytes for which the file has been extended.
     covered_write_bytes: AtomicU64,
-    is_release_requested: AtomicBool,
     /// On a full volume a cleaning pass or a compaction step holds this, from its check of the free
     /// space to its end, so that no two count on the same bytes.
     pub spending_lock: tokio::sync::Mutex<()>,
 }
 
 impl Reserve {
-    pub fn open(file_system: &dyn FileSystem, data_directory: &Path) -> Result<Self, LogError> {
-        let path = data_directory.join(RESERVE_FILE_NAME);
-        let length = match file_system.open_for_reading(&path).and_then(|file| file.get_length()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-            result => result.with_path("open", &path)?,
-        };
-        Ok(Self {
-            path,
+    pub fn new(file_system: Arc<dyn FileSystem>, data_directory: &Path) -> Self {
+        Self {
+            file_system,
+            path: data_directory.join(RESERVE_FILE_NAME),
             change_lock: Mutex::new(()),
-            length: AtomicU64::new(length),
+            length: AtomicU64::new(0),
+            target_length: AtomicU64::new(0),
             covered_write_bytes: AtomicU64::new(0),
-            is_release_requested: AtomicBool::new(false),
             spending_lock: Default::default(),
-        })
+        }
+    }
+
+    /// Adopts the existing file. The caller must hold the store's lock.
+    pub fn load(&self) -> Result<(), LogError> {
+        let length = match self.file_system.open_for_reading(&self.path).and_then(|file| file.get_length()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            result => result.with_path("open", &self.path)?,
+        };
+        self.length.store(length, Ordering::Relaxed);
+        self.target_length.fetch_max(length, Ordering::Relaxed);
+        Ok(())
     }
 
     pub fn get_length(&self) -> u64 {
         self.length.load(Ordering::Relaxed)
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.get_length() >= self.target_length.load(Ordering::Relaxed)
+    }
+
     pub fn get_covered_write_bytes(&self) -> u64 {
         self.covered_write_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn request_release(&self) {
-        self.is_release_requested.store(true, Ordering::Relaxed);
+    /// The volume's free space, without the reserve.
+    pub fn measure_free_bytes(&self) -> Result<u64, LogError> {
+        self.file_system.get_available_bytes(self.get_directory()).with_path("inspect", self.get_directory())
     }
 
-    pub fn take_release_request(&self) -> bool {
-        self.is_release_requested.swap(false, Ordering::Relaxed)
+    fn get_directory(&self) -> &Path {
+        self.path.parent().expect("a file path has a parent")
     }
 
-    pub fn release(&self, file_system: &dyn FileSystem) -> Result<(), LogError> {
+    /// Grows to `length` at once, or fails. `length` includes the extension for `write_bytes`.
+    pub fn grow_to(&self, length: u64, write_bytes: u64) -> Result<(), LogError> {
         let _guard = self.change_lock.lock();
-        self.covered_write_bytes.store(0, Ordering::Relaxed);
-        if self.length.swap(0, Ordering::Relaxed) == 0 {
-            return Ok(());
-        }
-        tracing::warn!(path = %self.path.display(), "the volume is full; using the reserve");
-        file_system.remove_file(&self.path).with_path("delete", &self.path)?;
-        // A journalling file system reuses freed blocks only after the deletion is committed.
-        let directory = self.path.parent().expect("a file path has a parent");
-        file_system.sync_directory(directory).with_path("sync", directory)
-    }
-
-    /// `length` includes the extension for `write_bytes`.
-    pub fn grow_to(
-        &self,
-        file_system: &dyn FileSystem,
-        length: u64,
-        write_bytes: u64,
-    ) -> Result<(), LogError> {
-        let _guard = self.change_lock.lock();
-        let file = if self.get_length() == 0 {
-            file_system.create_file(&self.path)
-        } else {
-            file_system.open_for_writing(&self.path)
-        };
-        let file = file.with_path("open", &self.path)?;
-        let result = file.allocate(length).with_path("allocate", &self.path);
-        // A failed allocation may still have extended the file.
-        self.length.store(file.get_length().with_path("read", &self.path)?, Ordering::Relaxed);
-        result?;
+        self.allocate(length).with_path("allocate", &self.path)?;
+        self.target_length.fetch_max(length, Ordering::Relaxed);
         self.covered_write_bytes.fetch_max(write_bytes, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Grows towards `length`, or an earlier and larger one, as far as the volume permits.
+    pub fn refill_to(&self, length: u64) -> Result<(), LogError> {
+        self.target_length.fetch_max(length, Ordering::Relaxed);
+        self.refill().with_path("allocate", &self.path)
+    }
+
+    fn refill(&self) -> io::Result<()> {
+        if self.is_complete() {
+            return Ok(());
+        }
+        let _guard = self.change_lock.lock();
+        let free_bytes = self.file_system.get_available_bytes(self.get_directory())?;
+        if free_bytes == 0 {
+            return Ok(());
+        }
+        let length = self.get_length() + free_bytes;
+        match self.allocate(length.min(self.target_length.load(Ordering::Relaxed))) {
+            // The monitor tries again.
+            Err(error) if is_storage_full(&error) || is_resource_exhausted(&error) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        let file = match self.get_length() {
+            0 => self.file_system.create_file(&self.path)?,
+            _ => self.file_system.open_for_writing(&self.path)?,
+        };
+        let result = file.allocate(length);
+        // A failed allocation may still have extended the file.
+        self.length.store(file.get_length()?, Ordering::Relaxed);
+        result
+    }
+
+    /// Repeats `operation` while it fails for lack of space and the reserve has some.
+    /// `get_missing_bytes` is called after each failure.
+    fn run_with_space<T>(
+        &self,
+        operation: impl Fn() -> io::Result<T>,
+        get_missing_bytes: impl Fn() -> io::Result<u64>,
+    ) -> io::Result<T> {
+        let is_refused = |result: &io::Result<T>| result.as_ref().is_err_and(is_storage_full);
+        let mut result = operation();
+        if !is_refused(&result) {
+            return result;
+        }
+        let (guard, mut metadata_bytes) = (self.change_lock.lock(), METADATA_BYTES);
+        while is_refused(&result) && self.get_length() > 0 {
+            self.shrink_by(get_missing_bytes()? + metadata_bytes)?;
+            // Some file systems report freed space late. Doubling bounds the number of attempts.
+            metadata_bytes *= 2;
+            result = operation();
+        }
+        drop(guard);
+        self.refill()?;
+        result
+    }
+
+    fn shrink_by(&self, byte_count: u64) -> io::Result<()> {
+        let length = self.get_length().saturating_sub(byte_count);
+        match length {
+            0 => self.file_system.remove_file(&self.path)?,
+            _ => self.file_system.truncate_file(&self.path, length)?,
+        }
+        self.length.store(length, Ordering::Relaxed);
+        self.covered_write_bytes.store(0, Ordering::Relaxed);
+        Ok(())
+    }
+}
+
+/// The volume as the node sees it: the reserve counts as available, and any write may use it.
+pub struct ReservedFileSystem(pub Arc<Reserve>);
+
+impl ReservedFileSystem {
+    fn wrap_file(&self, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(ReservedFile { file, reserve: self.0.clone() })
+    }
+
+    fn change_metadata<T>(&self, operation: impl Fn(&dyn FileSystem) -> io::Result<T>) -> io::Result<T> {
+        self.0.run_with_space(|| operation(&*self.0.file_system), || Ok(0))
+    }
+}
+
+impl FileSystem for ReservedFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(self.change_metadata(|file_system| file_system.create_file(path))?))
+    }
+
+    fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.0.file_system.open_for_reading(path)
+    }
+
+    fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(self.0.file_system.open_for_writing(path)?))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.0.file_system.remove_file(path)?;
+        self.0.refill()
+    }
+
+    fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
+        self.0.file_system.truncate_file(path, length)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.change_metadata(|file_system| file_system.rename_file(source, destination))?;
+        self.0.refill()
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.change_metadata(|file_system| file_system.create_directory(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.0.file_system.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.file_system.sync_directory(path)
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        self.0.file_system.lock_directory(path)
+    }
+
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let _guard = self.0.change_lock.lock();
+        Ok(self.0.file_system.get_available_bytes(path)? + self.0.get_length())
+    }
+
+    fn get_max_cached_file_count(&self) -> usize {
+        self.0.file_system.get_max_cached_file_count()
+    }
+
+    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+        self.0.file_system.take_missed_read()
+    }
+
+    fn count_pending_reads(&self) -> usize {
+        self.0.file_system.count_pending_reads()
+    }
+}
+
+struct ReservedFile {
+    file: Arc<dyn File>,
+    reserve: Arc<Reserve>,
+}
+
+impl ReservedFile {
+    fn extend_to(&self, end_offset: u64, operation: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.reserve.run_with_space(operation, || Ok(end_offset.saturating_sub(self.file.get_length()?)))
+    }
+}
+
+impl File for ReservedFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
+        self.file.read_at(buffer, offset, mode)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.extend_to(offset + bytes.len() as u64, || self.file.write_at(bytes, offset))
+    }
+
+    /// Never repeated: after a failure, the pages may count as clean.
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.extend_to(length, || self.file.allocate(length))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.file.drop_cache()
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        self.file.prefetch_range(offset, length);
     }
 }

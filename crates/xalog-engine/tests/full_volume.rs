@@ -2,14 +2,18 @@
 
 mod support;
 
-use std::time::Duration;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use support::*;
 use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
-use xalog_log::simulated_scheduler::build_runtime;
+use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode, Operation,
@@ -17,6 +21,14 @@ use xalog_proto::{
 
 /// Simulated time for which a request may be refused.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// What another process does once the node refuses new values.
+#[derive(Clone, Copy, PartialEq)]
+enum Competitor {
+    TakesFreeSpaceOnce,
+    KeepsTakingFreeSpace,
+    LeavesReserveOfFourSegments,
+}
 
 #[derive(Debug)]
 struct Shape {
@@ -65,17 +77,27 @@ async fn commit_with_retries(node: &TestNode, shape: &Shape, name: &str, operati
     }
 }
 
-async fn check_recovery_through_deletes(seed: u64) {
+async fn keep_taking_free_space(disk: Arc<SimulatedDisk>) {
+    loop {
+        sleep(Duration::from_millis(230)).await;
+        disk.take_free_space();
+    }
+}
+
+async fn check_recovery_through_deletes(seed: u64, value_length: usize, competitor: Competitor) {
     let mut random = SmallRng::seed_from_u64(seed);
-    let value_length = [20, 100, 500, 4000][seed as usize % 4];
+
+    // Single decisions take a block each, which only a whole reserve provides for.
+    let has_many_in_doubt = seed.is_multiple_of(5) && competitor != Competitor::LeavesReserveOfFourSegments;
     let shape = Shape {
         capacity: random.random_range(5 << 20..if value_length < 500 { 10 << 20 } else { 24 << 20 }),
         value_length,
         rows_per_branch: random.random_range(8000..50_000) / (value_length + 20),
-        in_doubt_count: random.random_range(0..if seed.is_multiple_of(5) { 1500 } else { 100 }),
+        in_doubt_count: random.random_range(0..if has_many_in_doubt { 1500 } else { 100 }),
     };
+    let segment_size = [128 << 10, 256 << 10][random.random_range(0..2)];
     let node = TestNode::create(EngineOptions {
-        segment_size: [128 << 10, 256 << 10][random.random_range(0..2)],
+        segment_size,
         index_table_size: [32 << 10, 256 << 10, 64 << 20][seed as usize % 3],
         ..get_small_options()
     });
@@ -85,8 +107,13 @@ async fn check_recovery_through_deletes(seed: u64) {
         node.start(name, vec![put(name, "value")], Prepare).await.unwrap();
     }
     let branch_count = fill_volume(&node, &shape).await;
-    // Another process takes the rest.
-    node.disk.set_capacity(node.disk.get_used_bytes());
+    if competitor == Competitor::LeavesReserveOfFourSegments {
+        let path = node.disk.list_files("/").into_iter().find(|path| path.ends_with("reserve")).unwrap();
+        node.disk.write_file(&path, &vec![0; 4 * segment_size as usize]);
+    }
+    node.disk.take_free_space();
+    let competitor_task = (competitor == Competitor::KeepsTakingFreeSpace)
+        .then(|| tokio::spawn(keep_taking_free_space(node.disk.clone())));
     let mut node = node.lose_power().await;
     for name in &names {
         tokio::time::timeout(REFUSAL_TIMEOUT, node.commit(name))
@@ -109,6 +136,7 @@ async fn check_recovery_through_deletes(seed: u64) {
             node = node.lose_power().await;
         }
     }
+    competitor_task.inspect(|task| task.abort());
     // Without the other process's file, the deletes must have made room for half as many rows.
     node.disk.set_capacity(shape.capacity);
     for number in branch_count..branch_count + branch_count / 3 {
@@ -123,12 +151,32 @@ async fn check_recovery_through_deletes(seed: u64) {
     }
 }
 
+fn run_seeds(seed_count: usize, competitor: Competitor) {
+    // `XALOG_SEED_FACTOR=100` makes a longer run.
+    let factor: usize = std::env::var("XALOG_SEED_FACTOR").map_or(1, |factor| factor.parse().unwrap());
+    let seeds = [20, 100, 500, 4000].iter().cycle().take(seed_count * factor).enumerate();
+    let has_failed = |(seed, value_length): &(usize, &usize)| {
+        let check = check_recovery_through_deletes(*seed as u64, **value_length, competitor);
+        catch_unwind(AssertUnwindSafe(|| build_runtime().block_on(check))).is_err()
+    };
+    assert_eq!(seeds.filter(has_failed).collect::<Vec<_>>(), [], "seeds and value lengths");
+}
+
 #[test]
 fn scattered_deletes_free_a_volume_that_is_full_of_rows_of_any_size() {
-    // `XALOG_SEED_FACTOR=100` makes a longer run.
-    let factor: u64 = std::env::var("XALOG_SEED_FACTOR").map_or(1, |factor| factor.parse().unwrap());
-    for seed in 0..12 * factor {
-        println!("seed {seed}");
-        build_runtime().block_on(check_recovery_through_deletes(seed));
+    run_seeds(12, Competitor::TakesFreeSpaceOnce);
+}
+
+#[test]
+fn a_process_that_keeps_taking_free_space_does_not_get_the_reserve() {
+    run_seeds(8, Competitor::KeepsTakingFreeSpace);
+}
+
+#[test]
+fn deletes_free_a_volume_whose_reserve_has_no_room_for_a_merge() {
+    // Not every seed can recover from this. These need the floor of spare segments to be lowered.
+    for (seed, value_length) in [(23, 500), (29, 500), (32, 300), (40, 300)] {
+        let competitor = Competitor::LeavesReserveOfFourSegments;
+        build_runtime().block_on(check_recovery_through_deletes(seed, value_length, competitor));
     }
 }

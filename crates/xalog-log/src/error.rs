@@ -51,8 +51,12 @@ impl LogError {
 
     /// The operation had no effect, and may be repeated once the volume has free space.
     pub fn is_storage_full(&self) -> bool {
-        matches!(self.get_io_kind(), Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+        matches!(self, Self::Io { cause, .. } if is_storage_full(cause))
     }
+}
+
+pub fn is_storage_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Adds the action and the path to an I/O error.

@@ -60,6 +60,8 @@ pub trait FileSystem: Send + Sync {
     /// Opens an existing file for reading and writing.
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Shortens a file to `length` bytes. Its space is reused only once that is durable.
+    fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()>;
     /// Atomically replaces `destination`, which is in the same directory as `source`.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Durably creates the directory and its missing ancestors. It may already exist.
@@ -157,6 +159,10 @@ impl FileSystem for OsFileSystem {
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
+    }
+
+    fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
+        OpenOptions::new().write(true).open(path)?.set_len(length)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {

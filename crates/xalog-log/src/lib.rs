@@ -32,7 +32,7 @@ mod watermark;
 mod writer;
 
 pub use directory::{LogDirectory, ReadError, create_log};
-pub use error::{IoContext, LogError, is_resource_exhausted};
+pub use error::{IoContext, LogError, is_resource_exhausted, is_storage_full};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
 pub use manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId};

@@ -326,6 +326,12 @@ impl SimulatedDisk {
         self.state.lock().capacity = capacity;
     }
 
+    /// Lowers the capacity to the used bytes, as if another process had filled the volume.
+    pub fn take_free_space(&self) {
+        let mut state = self.state.lock();
+        state.capacity = state.capacity.min(state.get_used_block_count() * BLOCK_SIZE as u64);
+    }
+
     /// Includes removed files that are still open.
     pub fn get_used_bytes(&self) -> u64 {
         self.state.lock().get_used_block_count() * BLOCK_SIZE as u64

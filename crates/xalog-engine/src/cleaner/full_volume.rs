@@ -4,15 +4,23 @@
 //! With small rows that takes more space than the pass frees. Merges therefore go first when space
 //! is short, and passes that lose space run only while a merge still fits. See `journal/full-volume.md`.
 
+use std::time::Duration;
+
+use tokio::time::Instant;
 use xalog_log::{LogError, SegmentId, batch::BLOCK_SIZE};
 
-use super::policy::{Candidate, MIN_DEAD_SHARE, SpaceUsage, THOROUGH_PINNED_RATIO, take_victims};
+use super::{
+    Cleaner,
+    policy::{Candidate, MIN_DEAD_SHARE, SpaceUsage, THOROUGH_PINNED_RATIO, take_victims},
+};
 use crate::engine::Node;
 
 /// Padding of the output and of the index table that a pass causes.
 const ROUNDING_BYTES: u64 = 2 * BLOCK_SIZE as u64;
 /// Without a shortage, the index is merged once one entry in this many may be obsolete.
 const MERGE_ENTRY_RATIO: u64 = 10;
+/// A shorter stall may only be waiting for removed files to be closed and deleted.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
 pub struct VolumeState {
     /// What a pass may take, the reserve included, and still leave room for its checkpoint.
@@ -22,12 +30,20 @@ pub struct VolumeState {
     can_compact: bool,
     /// Even deletes are refused, so no more dead data is coming.
     is_log_blocked: bool,
+    is_checkpoint_due: bool,
     index_bytes: u64,
     entry_count: u64,
     mergeable_entry_count: u64,
 }
 
 impl VolumeState {
+    /// Whether only a pass or more deletes can end the refusal of deletes.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_log_blocked
+            && !self.is_checkpoint_due
+            && !(self.can_compact && self.mergeable_entry_count > 0)
+    }
+
     /// Returns the victims, and whether to merge the whole index.
     pub(super) fn choose_work(
         &self,
@@ -79,16 +95,28 @@ impl VolumeState {
     }
 }
 
+impl Cleaner {
+    pub(super) fn set_stalled(&self, is_stalled: bool) {
+        let mut start_time = self.stall_start_time.lock();
+        *start_time = is_stalled.then(|| start_time.unwrap_or_else(Instant::now));
+    }
+
+    /// Whether the room for a merge should go to deletes, because nothing else can free space.
+    pub fn needs_deletes(&self) -> bool {
+        self.stall_start_time.lock().is_some_and(|start_time| start_time.elapsed() >= MIN_STALL_DURATION)
+    }
+}
+
 impl Node {
     pub(super) fn inspect_volume(&self) -> Result<VolumeState, LogError> {
         let (needs, statistics) = (self.compute_space_needs(), self.state.index.get_statistics());
-        let available_bytes = self.measure_available_bytes()?;
-        let usable_bytes = available_bytes + self.reserve.get_length();
+        let usable_bytes = self.measure_usable_bytes()?;
         Ok(VolumeState {
             spendable_bytes: needs.get_spendable_bytes(usable_bytes),
             is_short: !needs.permits_index_growth(usable_bytes),
-            can_compact: needs.permits_compaction_step(available_bytes),
+            can_compact: needs.permits_compaction_step(usable_bytes),
             is_log_blocked: self.log.is_out_of_space(),
+            is_checkpoint_due: self.is_checkpoint_due(),
             index_bytes: statistics.disk_bytes,
             entry_count: statistics.entry_count,
             mergeable_entry_count: self.state.index.count_mergeable_entries(),

@@ -21,7 +21,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xalog_log::SegmentId;
 
 pub use self::policy::measure_space;
@@ -47,6 +47,8 @@ pub struct Cleaner {
     /// As of the latest plan: the limit on the log's files, and whether a pass is running or due.
     max_log_bytes: AtomicU64,
     has_victims: AtomicBool,
+    /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
+    stall_start_time: Mutex<Option<Instant>>,
     /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
     large_batch_lock: tokio::sync::Mutex<()>,
 }

@@ -312,6 +312,7 @@ impl Node {
             let mut requested = self.cleaner.requested_segments.lock();
             candidates.iter().find_map(|candidate| requested.take(&candidate.segment))
         });
+        let is_stalled = volume.as_ref().is_some_and(VolumeState::is_stalled);
         let victims = match (requested_victim.flatten(), volume) {
             (Some(victim), _) => vec![victim],
             (None, Some(volume)) => {
@@ -332,6 +333,7 @@ impl Node {
                 2 * output_size,
             ),
         };
+        self.cleaner.set_stalled(is_stalled && victims.is_empty());
         let overhead_bytes = (space.dead_bytes + space.pinned_bytes + busy_dead_bytes) as f64;
         let has_other_pass = table.segments.values().any(is_busy);
         let max_log_bytes =

@@ -58,6 +58,10 @@ impl FileSystem for ReadOnly<dyn FileSystem> {
         Ok(())
     }
 
+    fn truncate_file(&self, _: &Path, _: u64) -> io::Result<()> {
+        refuse_write()
+    }
+
     fn rename_file(&self, _: &Path, _: &Path) -> io::Result<()> {
         refuse_write()
     }

@@ -121,6 +121,13 @@ impl Inode {
         self.has_unsynced_truncation = true;
     }
 
+    pub fn shorten_durably(&mut self, length: u64) {
+        self.sync();
+        self.cache.set_length(length);
+        self.device.set_length(length);
+        self.free_blocks_past_end();
+    }
+
     fn apply_truncation(&mut self) {
         if std::mem::take(&mut self.has_unsynced_truncation) {
             self.device = Contents::default();
@@ -221,6 +228,10 @@ impl Inode {
             self.device.set_length(length);
         }
         self.cache = self.device.clone();
+        self.free_blocks_past_end();
+    }
+
+    fn free_blocks_past_end(&mut self) {
         self.is_block_allocated.truncate(self.cache.length.div_ceil(BLOCK_SIZE as u64) as usize);
         self.allocated_block_count = self.is_block_allocated.iter().map(|&flag| u64::from(flag)).sum();
     }

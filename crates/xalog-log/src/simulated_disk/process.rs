@@ -66,6 +66,13 @@ impl FileSystem for Process {
         self.start_operation(IoKind::Remove, path)?.remove_file(path)
     }
 
+    fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
+        let mut state = self.start_operation(IoKind::Allocate, path)?;
+        let inode_number = state.find_inode(path)?;
+        state.get_inode(inode_number).shorten_durably(length);
+        Ok(())
+    }
+
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let mut state = self.start_operation(IoKind::Rename, destination)?;
         let ((directory, source_name), (destination_directory, name)) =

@@ -3,8 +3,12 @@
 use std::{
     cell::{Cell, RefCell},
     fs,
+    io::{ErrorKind, Seek, SeekFrom, Write},
     path::PathBuf,
     process::Command,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::Duration,
 };
 
 use futures::{StreamExt, future::join_all, stream};
@@ -139,7 +143,7 @@ impl Setup {
     async fn check_service_while_full(&mut self) {
         self.node.process.check_process().unwrap();
         self.node.process.kill().unwrap();
-        // Unless the node has already begun to use its reserve.
+        // Unless the node has used up its reserve.
         if self.node.process.data_directory.join("reserve").exists() {
             self.allocate_free_space();
         }
@@ -260,6 +264,33 @@ async fn a_volume_that_another_process_fills_under_the_largest_branches_recovers
 
 #[tokio::test]
 #[ignore = "needs root"]
+async fn a_process_that_keeps_writing_to_a_full_volume_blocks_no_decision_or_delete() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(Load::new(200, 500, 16)).await;
+    let mut file = fs::File::create(setup.get_filler_path()).unwrap();
+    rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, VOLUME_SIZE as u64 / 2).unwrap();
+    let client = setup.node.create_client();
+    setup.load.run_until_refused(&client).await;
+    setup.fill_volume().await;
+    let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+    let writer = thread::spawn(move || {
+        while stop_receiver.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {
+            file.seek(SeekFrom::End(0)).unwrap();
+            if let Err(error) = file.write_all(&vec![0; MIB]) {
+                assert_eq!(error.kind(), ErrorKind::StorageFull);
+            }
+        }
+    });
+    setup.decide_branches(&client, &Cell::new(0)).await;
+    setup.load.delete_rows(&client, 2).await;
+    drop(stop_sender);
+    writer.join().unwrap();
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
 async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
     let _permit = acquire_large_test_permit().await;
     let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
@@ -273,7 +304,7 @@ async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
         // Now and then the cleaner frees segments in time, and every decision is made without a stall.
         wait_until("the spare segments are used up, or every branch is decided", async || {
             let previous_count = decided_count.get();
-            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            tokio::time::sleep(Duration::from_secs(2)).await;
             (1000..=IN_DOUBT_COUNT).contains(&previous_count) && decided_count.get() == previous_count
         })
         .await;

@@ -1,0 +1,87 @@
+//! How much disk space checkpoints, merges and cleaning need before they can free any.
+
+use xalog_index::Index;
+use xalog_log::Manifest;
+
+use crate::options::EngineOptions;
+
+/// A checkpoint writes a table for each key space, its own file and the manifest, in whole blocks.
+const CHECKPOINT_ROUNDING_BYTES: u64 = 32 << 10;
+
+/// The free space that each kind of background work needs before it can free any.
+#[derive(Clone, Copy)]
+pub struct SpaceNeeds {
+    checkpoint_bytes: u64,
+    /// Of a whole merge, and of one step.
+    compaction_bytes: u64,
+    compaction_step_bytes: u64,
+    largest_segment_bytes: u64,
+}
+
+impl SpaceNeeds {
+    pub fn new(manifest: &Manifest, index: &Index, checkpoint_length: u64, options: &EngineOptions) -> Self {
+        let index_bytes = index.get_statistics().disk_bytes;
+        Self {
+            checkpoint_bytes: index.get_memtable_bytes() as u64
+                + 2 * checkpoint_length
+                + CHECKPOINT_ROUNDING_BYTES,
+            compaction_bytes: index_bytes.min(index.estimate_merge_bytes()),
+            compaction_step_bytes: index_bytes.min(options.index_table_size + options.index_table_size / 4),
+            largest_segment_bytes: manifest.segments.values().copied().max().map_or(0, u64::from),
+        }
+    }
+
+    /// Enough to checkpoint, compact and clean, and to allocate at least three more head segments.
+    pub fn get_reserve_size(&self, target_segment_size: u64) -> u64 {
+        let head_bytes = self.largest_segment_bytes + 2 * target_segment_size;
+        self.get_spare_segment_floor() + head_bytes
+    }
+
+    /// The free space below which new values are refused. It lets routine background work run beside
+    /// the reserve. A segment of one large record is not routine: the reserve alone covers it.
+    pub fn get_headroom(&self, target_segment_size: u64) -> u64 {
+        let largest_segment_bytes = self.largest_segment_bytes.min(target_segment_size);
+        Self { largest_segment_bytes, ..*self }.get_reserve_size(target_segment_size)
+    }
+
+    /// The needs once a record of `record_bytes` is in the log. It extends its segment to fit.
+    pub fn with_record(self, record_bytes: u64) -> Self {
+        Self { largest_segment_bytes: self.largest_segment_bytes.max(record_bytes), ..self }
+    }
+
+    /// What the reserve needs beyond its size to take `write_bytes` of unwritten records as well.
+    pub fn get_write_extension(&self, write_bytes: u64) -> u64 {
+        write_bytes.saturating_sub(self.largest_segment_bytes)
+    }
+
+    /// Whether `write_bytes` can be written and still leave room to checkpoint and clean.
+    pub fn permits_write(&self, write_bytes: u64, available_bytes: u64) -> bool {
+        available_bytes >= write_bytes + self.get_spare_segment_floor()
+    }
+
+    /// Enough to clean any one segment, remove it, and merge the index entries of its survivors.
+    pub fn get_spare_segment_floor(&self) -> u64 {
+        self.get_cleaning_floor() + self.compaction_bytes
+    }
+
+    /// Enough to clean any one segment and remove it.
+    pub fn get_cleaning_floor(&self) -> u64 {
+        self.checkpoint_bytes + self.largest_segment_bytes
+    }
+
+    /// Only a checkpoint frees the tables that a compaction replaces.
+    pub fn permits_compaction_step(&self, available_bytes: u64) -> bool {
+        self.get_spendable_bytes(available_bytes) >= self.compaction_step_bytes
+    }
+
+    /// Whether a merge still fits after one more pass has added its entries to the index.
+    pub fn permits_index_growth(&self, available_bytes: u64) -> bool {
+        let growth_bytes = self.largest_segment_bytes.min(self.compaction_bytes);
+        self.get_spendable_bytes(available_bytes) >= self.compaction_bytes + growth_bytes
+    }
+
+    /// What other work may take of `available_bytes` without making a checkpoint impossible.
+    pub fn get_spendable_bytes(&self, available_bytes: u64) -> u64 {
+        available_bytes.saturating_sub(self.checkpoint_bytes)
+    }
+}

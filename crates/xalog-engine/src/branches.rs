@@ -157,6 +157,14 @@ impl Default for BranchTable {
 }
 
 impl BranchTable {
+    pub fn from_prepared(branches: Vec<PreparedBranch>) -> Self {
+        let table = Self::default();
+        for branch in branches {
+            table.lock_shard(&branch.vote.id).prepared.get_or_insert_with(branch.vote.id.clone(), || branch);
+        }
+        table
+    }
+
     /// The last byte of the global transaction ID does not count. So a manager's consecutive XIDs
     /// share a shard, which then stays in the cache of the core that serves its connection.
     pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {

@@ -5,7 +5,7 @@
 
 use std::{
     io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -36,7 +36,7 @@ const MAX_BACKLOG_FACTOR: u64 = 5;
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint {
+pub struct Checkpoint<P = Vec<PreparedBranch>> {
     pub store_id: StoreId,
     /// With `position`, a point that the log's history must contain.
     pub incarnation: u64,
@@ -44,7 +44,31 @@ pub struct Checkpoint {
     pub index: IndexState,
     pub segments: SegmentTable,
     pub released: Arc<ReleasedRanges>,
-    pub prepared: Vec<PreparedBranch>,
+    pub prepared: P,
+}
+
+/// Takes no bytes as the last field of a [`Checkpoint`], so that another thread can decode that field.
+#[derive(Default, Deserialize)]
+pub struct EncodedBranches {
+    #[serde(skip)]
+    file: Option<(PathBuf, Vec<u8>)>,
+}
+
+impl Checkpoint<EncodedBranches> {
+    /// Returns `None` if the file at `path` does not exist.
+    pub fn read_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Self>, LogError> {
+        let Some(bytes) = metadata_file::read_bytes(file_system, path)? else { return Ok(None) };
+        let checkpoint: Self = metadata_file::decode(&bytes, path)?;
+        Ok(Some(Self { prepared: EncodedBranches { file: Some((path.into(), bytes)) }, ..checkpoint }))
+    }
+}
+
+impl EncodedBranches {
+    pub fn decode_branches(self) -> Result<Vec<PreparedBranch>, StoreError> {
+        let Some((path, bytes)) = self.file else { return Ok(Vec::new()) };
+        let checkpoint: Result<Checkpoint, _> = metadata_file::decode(&bytes, &path);
+        Ok(checkpoint.map_err(|error| StoreError::IndexDamaged(error.to_string()))?.prepared)
+    }
 }
 
 /// What the node remembers of the checkpoint that a restart would use.
@@ -163,7 +187,7 @@ impl Node {
             let (mut segments, shards) = state.lock_segments_and_shards();
 
             state.index.freeze();
-            let prepared = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
+            let prepared: Vec<_> = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
             let (position, released) = (self.log.get_end_position(), state.read_released().clone());
             let log_bytes = self.get_log_bytes();
             segments.collect_changes(shards);

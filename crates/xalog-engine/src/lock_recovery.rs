@@ -1,11 +1,16 @@
-//! Restores the locks of prepared branches. Those of a checkpoint's branches are acquired on another
-//! thread during the replay, so branches that stay in doubt do not lengthen a restart.
+//! Restores prepared branches and their locks. Another thread decodes those of a checkpoint while the
+//! index is opened, and locks them during the replay, so branches in doubt do not lengthen a restart.
 
-use std::{collections::HashSet, sync::Arc, thread};
+use std::{
+    collections::HashSet,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use crate::{
     admission::Admission,
-    branches::PreparedBranch,
+    branches::BranchTable,
+    checkpoint::EncodedBranches,
     error::StoreError,
     locks::{Acquisition, LockMode, LockTable},
     records::{Access, Vote},
@@ -47,31 +52,38 @@ impl RestoredLocks {
     }
 }
 
-/// Runs `recover_state`, which starts from `checkpointed_branches`, and returns its result with the
-/// locks of every branch that is prepared in it.
+/// Runs `recover_state`, whose argument waits for `encoded_branches` to be decoded. Returns its result
+/// with the locks of every branch that is prepared in it.
 pub fn recover_with_locks(
-    checkpointed_branches: &[PreparedBranch],
-    recover_state: impl FnOnce() -> Result<RecoveredState, StoreError>,
+    encoded_branches: EncodedBranches,
+    recover_state: impl FnOnce(&dyn Fn() -> Result<BranchTable, StoreError>) -> Result<RecoveredState, StoreError>,
 ) -> Result<(RecoveredState, RestoredLocks), StoreError> {
     let restored = RestoredLocks::default();
-    let list_checkpointed_votes = || checkpointed_branches.iter().map(|branch| &branch.vote);
-    let (recovered, lock_result) = thread::scope(|scope| {
-        let lock_thread =
-            scope.spawn(|| list_checkpointed_votes().try_for_each(|vote| restored.add_branch(vote)));
-        (recover_state(), lock_thread.join().expect("restoring the locks panicked"))
+    let (sender, receiver) = mpsc::channel();
+    let restore_branches = || {
+        let branches = encoded_branches.decode_branches();
+        let votes: Vec<Arc<Vote>> = branches.iter().flatten().map(|branch| branch.vote.clone()).collect();
+        // Moved here, so that a panic of this thread ends the wait.
+        { sender }.send(branches.map(BranchTable::from_prepared)).expect("the receiver outlives this thread");
+        votes.iter().try_for_each(|vote| restored.add_branch(vote)).map(|()| votes)
+    };
+    let (recovered, checkpointed_votes) = thread::scope(|scope| {
+        let lock_thread = scope.spawn(restore_branches);
+        let recovered = recover_state(&|| receiver.recv().expect("decoding the branches panicked"));
+        (recovered, lock_thread.join().expect("restoring the locks panicked"))
     });
-    let recovered = recovered?;
-    lock_result?;
+    let (recovered, checkpointed_votes) = (recovered?, checkpointed_votes?);
 
     // A branch that the replay has not decided still has the checkpoint's `Vote`, at the same address.
     let mut decided_votes: HashSet<*const Vote, foldhash::fast::FixedState> =
-        list_checkpointed_votes().map(Arc::as_ptr).collect();
+        checkpointed_votes.iter().map(Arc::as_ptr).collect();
     let mut replayed_votes = Vec::new();
     for shard in recovered.state.branches.lock_each_shard() {
         let votes = shard.prepared.values().map(|branch| &branch.vote);
         replayed_votes.extend(votes.filter(|vote| !decided_votes.remove(&Arc::as_ptr(vote))).cloned());
     }
-    list_checkpointed_votes()
+    checkpointed_votes
+        .iter()
         .filter(|vote| decided_votes.contains(&Arc::as_ptr(vote)))
         .for_each(|vote| restored.remove_branch(vote));
     replayed_votes.iter().try_for_each(|vote| restored.add_branch(vote))?;

@@ -16,7 +16,7 @@ use xalog_log::{
 };
 
 use crate::{
-    branches::PreparedBranch,
+    branches::{BranchTable, PreparedBranch},
     checkpoint::remove_checkpoint,
     error::StoreError,
     options::EngineOptions,
@@ -280,7 +280,7 @@ pub(crate) fn rebuild_state(
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
     Ok(RecoveredState {
-        state: State::new(index, segments, filter.released, prepared),
+        state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
         checkpoint_position: None,
         replayed_bytes: 0,
     })

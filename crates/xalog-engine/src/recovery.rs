@@ -1,6 +1,7 @@
 //! Opening a store: the checkpoint, then the log's tail, then the locks.
 
 use std::{
+    mem,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -12,12 +13,12 @@ use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
     Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
-    SegmentId, StoreId, create_log, file_system::ReadMode, metadata_file,
+    SegmentId, StoreId, create_log, file_system::ReadMode,
 };
 
 use crate::{
-    branches::{Heuristic, PreparedBranch},
-    checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, PublishedCheckpoint},
+    branches::{BranchTable, Heuristic, PreparedBranch},
+    checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
     engine::Node,
     error::StoreError,
     keys::HEURISTIC_SPACE,
@@ -137,17 +138,18 @@ fn assemble_node(
     must_rebuild: bool,
 ) -> Result<Node, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
-    let checkpoint = if must_rebuild {
+    let mut checkpoint = if must_rebuild {
         None
     } else {
         read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?
     };
-    let checkpointed_branches =
-        checkpoint.as_ref().map_or(Vec::new(), |checkpoint| checkpoint.prepared.clone());
+    let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
     let (RecoveredState { state, checkpoint_position, replayed_bytes }, RestoredLocks { locks, admission }) =
-        recover_with_locks(&checkpointed_branches, || match checkpoint {
-            Some(checkpoint) => replay_tail(environment, &index_directory, options, &mut log, checkpoint),
+        recover_with_locks(encoded_branches.unwrap_or_default(), |wait_for_branches| match checkpoint {
+            Some(checkpoint) => {
+                replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
+            }
             None => rebuild_state(environment, &index_directory, options, &mut log, progress),
         })?;
     restore_heuristics(&state, log.get_directory(), options)?;
@@ -203,9 +205,9 @@ pub(crate) fn read_checkpoint(
     environment: &Environment,
     index_directory: &Path,
     manifest: &Manifest,
-) -> Result<Option<Checkpoint>, StoreError> {
+) -> Result<Option<Checkpoint<EncodedBranches>>, StoreError> {
     let path = index_directory.join(CHECKPOINT_FILE_NAME);
-    let checkpoint: Checkpoint = match metadata_file::read(&*environment.file_system, &path) {
+    let checkpoint = match Checkpoint::read_file(&*environment.file_system, &path) {
         Ok(Some(checkpoint)) => checkpoint,
         Ok(None) => return Ok(None),
         Err(error @ LogError::NewerFormat { .. }) => return Err(error.into()),
@@ -249,14 +251,16 @@ pub(crate) fn read_checkpoint(
     }
 }
 
+/// `get_branches` returns the prepared branches of `checkpoint`, and is called as late as possible.
 pub(crate) fn replay_tail(
     environment: &Environment,
     index_directory: &Path,
     options: &EngineOptions,
     log: &mut RecoveringLog,
-    checkpoint: Checkpoint,
+    checkpoint: Checkpoint<EncodedBranches>,
+    get_branches: impl FnOnce() -> Result<BranchTable, StoreError>,
 ) -> Result<RecoveredState, StoreError> {
-    let Checkpoint { position, index, mut segments, released, prepared, .. } = checkpoint;
+    let Checkpoint { position, index, mut segments, released, .. } = checkpoint;
     // A sealed segment that the checkpoint does not know is the output of an unfinished pass. Its
     // victims are still listed, and the index points only at them.
     let manifest = log.get_directory().get_manifest();
@@ -272,7 +276,7 @@ pub(crate) fn replay_tail(
         Index::open(environment.file_system.clone(), index_directory, options.to_index_options(), index)?;
     // Only now, because the index's directory operations would wait behind these reads.
     log.prefetch_tail(position)?;
-    let state = State::new(index, segments, released, prepared);
+    let state = State::new(index, segments, released, get_branches()?);
     let end = log.replay(Some(position), |record| replay_record(&state, &record))?;
     Ok(RecoveredState { state, checkpoint_position: Some(position), replayed_bytes: end.replayed_bytes })
 }

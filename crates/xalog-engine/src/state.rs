@@ -30,15 +30,8 @@ impl State {
         index: Index,
         segments: SegmentTable,
         released: Arc<ReleasedRanges>,
-        prepared: Vec<PreparedBranch>,
+        branches: BranchTable,
     ) -> Self {
-        let branches = BranchTable::default();
-        for branch in prepared {
-            branches
-                .lock_shard(&branch.vote.id)
-                .prepared
-                .get_or_insert_with(branch.vote.id.clone(), || branch);
-        }
         Self { index, branches, segments: Mutex::new(segments), released: ShardedLock::new(released) }
     }
 

@@ -18,6 +18,7 @@ use xalog_log::{
 
 use self::read_only::ReadOnly;
 use crate::{
+    branches::BranchTable,
     error::StoreError,
     options::EngineOptions,
     records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
@@ -61,9 +62,15 @@ impl OfflineStore {
         let options = EngineOptions::default();
         let state = read_checkpoint(&environment, &index_directory, &directory.get_manifest())
             .and_then(|checkpoint| {
-                let Some(checkpoint) = checkpoint else { return Ok(None) };
+                let Some(mut checkpoint) = checkpoint else { return Ok(None) };
                 position = Some(checkpoint.position);
-                Ok(Some(replay_tail(&environment, &index_directory, &options, &mut log, checkpoint)?.state))
+                let branches =
+                    BranchTable::from_prepared(std::mem::take(&mut checkpoint.prepared).decode_branches()?);
+                let recovered =
+                    replay_tail(&environment, &index_directory, &options, &mut log, checkpoint, || {
+                        Ok(branches)
+                    });
+                Ok(Some(recovered?.state))
             })
             .unwrap_or_else(|error| {
                 recovery_errors.push(error);

@@ -120,10 +120,10 @@ pub(super) async fn crash_repeatedly(
     let options = LoadOptions { interval: INTERVAL, ..LoadOptions::new(pace, UNLIMITED) };
     let warm_up = observation_time / 2;
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
-        let mut restarts = Vec::new();
+        let (mut restarts, mut peak_tail_bytes) = (Vec::new(), 0.0);
         control.sleep_until(warm_up + BASELINE_TIME).await;
         for _ in 0..crash_count {
-            wait_for_longest_tail(fixture, control).await?;
+            wait_for_longest_tail(fixture, control, &mut peak_tail_bytes).await?;
             restarts.push(crash_and_restart(fixture, control).await?);
             tokio::time::sleep(observation_time).await;
         }
@@ -192,17 +192,19 @@ fn describe_timeline(statistics: &LoadStatistics, restarts: &[Restart]) -> Figur
         )
 }
 
-/// Watches two checkpoints, and returns when the log to replay is again nearly as long as it was.
-async fn wait_for_longest_tail(fixture: &Fixture, control: &LoadControl) -> Result<()> {
+/// Returns when the log to replay is again nearly as long as `peak_bytes`, which it updates at each
+/// checkpoint. It watches at least one checkpoint, and two while `peak_bytes` is zero.
+async fn wait_for_longest_tail(fixture: &Fixture, control: &LoadControl, peak_bytes: &mut f64) -> Result<()> {
     let (admin, start_time) = (fixture.create_admin_client()?, Instant::now());
-    let (mut previous_bytes, mut peak_bytes, mut checkpoint_count) = (0.0, 0.0_f64, 0);
+    let min_checkpoint_count = if *peak_bytes > 0.0 { 1 } else { 2 };
+    let (mut previous_bytes, mut checkpoint_count) = (0.0, 0);
     loop {
         let lag_bytes = get_metric(&admin, "checkpoint_lag_bytes").await?;
         if lag_bytes < previous_bytes {
             checkpoint_count += 1;
             // The decay keeps one unusually long cycle from setting a target that no other reaches.
-            peak_bytes = (peak_bytes * PEAK_SHARE).max(previous_bytes);
-        } else if checkpoint_count >= 2 && lag_bytes >= peak_bytes * PEAK_SHARE {
+            *peak_bytes = (*peak_bytes * PEAK_SHARE).max(previous_bytes);
+        } else if checkpoint_count >= min_checkpoint_count && lag_bytes >= *peak_bytes * PEAK_SHARE {
             return Ok(());
         }
         previous_bytes = lag_bytes;

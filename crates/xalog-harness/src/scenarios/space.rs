@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{
     direct_load::{run_direct_load, run_one_phase},
@@ -31,8 +32,9 @@ use crate::{
 /// Disk use has settled when it has not fallen for this long.
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 /// Restart times drift with the machine's other load, so the two nodes take turns.
-const STALLED_ROUND_COUNT: usize = 3;
-const STALLED_OBSERVATION_TIME: Duration = Duration::from_secs(4);
+const STALLED_ROUND_COUNT: usize = 8;
+/// Only the restart time is compared, so the next crash needs no more than a full tail.
+const STALLED_OBSERVATION_TIME: Duration = Duration::from_millis(200);
 
 /// Disk use in the four quarters of a run. The second half counts as the steady state.
 #[derive(Default)]
@@ -240,10 +242,9 @@ pub async fn measure_stalled_branches(context: &ScenarioContext, options: &Stall
             context.report_figures(figures.add_figures(crashes.figures))?;
         }
     }
-    let median_restart_ms = restart_times.map(|mut times| {
-        times.sort();
-        convert_to_milliseconds(times[times.len() / 2])
-    });
+    let restart_ms =
+        restart_times.map(|times| times.into_iter().map(convert_to_milliseconds).collect::<Vec<_>>());
+    let median_restart_ms = restart_ms.clone().map(compute_median);
     let mut audited_row_counts = Vec::new();
     for fixture in &mut fixtures {
         audited_row_counts.push(fixture.audit_node().await?.row_count);
@@ -253,8 +254,26 @@ pub async fn measure_stalled_branches(context: &ScenarioContext, options: &Stall
             .add_value("mean_disk_ratio", divide_rounded(mean_disk_bytes[1], mean_disk_bytes[0]))
             .add_value("median_restart_ms", median_restart_ms)
             .add_value("median_restart_ratio", divide_rounded(median_restart_ms[1], median_restart_ms[0]))
+            .add_value("ratio_95_percent_interval", estimate_ratio_interval(&restart_ms[1], &restart_ms[0]))
             .add_value("audited_row_count", audited_row_counts),
     )
+}
+
+fn compute_median(mut samples: Vec<f64>) -> f64 {
+    samples.sort_by(f64::total_cmp);
+    samples[samples.len() / 2]
+}
+
+/// The bootstrap's 95% confidence interval for the ratio of the two medians.
+fn estimate_ratio_interval(dividends: &[f64], divisors: &[f64]) -> [f64; 2] {
+    let mut random = StdRng::seed_from_u64(0);
+    let mut resample_median = |samples: &[f64]| {
+        compute_median(samples.iter().filter_map(|_| samples.choose(&mut random)).copied().collect())
+    };
+    let mut ratios: Vec<f64> =
+        (0..1000).map(|_| divide_rounded(resample_median(dividends), resample_median(divisors))).collect();
+    ratios.sort_by(f64::total_cmp);
+    [ratios[25], ratios[974]]
 }
 
 /// Inserts `written_bytes` and deletes them all; then writes as much again, deleting each row at once.

@@ -100,7 +100,7 @@ enum Scenario {
         /// Crash the node under the log traffic of this many ordinary branches a second
         #[arg(long, default_value = "22500", value_parser = parse_rate)]
         rate: f64,
-        /// Of each node in each of three rounds
+        /// Of each node in each of eight rounds
         #[arg(long, value_name = "COUNT", default_value_t = 10, value_parser = create_count_parser(1000))]
         crashes: usize,
     },

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use futures::future::OptionFuture;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use xalog_index::{Entry, Generation, IndexError, Key, Value};
 use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId, file_system::ReadMode};
@@ -159,19 +159,21 @@ impl Node {
                         .take_missed_read()
                         .filter(|_| load_count < MAX_LOAD_COUNT);
                     load_count += 1;
-                    self.warm_up.add_cold_read();
+                    let start_time = Instant::now();
                     if let ReadPriority::Unadmitted { queue_index } =
                         std::mem::replace(priority, ReadPriority::Admitted)
                     {
                         _permits = Some(self.admission.cold_reads.acquire_permits(queue_index).await?);
                     }
-                    if OptionFuture::from(load).await == Some(true) {
+                    let result = if OptionFuture::from(load).await == Some(true) {
                         read(self, ReadMode::CachedOnly)
                     } else {
                         let (node, read) = (self.clone(), read.clone());
                         let job = self.environment.run_blocking(move || read(&node, ReadMode::Blocking));
                         job.await.ok_or_else(|| self.refuse_stopped())?
-                    }
+                    };
+                    self.warm_up.add_cold_read(start_time.elapsed());
+                    result
                 }
                 ReadFailure::NotWritten(sequence) => {
                     self.log.wait_until_durable(sequence).await.map_err(|_| self.refuse_stopped())?;

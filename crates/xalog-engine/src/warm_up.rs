@@ -1,5 +1,5 @@
-//! Fills the page cache after a start, if requests keep missing it. Sequential reads do so tens of
-//! times faster than the misses would; see `journal/restart.md`.
+//! Fills the page cache after a start, if requests queue up for the disk. Sequential reads do so tens of
+//! times faster than the misses would; see `journal/restart.md` and `journal/storm.md`.
 
 use std::{
     sync::{
@@ -9,13 +9,19 @@ use std::{
     time::Duration,
 };
 
-use tokio::{sync::Notify, time::sleep};
+use futures::FutureExt;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 use xalog_log::{LogError, SegmentId};
 
 use crate::engine::Node;
 
-/// A node with fewer cold reads than this, such as an idle one, reads nothing ahead.
-const MIN_COLD_READ_COUNT: u64 = 1000;
+/// The mean number of cold reads in flight is evaluated after each this many.
+const WINDOW_READ_COUNT: u64 = 1000;
+/// Below this mean the disk keeps up, and reading ahead would only delay the syncs of all who share it.
+const MIN_QUEUE_DEPTH: u32 = 8;
 /// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
 const START_DELAY: Duration = Duration::from_millis(500);
 /// A larger log takes too long to read, and requests would wait behind those reads all the while.
@@ -24,13 +30,31 @@ const MAX_LOG_BYTES: u64 = 4 << 30;
 #[derive(Default)]
 pub struct WarmUp {
     cold_read_count: AtomicU64,
-    start_signal: Notify,
+    cold_read_microseconds: AtomicU64,
+    window_signal: Notify,
 }
 
 impl WarmUp {
-    pub fn add_cold_read(&self) {
-        if self.cold_read_count.fetch_add(1, Ordering::Relaxed) == MIN_COLD_READ_COUNT {
-            self.start_signal.notify_one();
+    /// `duration` includes the wait for admission.
+    pub fn add_cold_read(&self, duration: Duration) {
+        self.cold_read_microseconds.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
+        if (self.cold_read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(WINDOW_READ_COUNT) {
+            self.window_signal.notify_one();
+        }
+    }
+
+    async fn wait_for_deep_queue(&self) {
+        // Starts the first window here, and discards the signal of an earlier one.
+        self.cold_read_count.store(0, Ordering::Relaxed);
+        self.window_signal.notified().now_or_never();
+        loop {
+            let start_time = Instant::now();
+            self.cold_read_microseconds.store(0, Ordering::Relaxed);
+            self.window_signal.notified().await;
+            let read_time = Duration::from_micros(self.cold_read_microseconds.load(Ordering::Relaxed));
+            if read_time >= start_time.elapsed() * MIN_QUEUE_DEPTH {
+                return;
+            }
         }
     }
 }
@@ -47,7 +71,7 @@ impl Node {
             return;
         }
         sleep(START_DELAY).await;
-        self.warm_up.start_signal.notified().await;
+        self.warm_up.wait_for_deep_queue().await;
         for segment in manifest.segments.keys().take_while(|_| !self.is_stopped()) {
             // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
             if let Err(error) = self.load_segment(*segment) {

@@ -59,7 +59,7 @@ async fn a_cold_read_does_not_wait_for_the_backlog_of_another_client() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_log_is_read_ahead_only_after_many_cold_reads() {
+async fn the_log_is_read_ahead_once_and_only_when_cold_reads_queue_up() {
     let node = TestNode::create(get_small_options());
     // The value is too large for the value cache.
     node.start("load", vec![put("key", [1; 5000])], Commit).await.unwrap();
@@ -67,15 +67,29 @@ async fn the_log_is_read_ahead_only_after_many_cold_reads() {
     node.disk.set_cache_miss_probability(1.0);
     sleep(Duration::from_secs(60)).await;
 
-    let count_reads_after = async |request_count| {
+    // Each read waits for 10 ms.
+    let count_reads_at_depth = async |queue_depth: usize| {
         let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
-        for _ in 0..request_count {
-            assert_eq!(node.read_value("key").await, Some(vec![1; 5000]));
+        for _ in 0..2400 / queue_depth {
+            let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);
+            let resume_disk = async {
+                sleep(Duration::from_millis(10)).await;
+                drop(hold);
+            };
+            let (values, ()) =
+                tokio::join!(join_all((0..queue_depth).map(|_| node.read_value("key"))), resume_disk);
+            assert!(values.iter().all(|value| *value == Some(vec![1; 5000])));
         }
         sleep(Duration::from_secs(1)).await;
         node.disk.get_operation_count(Some(IoKind::Read)) - initial_count
     };
-    count_reads_after(10).await;
-    let counts = [count_reads_after(600).await, count_reads_after(600).await, count_reads_after(600).await];
-    assert!(counts[1] > counts[0] && counts[2] == counts[0], "read counts are {counts:?}");
+    assert_eq!(node.read_value("key").await, Some(vec![1; 5000]));
+    let mut counts = Vec::new();
+    for queue_depth in [1, 6, 12, 12] {
+        counts.push(count_reads_at_depth(queue_depth).await);
+    }
+    assert!(
+        counts[1] == counts[0] && counts[2] > counts[0] && counts[3] == counts[0],
+        "read counts are {counts:?}"
+    );
 }

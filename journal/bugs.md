@@ -85,4 +85,3 @@ after the header must now be equal, so a segment of one batch with damage in bot
 
 ## Known, and not fixed
 
-- `EMFILE` on creating a file, such as a manifest or a checkpoint, stops the node like any failed write.

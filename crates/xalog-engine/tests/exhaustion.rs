@@ -48,3 +48,33 @@ async fn the_cleaner_returns_to_a_segment_that_it_could_not_read() {
     assert_eq!(node.engine.get_status().damaged_segment_count, 0);
     assert!(!node.disk.list_files("/data/log").contains(&faults[0].path), "{faults:?} was not cleaned");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_cleaner_finishes_a_pass_although_it_cannot_read_the_index_after_the_copy() {
+    let node = TestNode::create(get_small_options());
+    let hold = node.scheduler.hold_point("cleaner.after_publish");
+    for key in ["kept", "replaced"] {
+        node.start(key, vec![put(key, "old")], Commit).await.unwrap();
+    }
+    node.overwrite_other_keys(0, 200_000).await;
+    let cleaning = tokio::spawn({
+        let engine = node.engine.clone();
+        async move { engine.clean_log().await }
+    });
+    while !hold.is_reached() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // The swap has to look for this write in a table that nothing has read yet.
+    node.start("replacement", vec![put("replaced", "new")], Commit).await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    (0..1000).for_each(|_| exhaust_next_read(&node, ".table"));
+    hold.release();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(!cleaning.is_finished(), "{:?}", cleaning.await);
+    node.disk.cancel_faults();
+    cleaning.await.unwrap().unwrap();
+
+    let node = node.lose_power().await;
+    assert_eq!(node.read_value("kept").await, Some("old".into()));
+    assert_eq!(node.read_value("replaced").await, Some("new".into()));
+}

@@ -2,40 +2,94 @@
 
 mod support;
 
+use std::{fs::File, path::Path, time::Duration};
+
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{get, put, to_xid};
+use tokio::{sync::Mutex, time::timeout};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
 use xalog_log::{Environment, MIN_SEGMENT_SIZE};
 use xalog_proto::*;
 
 const OPEN_FILE_LIMIT: u64 = 128;
+/// Held by the test that is using up descriptors.
+static DESCRIPTOR_LOCK: Mutex<()> = Mutex::const_new(());
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_store_with_more_segments_than_file_descriptors_serves_every_row() {
+fn open_limited_engine(directory: &Path) -> Engine {
     let limit = Rlimit { current: Some(OPEN_FILE_LIMIT), ..getrlimit(Resource::Nofile) };
     setrlimit(Resource::Nofile, limit).unwrap();
-    let (directory, client) = (tempfile::tempdir().unwrap(), "test".into());
-    create_store(&Environment::from_os(), directory.path()).unwrap();
-    // The server leaves half of the descriptors to connections.
-    let _connections: Vec<_> =
-        (0..OPEN_FILE_LIMIT / 2).map(|_| std::fs::File::open(directory.path()).unwrap()).collect();
     let options = EngineOptions { segment_size: MIN_SEGMENT_SIZE, ..EngineOptions::default() };
-    let engine =
-        Engine::open(Environment::from_os(), directory.path(), options, &RecoveryProgress::default())
-            .unwrap();
-    for index in 0..OPEN_FILE_LIMIT {
-        let (key, value) = (index.to_string(), vec![index as u8; 16_000]);
-        let (operations, completion) = (vec![put(&key, value.clone())], Completion::Commit.into());
-        let request = ExecuteRequest { xid: to_xid(&key), operations, completion, ..Default::default() };
-        let response = engine.handle_durably(Request::Execute(request), &client).await.unwrap();
-        assert!(matches!(response, Response::Execute(_)), "{response:?}");
-        let request = ReadRequest { operations: vec![get(&key)], lock_timeout_ms: None };
-        match engine.handle_durably(Request::Read(request), &client).await.unwrap() {
-            Response::Read(response) => assert!(response.results[0].value == Some(value)),
-            response => panic!("the read of key {key} got {response:?}"),
-        }
+    Engine::open(Environment::from_os(), directory, options, &RecoveryProgress::default()).unwrap()
+}
+
+/// Each row fills a segment.
+async fn commit_row(engine: &Engine, index: u64) {
+    let key = index.to_string();
+    let (operations, completion) = (vec![put(&key, vec![index as u8; 16_000])], Completion::Commit.into());
+    let request = ExecuteRequest { xid: to_xid(&key), operations, completion, ..Default::default() };
+    let response = engine.handle_durably(Request::Execute(request), &"test".into()).await.unwrap();
+    assert!(matches!(response, Response::Execute(_)), "{response:?}");
+}
+
+async fn check_row(engine: &Engine, index: u64) {
+    let request = ReadRequest { operations: vec![get(&index.to_string())], lock_timeout_ms: None };
+    match engine.handle_durably(Request::Read(request), &"test".into()).await.unwrap() {
+        Response::Read(response) => assert!(response.results[0].value == Some(vec![index as u8; 16_000])),
+        response => panic!("the read of key {index} got {response:?}"),
     }
-    assert!(engine.get_status().segment_count >= OPEN_FILE_LIMIT);
-    engine.write_checkpoint().await.unwrap();
-    engine.close().await;
+}
+
+/// The runtime needs descriptors too, so it exists only while the lock is held.
+fn run_with_store(test: impl AsyncFnOnce(&Path)) {
+    let _guard = DESCRIPTOR_LOCK.blocking_lock();
+    let directory = tempfile::tempdir().unwrap();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    runtime.block_on(async {
+        create_store(&Environment::from_os(), directory.path()).unwrap();
+        test(directory.path()).await;
+    });
+}
+
+#[test]
+fn a_store_with_more_segments_than_file_descriptors_serves_every_row() {
+    run_with_store(async |directory| {
+        // The server leaves half of the descriptors to connections.
+        let _connections: Vec<_> = (0..OPEN_FILE_LIMIT / 2).map(|_| File::open(directory).unwrap()).collect();
+        let engine = open_limited_engine(directory);
+        for index in 0..OPEN_FILE_LIMIT {
+            commit_row(&engine, index).await;
+            check_row(&engine, index).await;
+        }
+        assert!(engine.get_status().segment_count >= OPEN_FILE_LIMIT);
+        engine.write_checkpoint().await.unwrap();
+        engine.close().await;
+    });
+}
+
+#[test]
+fn segment_rolls_and_checkpoints_wait_for_a_free_file_descriptor() {
+    const ROW_COUNT: u64 = 10;
+    run_with_store(async |directory| {
+        let engine = open_limited_engine(directory);
+        // No open succeeds under this limit, however many files the engine closes meanwhile.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        let commit_rows = async {
+            for index in 0..ROW_COUNT {
+                commit_row(&engine, index).await;
+            }
+        };
+        let mut work = Box::pin(async { tokio::join!(commit_rows, engine.write_checkpoint()).1 });
+        let early_result = timeout(Duration::from_millis(500), &mut work).await;
+        setrlimit(Resource::Nofile, limit).unwrap();
+        assert!(early_result.is_err(), "{early_result:?}");
+        work.await.unwrap();
+        engine.close().await;
+
+        let engine = open_limited_engine(directory);
+        for index in 0..ROW_COUNT {
+            check_row(&engine, index).await;
+        }
+        engine.close().await;
+    });
 }

@@ -17,6 +17,7 @@ use rustix::{
 };
 
 use crate::{
+    descriptor_wait::open_with_retries,
     page_loader,
     random_access_file::{self, RandomAccessFile},
 };
@@ -144,7 +145,10 @@ impl File for fs::File {
 
 impl FileSystem for OsFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).create(true).truncate(true).open(path)?))
+        Ok(Arc::new(open_with_retries(
+            OpenOptions::new().read(true).write(true).create(true).truncate(true),
+            path,
+        )?))
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -154,7 +158,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(path)?))
+        Ok(Arc::new(open_with_retries(OpenOptions::new().read(true).write(true), path)?))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -182,7 +186,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
+        open_with_retries(OpenOptions::new().read(true), path)?.sync_all()
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {

@@ -1,6 +1,7 @@
 //! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes.
 
 pub mod batch;
+mod descriptor_wait;
 mod directory;
 mod error;
 pub mod file_system;

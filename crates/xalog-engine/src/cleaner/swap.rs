@@ -1,10 +1,12 @@
 //! Points the index and the in-doubt branches at a published output, unless they have moved on.
 
+use tokio::time::sleep;
 use xalog_index::{Entry, Generation, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, LogError, file_system::ReadMode};
 
 use super::output::Relocation;
 use crate::{
+    checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
     error::StoreError,
     records::{LogRecord, Vote, get_row_size, list_row_entries, list_writes},
@@ -20,29 +22,43 @@ impl Node {
         let mut superseded_bytes = 0;
         for relocation in relocations {
             self.environment.yield_at("cleaner.before_swap").await;
-            if self.is_stopped() {
-                return Err(LogError::Closed.into());
-            }
-            superseded_bytes += match relocation {
-                Relocation::Rows { metadata, payload, sources } => {
-                    self.swap_rows(metadata, *payload, sources, generation)?
+            superseded_bytes += loop {
+                if self.is_stopped() {
+                    return Err(LogError::Closed.into());
                 }
-                Relocation::Prepare { vote, source, destination, .. }
-                    if self.move_in_doubt_branch(vote, *source, *destination) =>
-                {
-                    0
-                }
-                Relocation::Prepare { vote, source, destination, payload_offset, record_length } => {
-                    let live_bytes = self.swap_decided_values(
-                        vote,
-                        source.advance_by(*payload_offset),
-                        destination.advance_by(*payload_offset),
-                    )?;
-                    i64::from(*record_length) - live_bytes
+                match self.swap_relocation(relocation, generation) {
+                    // The output is listed, so the pass must end. Rows that the failed attempt swapped
+                    // count as superseded, which affects only the choice of victims.
+                    Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
+                        tracing::warn!(%error, "the cleaner will read the index again");
+                        sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                    }
+                    result => break result?,
                 }
             };
         }
         Ok(superseded_bytes)
+    }
+
+    fn swap_relocation(&self, relocation: &Relocation, generation: Generation) -> Result<i64, StoreError> {
+        match relocation {
+            Relocation::Rows { metadata, payload, sources } => {
+                self.swap_rows(metadata, *payload, sources, generation)
+            }
+            Relocation::Prepare { vote, source, destination, .. }
+                if self.move_in_doubt_branch(vote, *source, *destination) =>
+            {
+                Ok(0)
+            }
+            Relocation::Prepare { vote, source, destination, payload_offset, record_length } => {
+                let live_bytes = self.swap_decided_values(
+                    vote,
+                    source.advance_by(*payload_offset),
+                    destination.advance_by(*payload_offset),
+                )?;
+                Ok(i64::from(*record_length) - live_bytes)
+            }
+        }
     }
 
     fn swap_rows(

@@ -3,7 +3,7 @@
 //! A record is appended and applied under the mutex of its branch's shard. So with every shard
 //! locked, the state in memory reflects exactly the records that have been appended.
 
-use std::{collections::BTreeMap, hash::BuildHasher, sync::Arc};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Bound, sync::Arc};
 
 use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
@@ -61,17 +61,20 @@ impl PreparedBranch {
     pub fn get_payload_location(&self) -> Location {
         self.location.advance_by(self.payload_offset)
     }
+}
 
-    pub fn to_message(&self) -> InDoubtBranch {
+impl Vote {
+    pub(crate) fn to_message(&self) -> InDoubtBranch {
         InDoubtBranch {
-            xid: Some(self.vote.id.to_xid()),
-            prepare_time_unix_ms: self.vote.time_unix_ms,
-            coordinator_context: self.vote.coordinator_context.clone(),
+            xid: Some(self.id.to_xid()),
+            prepare_time_unix_ms: self.time_unix_ms,
+            coordinator_context: self.coordinator_context.clone(),
         }
     }
 }
 
 /// An operator's decision that the transaction manager has not acknowledged.
+#[derive(Clone)]
 pub struct Heuristic {
     pub outcome: Outcome,
     pub sequence: u64,
@@ -96,6 +99,21 @@ impl Heuristic {
             reason: self.details.reason.clone(),
             decision_time_unix_ms: self.details.time_unix_ms,
             coordinator_context: self.details.coordinator_context.clone(),
+        }
+    }
+}
+
+/// A branch that `Recover` lists.
+pub enum ListedBranch {
+    Prepared(Arc<Vote>),
+    Heuristic(BranchId, Box<Heuristic>),
+}
+
+impl ListedBranch {
+    pub fn get_id(&self) -> &BranchId {
+        match self {
+            Self::Prepared(vote) => &vote.id,
+            Self::Heuristic(id, _) => id,
         }
     }
 }
@@ -178,6 +196,31 @@ impl BranchTable {
     /// Locks each shard as the iterator reaches it.
     pub fn lock_each_shard(&self) -> impl Iterator<Item = MutexGuard<'_, BranchShard>> {
         self.0.iter().map(|shard| shard.lock())
+    }
+
+    /// The first `count` prepared or heuristic branches after `start`, in XID order. It locks one shard
+    /// at a time, so a branch that changes meanwhile may appear in either state, but never twice.
+    pub fn list_recoverable(&self, start: Bound<&BranchId>, count: usize) -> Vec<ListedBranch> {
+        let compare_ids = |left: &ListedBranch, right: &ListedBranch| left.get_id().cmp(right.get_id());
+        let (mut branches, mut end) = (Vec::new(), Bound::Unbounded);
+        for shard in &self.0 {
+            let (mut shard, bounds) = (shard.lock(), (start, end.as_ref()));
+            let prepared = shard.prepared.list_lowest(bounds, count);
+            branches.extend(prepared.map(|branch| ListedBranch::Prepared(branch.vote.clone())));
+            let heuristics = shard.heuristics.range(bounds).take(count);
+            branches.extend(
+                heuristics
+                    .map(|(id, heuristic)| ListedBranch::Heuristic(id.clone(), heuristic.clone().into())),
+            );
+            drop(shard);
+            if branches.len() > 2 * count {
+                end = Bound::Excluded(branches.select_nth_unstable_by(count, compare_ids).1.get_id().clone());
+                branches.truncate(count);
+            }
+        }
+        branches.sort_unstable_by(compare_ids);
+        branches.truncate(count);
+        branches
     }
 
     /// [`Self::lock_all_shards`], with the prepared branches ready to be read in order.

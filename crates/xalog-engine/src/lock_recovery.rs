@@ -2,7 +2,6 @@
 //! index is opened, and locks them during the replay, so branches in doubt do not lengthen a restart.
 
 use std::{
-    collections::HashSet,
     sync::{Arc, mpsc},
     thread,
 };
@@ -65,27 +64,22 @@ pub fn recover_with_locks(
         let votes: Vec<Arc<Vote>> = branches.iter().flatten().map(|branch| branch.vote.clone()).collect();
         // Moved here, so that a panic of this thread ends the wait.
         { sender }.send(branches.map(BranchTable::from_prepared)).expect("the receiver outlives this thread");
-        votes.iter().try_for_each(|vote| restored.add_branch(vote)).map(|()| votes)
+        votes.iter().try_for_each(|vote| restored.add_branch(vote))
     };
-    let (recovered, checkpointed_votes) = thread::scope(|scope| {
+    let (recovered, lock_result) = thread::scope(|scope| {
         let lock_thread = scope.spawn(restore_branches);
         let recovered = recover_state(&|| receiver.recv().expect("decoding the branches panicked"));
         (recovered, lock_thread.join().expect("restoring the locks panicked"))
     });
-    let (recovered, checkpointed_votes) = (recovered?, checkpointed_votes?);
+    let recovered = recovered?;
+    lock_result?;
 
-    // A branch that the replay has not decided still has the checkpoint's `Vote`, at the same address.
-    let mut decided_votes: HashSet<*const Vote, foldhash::fast::FixedState> =
-        checkpointed_votes.iter().map(Arc::as_ptr).collect();
-    let mut replayed_votes = Vec::new();
+    recovered.decided_votes.iter().for_each(|vote| restored.remove_branch(vote));
+    let checkpoint_sequence = recovered.checkpoint_position.map(|position| position.sequence);
     for shard in recovered.state.branches.lock_each_shard() {
-        let votes = shard.prepared.values().map(|branch| &branch.vote);
-        replayed_votes.extend(votes.filter(|vote| !decided_votes.remove(&Arc::as_ptr(vote))).cloned());
+        let mut replayed_branches =
+            shard.prepared.values().filter(|branch| Some(branch.sequence) > checkpoint_sequence);
+        replayed_branches.try_for_each(|branch| restored.add_branch(&branch.vote))?;
     }
-    checkpointed_votes
-        .iter()
-        .filter(|vote| decided_votes.contains(&Arc::as_ptr(vote)))
-        .for_each(|vote| restored.remove_branch(vote));
-    replayed_votes.iter().try_for_each(|vote| restored.add_branch(vote))?;
     Ok((recovered, restored))
 }

@@ -5,7 +5,6 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use itertools::{Either, Itertools};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
     RecoverRequest, RecoverResponse, Response,
@@ -13,14 +12,14 @@ use xalog_proto::{
 
 use crate::{
     branch_id::BranchId,
-    branches::Known,
+    branches::{Known, ListedBranch},
     engine::{Node, Reply},
     reads::ReadPriority,
     refusal::Refusal,
 };
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
-/// Bounds the time for which a page holds off every append.
+/// Bounds the time for which a page occupies a request thread.
 const MAX_PAGE_SIZE: usize = 10_000;
 /// Keeps a page below gRPC's default message limit of 4 MiB.
 const MAX_PAGE_BYTES: usize = 3 << 20;
@@ -43,24 +42,19 @@ impl Node {
         } else {
             MAX_PAGE_SIZE.min(request.page_size as usize)
         };
-        let bounds = (start.as_ref(), Bound::Unbounded);
-        let shards = self.state.branches.lock_sorted_shards();
-        let sources = shards.iter().flat_map(|shard| {
-            let prepared = shard.prepared.get_range(bounds).map(|(id, branch)| (id, Either::Left(branch)));
-            let heuristics =
-                shard.heuristics.range(bounds).map(|(id, heuristic)| (id, Either::Right(heuristic)));
-            [Either::Left(prepared), Either::Right(heuristics)]
-        });
-        let mut entries = sources.kmerge_by(|(left, _), (right, _)| left < right).peekable();
+        // One more than a page shows whether another page follows.
+        let branches = self.state.branches.list_recoverable(start.as_ref(), page_size + 1);
+        let mut branches = branches.into_iter().peekable();
         let (mut response, mut byte_count) = (RecoverResponse::default(), 0);
-        while let Some((id, entry)) = entries.next() {
-            byte_count += id.as_key().len() + PAGE_ENTRY_OVERHEAD;
-            match entry {
-                Either::Left(branch) => {
-                    byte_count += branch.vote.coordinator_context.len();
-                    response.branches.push(branch.to_message());
+        response.branches.reserve(branches.len());
+        while let Some(branch) = branches.next() {
+            byte_count += branch.get_id().as_key().len() + PAGE_ENTRY_OVERHEAD;
+            match &branch {
+                ListedBranch::Prepared(vote) => {
+                    byte_count += vote.coordinator_context.len();
+                    response.branches.push(vote.to_message());
                 }
-                Either::Right(heuristic) => {
+                ListedBranch::Heuristic(id, heuristic) => {
                     byte_count +=
                         heuristic.details.coordinator_context.len() + heuristic.details.reason.len();
                     response.heuristic_branches.push(heuristic.to_message(id));
@@ -68,8 +62,8 @@ impl Node {
             }
             let is_full = response.branches.len() + response.heuristic_branches.len() == page_size
                 || byte_count >= MAX_PAGE_BYTES;
-            if is_full && entries.peek().is_some() {
-                response.next_page_token = id.as_key().to_vec();
+            if is_full && branches.peek().is_some() {
+                response.next_page_token = branch.get_id().as_key().to_vec();
                 break;
             }
         }
@@ -82,7 +76,7 @@ impl Node {
             Known::Released => Err(Refusal::from_state("report", &id, &known)),
             known => Ok(GetBranchResponse {
                 state: known.get_state().into(),
-                in_doubt: shard.prepared.get(&id).map(|branch| branch.to_message()),
+                in_doubt: shard.prepared.get(&id).map(|branch| branch.vote.to_message()),
                 heuristic: shard.heuristics.get(&id).map(|heuristic| heuristic.to_message(&id)),
             }),
         });

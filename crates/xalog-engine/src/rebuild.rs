@@ -283,5 +283,6 @@ pub(crate) fn rebuild_state(
         state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
         checkpoint_position: None,
         replayed_bytes: 0,
+        decided_votes: Vec::new(),
     })
 }

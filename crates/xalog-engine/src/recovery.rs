@@ -28,7 +28,7 @@ use crate::{
     queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
-    records::{HeuristicDetails, LogRecord, decode_record, get_payload_location},
+    records::{HeuristicDetails, LogRecord, Vote, decode_record, get_payload_location},
     reserve::{Reserve, ReservedFileSystem},
     space_needs::SpaceNeeds,
     state::State,
@@ -82,6 +82,8 @@ pub(crate) struct RecoveredState {
     /// `None` after a rebuild.
     pub checkpoint_position: Option<LogPosition>,
     pub replayed_bytes: u64,
+    /// Of the checkpoint's prepared branches that the replay decided.
+    pub decided_votes: Vec<Arc<Vote>>,
 }
 
 pub(crate) fn recover_node(
@@ -145,13 +147,15 @@ fn assemble_node(
     };
     let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
-    let (RecoveredState { state, checkpoint_position, replayed_bytes }, RestoredLocks { locks, admission }) =
-        recover_with_locks(encoded_branches.unwrap_or_default(), |wait_for_branches| match checkpoint {
-            Some(checkpoint) => {
-                replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
-            }
-            None => rebuild_state(environment, &index_directory, options, &mut log, progress),
-        })?;
+    let (
+        RecoveredState { state, checkpoint_position, replayed_bytes, .. },
+        RestoredLocks { locks, admission },
+    ) = recover_with_locks(encoded_branches.unwrap_or_default(), |wait_for_branches| match checkpoint {
+        Some(checkpoint) => {
+            replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
+        }
+        None => rebuild_state(environment, &index_directory, options, &mut log, progress),
+    })?;
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system
@@ -277,11 +281,24 @@ pub(crate) fn replay_tail(
     // Only now, because the index's directory operations would wait behind these reads.
     log.prefetch_tail(position)?;
     let state = State::new(index, segments, released, get_branches()?);
-    let end = log.replay(Some(position), |record| replay_record(&state, &record))?;
-    Ok(RecoveredState { state, checkpoint_position: Some(position), replayed_bytes: end.replayed_bytes })
+    let mut decided_votes = Vec::new();
+    let end = log.replay(Some(position), |record| {
+        let decided_branch = replay_record(&state, &record)?;
+        decided_votes.extend(
+            decided_branch.filter(|branch| branch.sequence <= position.sequence).map(|branch| branch.vote),
+        );
+        Ok::<(), StoreError>(())
+    })?;
+    Ok(RecoveredState {
+        state,
+        checkpoint_position: Some(position),
+        replayed_bytes: end.replayed_bytes,
+        decided_votes,
+    })
 }
 
-fn replay_record(state: &State, record: &Record<'_>) -> Result<(), StoreError> {
+/// Returns the prepared branch that `record` decides.
+fn replay_record(state: &State, record: &Record<'_>) -> Result<Option<PreparedBranch>, StoreError> {
     let content = decode_record(record)?;
     let mut shard = match &content {
         LogRecord::Prepare(vote) => state.branches.lock_shard(&vote.id),
@@ -295,23 +312,23 @@ fn replay_record(state: &State, record: &Record<'_>) -> Result<(), StoreError> {
         }
         LogRecord::Update { decision, writes } => {
             state.apply_writes(&mut shard, &writes, get_payload_location(record), record.sequence);
-            if let Some(decision) = decision
-                && state.apply_decision(&mut shard, &decision, record.sequence).map(|branch| branch.sequence)
-                    != decision.prepare_sequence
-            {
+            let Some(decision) = decision else { return Ok(None) };
+            let branch = state.apply_decision(&mut shard, &decision, record.sequence);
+            if branch.as_ref().map(|branch| branch.sequence) != decision.prepare_sequence {
                 let reason = format!(
                     "record {} decides branch {}, which the checkpoint lacks",
                     record.sequence, decision.id
                 );
                 return Err(StoreError::IndexDamaged(reason));
             }
+            return Ok(branch);
         }
         LogRecord::Release(range) => state.apply_release(range),
         LogRecord::Rows(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => {
             return Err(record.to_error("cleaner record in a head segment").into());
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn restore_heuristics(

@@ -169,6 +169,41 @@ async fn recover_lists_each_branch_once_across_pages() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recover_pages_are_full_and_in_xid_order_whether_a_shard_holds_more_or_less_than_a_page() {
+    let node = TestNode::create(get_small_options());
+    // The last byte of an XID does not select the shard.
+    let names: Vec<String> = (0..700).map(|index| format!("{index:03}x")).collect();
+    for (index, name) in names.iter().enumerate() {
+        node.start(name, vec![put(name, "")], Prepare).await.unwrap();
+        if index % 3 == 0 {
+            node.roll_back(name, Some("stuck")).await.unwrap();
+        }
+    }
+    for page_size in [1, 4, 100, 699, 700] {
+        let mut page_token = Vec::new();
+        for expected_names in names.chunks(page_size) {
+            let page = node.recover(page_size as u32, page_token).await;
+            let (heuristic_names, prepared_names): (Vec<_>, Vec<_>) =
+                expected_names.iter().partition(|name| name[..3].parse::<usize>().unwrap() % 3 == 0);
+            assert!(
+                page.branches
+                    .into_iter()
+                    .map(|branch| branch.xid)
+                    .eq(prepared_names.iter().map(|name| to_xid(name)))
+            );
+            assert!(
+                page.heuristic_branches
+                    .into_iter()
+                    .map(|branch| branch.xid)
+                    .eq(heuristic_names.iter().map(|name| to_xid(name)))
+            );
+            page_token = page.next_page_token;
+            assert_eq!(page_token.is_empty(), expected_names.last() == names.last());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_heuristic_decision_is_reported_until_it_is_forgotten() {
     let node = TestNode::create(get_small_options());
     node.start("x", vec![put("a", "1")], Prepare).await.unwrap();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use xalog_log::{
-    Batch, IoContext, Location, LogDirectory, LogError, SegmentId, SegmentPin,
+    Batch, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
     file_system::ReadMode,
 };
@@ -23,12 +23,14 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
         return Ok(header.incarnation == batch.header.incarnation);
     }
     let mut own_bytes = vec![0; batch.bytes.len() - BATCH_HEADER_SIZE];
-    let result = directory.read_at(
-        batch.location.advance_by(BATCH_HEADER_SIZE as u32),
-        &mut own_bytes,
-        ReadMode::Blocking,
-    );
-    Ok(result.is_ok() && own_bytes == batch.bytes[BATCH_HEADER_SIZE..])
+    let body_location = batch.location.advance_by(BATCH_HEADER_SIZE as u32);
+    match directory.read_at(body_location, &mut own_bytes, ReadMode::Blocking) {
+        Ok(()) => Ok(own_bytes == batch.bytes[BATCH_HEADER_SIZE..]),
+        Err(ReadError::Failed(error)) => Err(error),
+        // The cleaner has removed the segment, so it needs no repair.
+        Err(ReadError::SegmentRemoved) => Ok(false),
+        Err(ReadError::WouldBlock) => unreachable!("the read mode is Blocking"),
+    }
 }
 
 /// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.

@@ -6,7 +6,7 @@ use std::{
     fs,
     net::{TcpListener, TcpStream},
     os::unix::fs::{FileExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
@@ -15,6 +15,7 @@ use support::*;
 use tokio::time::timeout;
 use xalog_client::{Client, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
+use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -247,46 +248,86 @@ async fn a_damaged_value_is_repaired_by_the_read_that_finds_it() {
     let client = node.create_client();
     try_put(&client, "key", "a recognizable value").await.unwrap();
     let path = node.process.data_directory.join("log/head-000000000000.segment");
-    let find_value = || fs::read(&path).unwrap().windows(12).position(|window| window == b"recognizable");
-    let offset = find_value().unwrap();
-    fs::File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset as u64).unwrap();
+    let offset = find_value_offset(&path).unwrap();
+    damage_file(&path, offset);
     assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
-    assert_eq!(find_value(), Some(offset));
+    assert_eq!(find_value_offset(&path), Some(offset));
 }
 
-#[tokio::test]
-async fn a_sealed_segment_without_a_header_is_not_overwritten_with_other_bytes() {
-    let (node, _) = start_cluster(1, 1);
+fn find_value_offset(path: &Path) -> Option<usize> {
+    fs::read(path).ok()?.windows(12).position(|bytes| bytes == b"recognizable")
+}
+
+/// Has the cleaner move the value of "key". Returns the node's sealed segments that hold it, once the
+/// first mirror has them too.
+async fn seal_value(node: &TestNode) -> Vec<PathBuf> {
     let client = node.create_client();
     try_put(&client, "key", "a recognizable value").await.unwrap();
     for _ in 0..40 {
         try_put(&client, "overwritten", vec![7; 20_000]).await.unwrap();
     }
     node.run_command(&["clean"]).assert_success();
-    let find_value =
-        |path: &Path| fs::read(path).ok()?.windows(12).position(|bytes| bytes == b"recognizable");
-    let list_mirror_names = || {
-        fs::read_dir(node.process.mirrors[0].data_directory.join("log"))
-            .unwrap()
-            .map(|entry| entry.unwrap().file_name())
+    // Unlisted files, which wait to be recycled, may hold the value too.
+    let list_sealed_segments = |process: &LocalNode| {
+        let path = process.data_directory.join("log/manifest");
+        let manifest: Manifest = metadata_file::read(&OsFileSystem, &path).unwrap().unwrap();
+        manifest.segments.into_keys().filter(|segment| !segment.is_head()).collect::<Vec<_>>()
     };
-    let log_directory = node.process.data_directory.join("log");
-    let list_paths = || {
-        list_mirror_names()
-            .map(|name| log_directory.join(name))
-            .filter(|path| path.to_str().unwrap().contains("/sealed") && find_value(path).is_some())
-    };
-    wait_until("the mirror has the sealed segment", async || list_paths().next().is_some()).await;
+    let is_mirrored =
+        async || list_sealed_segments(&node.process) == list_sealed_segments(&node.process.mirrors[0]);
+    wait_until("both manifests list the same sealed segments", is_mirrored).await;
+    let get_path = |segment| node.process.data_directory.join(format!("log/{segment}"));
+    let mut paths: Vec<_> = list_sealed_segments(&node.process).into_iter().map(get_path).collect();
+    paths.retain(|path| find_value_offset(path).is_some());
+    assert!(!paths.is_empty());
+    paths
+}
 
+fn damage_file(path: &Path, offset: usize) {
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"????", offset as u64).unwrap();
+}
+
+#[tokio::test]
+async fn a_sealed_segment_with_only_a_damaged_header_is_repaired() {
+    let (node, mut spares) = start_cluster(2, 1);
+    let paths = seal_value(&node).await;
+    let read_files = || paths.iter().map(|path| fs::read(path).unwrap()).collect::<Vec<_>>();
+    let expected_contents = read_files();
+    paths.iter().for_each(|path| damage_file(path, 0));
+
+    // A read does not use the header, but a new mirror verifies it.
+    let new_mirror = &mut spares[0].mirrors[0];
+    new_mirror.start().unwrap();
+    let address = new_mirror.get_endpoint();
+    // It gives up after its timeout, but the node keeps trying.
+    node.run_command(&["add-mirror", &address]);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    assert!(read_files() == expected_contents);
+}
+
+#[tokio::test]
+async fn a_sealed_segment_without_a_header_is_not_overwritten_with_other_bytes() {
+    let (node, _) = start_cluster(1, 1);
+    let paths = seal_value(&node).await;
     // To the node, this is also what a mirror's segment from another incarnation looks like.
-    let paths: Vec<_> = list_paths().collect();
     for path in &paths {
-        let file = fs::File::options().write(true).open(path).unwrap();
-        file.write_all_at(b"????", find_value(path).unwrap() as u64).unwrap();
-        file.write_all_at(b"????", 0).unwrap();
+        damage_file(path, find_value_offset(path).unwrap());
+        damage_file(path, 0);
     }
-    assert_refused(try_get(&client, "key").await, xalog_proto::ErrorCode::DataCorrupted);
+    assert_refused(try_get(&node.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
     assert!(paths.iter().all(|path| fs::read(path).unwrap().starts_with(b"????")));
+}
+
+#[tokio::test]
+async fn a_repair_that_cannot_read_a_sealed_segment_logs_the_read_error() {
+    let (node, _) = start_cluster(1, 1);
+    let paths = seal_value(&node).await;
+    paths.iter().for_each(|path| fs::write(path, "").unwrap());
+    assert_refused(try_get(&node.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
+    let log_tail = node.process.read_log_tail();
+    let is_report = |line: &str| line.contains("cannot repair") && line.contains("at offset 40");
+    assert!(log_tail.lines().any(is_report), "{log_tail}");
+    assert!(paths.iter().all(|path| fs::read(path).unwrap().is_empty()));
 }
 
 fn damage_manifest(process: &LocalNode) {

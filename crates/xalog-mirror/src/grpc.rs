@@ -1,5 +1,6 @@
 //! The transport between processes. Calls reuse gRPC streams, because a unary call takes three
-//! packets where a message on a stream takes one.
+//! packets where a message on a stream takes one. A stream of appends has its own connection, in
+//! `append_connection`.
 
 use std::{
     future::ready,
@@ -8,21 +9,22 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
+use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
 use xalog_log::metadata_file;
 
+pub(crate) use self::generated::Frame;
 use self::generated::{
-    Frame,
     replication_client::ReplicationClient,
     replication_server::{Replication, ReplicationServer},
 };
 use crate::{
+    append_connection,
     error::{MirrorError, Result},
-    protocol::{Call, Peer, Reply, Response, Transport},
+    protocol::{Call, CallSender, Peer, Reply, Response, Transport},
 };
 
 mod generated {
@@ -30,12 +32,13 @@ mod generated {
 }
 
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
-const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
+pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
 const MAX_FRAME_SIZE: u32 = 1 << 20;
 
-/// The sessions and their connections share one thread, so a batch wakes no other, and never queues
-/// behind the node's requests. A process that has no mirror starts neither runtime.
-static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
+/// On a node, the sessions and their connections share this thread, so a confirmation never queues
+/// behind requests. On a mirror, it reads, syncs and confirms the appends. A process that has no mirror
+/// starts neither runtime.
+pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
 
 fn start_runtime(name: &str, thread_count: usize) -> Runtime {
@@ -47,17 +50,17 @@ fn decode_header<T: serde::de::DeserializeOwned>(frame: &Frame) -> Result<T, xal
     metadata_file::decode(&frame.header, Path::new("the message"))
 }
 
-fn encode_call(Call { epoch, request, data }: Call) -> Frame {
+pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
     Frame { header: metadata_file::encode(&(epoch, request)).into(), data }
 }
 
-fn decode_call(frame: Frame) -> Result<Call, Status> {
+pub(crate) fn decode_call(frame: Frame) -> Result<Call, Status> {
     let (epoch, request) =
         decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
     Ok(Call { epoch, request, data: frame.data })
 }
 
-fn encode_reply(reply: Reply) -> Frame {
+pub(crate) fn encode_reply(reply: Reply) -> Frame {
     let (result, data) = match reply {
         Ok((response, data)) => (Ok(response), data),
         Err(error) => (Err(error.into_remote()), Bytes::new()),
@@ -65,8 +68,7 @@ fn encode_reply(reply: Reply) -> Frame {
     Frame { header: metadata_file::encode(&result).into(), data }
 }
 
-fn decode_reply(frame: Result<Frame, Status>) -> Reply {
-    let frame = frame.map_err(|status| MirrorError::Unreachable(describe_status(&status)))?;
+pub(crate) fn decode_reply(frame: Frame) -> Reply {
     Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
 }
 
@@ -82,6 +84,7 @@ impl GrpcTransport {
         Ok(Arc::new(GrpcPeer {
             client: client.max_decoding_message_size(MAX_MESSAGE_SIZE),
             idle_streams: Arc::default(),
+            destination: Arc::new((address.into(), self.0.clone())),
         }))
     }
 }
@@ -115,6 +118,8 @@ struct GrpcPeer {
     client: ReplicationClient<Channel>,
     /// A call that fails or is dropped takes its stream with it, so none has a response pending.
     idle_streams: Arc<Mutex<Vec<Stream>>>,
+    /// The address and the options for a stream of appends.
+    destination: Arc<(String, ClientOptions)>,
 }
 
 impl GrpcPeer {
@@ -141,12 +146,15 @@ impl GrpcPeer {
 
 impl Peer for GrpcPeer {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
-        self.clone().exchange_frames(encode_call(call)).map(decode_reply).boxed()
+        let convert_status = |status| MirrorError::Unreachable(describe_status(&status));
+        let response = self.clone().exchange_frames(encode_call(call));
+        response.map(move |frame| decode_reply(frame.map_err(convert_status)?)).boxed()
     }
 
-    fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
-        let responses = open_stream(self.client.clone(), calls.map(encode_call));
-        responses.try_flatten_stream().map(decode_reply).boxed()
+    fn open_stream(self: Arc<Self>) -> BoxFuture<'static, Result<(CallSender, BoxStream<'static, Reply>)>> {
+        Box::pin(
+            async move { append_connection::open_stream(&self.destination.0, &self.destination.1).await },
+        )
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! `docs/mirror.md` has the protocol and its safety argument, and `docs/backup.md` the rest.
 
+mod append_connection;
+mod append_stream;
 mod backup;
 mod condition;
 mod error;
@@ -19,8 +21,10 @@ mod snapshot;
 mod staging;
 mod startup;
 mod state;
+mod tls;
 mod transfer;
 
+pub use append_connection::AppendServer;
 pub use backup::{back_up_store, restore_store};
 pub use error::MirrorError;
 pub use mirror::Mirror;

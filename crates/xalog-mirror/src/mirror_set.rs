@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
@@ -16,6 +17,7 @@ use xalog_engine::Engine;
 use xalog_log::{LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
 
 use crate::{
+    append_stream::AppendSender,
     condition::Watched,
     error::{Result, fail},
     node::{MirroredNode, OpenStore},
@@ -45,6 +47,8 @@ pub struct MirrorState {
     pub highest_tip: Option<LogTip>,
     /// What it has confirmed of this node's log in the latest session.
     pub confirmed_tip: Option<LogTip>,
+    /// Set while a session streams batches.
+    pub sender: Weak<Mutex<AppendSender>>,
     /// Why the latest session ended, until the next has begun.
     pub session_error: Option<String>,
     pub checkpoint_error: Option<String>,
@@ -142,6 +146,9 @@ impl Replicator for Hook {
     fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
         let bytes = Bytes::copy_from_slice(bytes);
         self.state.modify(|state| {
+            for sender in state.mirrors.values().filter_map(|mirror| mirror.sender.upgrade()) {
+                sender.lock().offer_batch(&bytes, tip);
+            }
             state.sent_tip = tip;
             state.queue_bytes += bytes.len();
             state.queue.push_back((tip, bytes));

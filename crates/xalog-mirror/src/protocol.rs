@@ -1,15 +1,12 @@
 //! The messages, and the transport that carries them. A transport may lose, delay, duplicate and
 //! reorder calls. Only the calls of one stream keep their order.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
-use xalog_log::{
-    Environment, Identity, Incarnation, Location, LogError, LogTip, MAX_UNCONFIRMED_BATCH_COUNT,
-    MAX_UNCONFIRMED_BYTES, StoreId,
-};
+use xalog_log::{Environment, Identity, Incarnation, Location, LogError, LogTip, StoreId};
 
 use crate::error::{MirrorError, Result};
 pub use crate::{
@@ -133,6 +130,9 @@ pub struct Call {
 
 pub type Reply = Result<(Response, Bytes)>;
 
+/// Sends a call of a stream without blocking. If that fails, the next reply reports why.
+pub type CallSender = Box<dyn Fn(Call) + Send>;
+
 pub trait Peer: Send + Sync + 'static {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply>;
 
@@ -140,6 +140,13 @@ pub trait Peer: Send + Sync + 'static {
     /// and ends the replies with an error if it loses a message.
     fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
         calls.then(move |call| self.call(call)).boxed()
+    }
+
+    /// The caller's end of [`Self::stream_calls`], to which any thread can add a call.
+    fn open_stream(self: Arc<Self>) -> BoxFuture<'static, Result<(CallSender, BoxStream<'static, Reply>)>> {
+        let (sender, calls) = mpsc::unbounded();
+        let send_call: CallSender = Box::new(move |call| drop(sender.unbounded_send(call)));
+        Box::pin(std::future::ready(Ok((send_call, self.stream_calls(calls.boxed())))))
     }
 }
 
@@ -236,46 +243,4 @@ impl Link {
 /// Copies only if there are several.
 pub(crate) fn concatenate_batches(batches: Vec<Bytes>) -> Bytes {
     <[Bytes; 1]>::try_from(batches).map_or_else(|batches| batches.concat().into(), |[bytes]| bytes)
-}
-
-/// Appends that are sent without waiting for the replies to earlier ones.
-pub(crate) struct AppendStream {
-    epoch: u64,
-    calls: mpsc::UnboundedSender<Call>,
-    replies: BoxStream<'static, Reply>,
-    /// The data lengths of the calls that have no reply yet.
-    pending_lengths: VecDeque<usize>,
-}
-
-impl AppendStream {
-    pub fn open(link: &Link) -> Self {
-        let (calls, receiver) = mpsc::unbounded();
-        let replies = link.peer.clone().stream_calls(receiver.boxed());
-        Self { epoch: link.epoch, calls, replies, pending_lengths: VecDeque::new() }
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.pending_lengths.is_empty()
-    }
-
-    /// The limits are the writer's, so only a mirror that is slower than another one reaches them first.
-    pub fn is_full(&self) -> bool {
-        self.pending_lengths.len() >= MAX_UNCONFIRMED_BATCH_COUNT
-            || self.pending_lengths.iter().sum::<usize>() >= MAX_UNCONFIRMED_BYTES
-    }
-
-    pub fn send_batches(&mut self, previous: LogTip, segment_size: u64, data: Bytes) {
-        self.pending_lengths.push_back(data.len());
-        let request = Request::Append { previous, segment_size };
-        // If sending fails, the next reply reports why.
-        let _ = self.calls.unbounded_send(Call { epoch: self.epoch, request, data });
-    }
-
-    /// Returns the tip that the peer has synced. Cancelling it loses no reply.
-    pub async fn receive_tip(&mut self) -> Result<LogTip> {
-        let reply = self.replies.next().await;
-        self.pending_lengths.pop_front();
-        let reply = reply.unwrap_or_else(|| Err(MirrorError::Unreachable("the stream has ended".into())));
-        expect_response!(std::future::ready(reply), Response::Tip(tip) => tip)
-    }
 }

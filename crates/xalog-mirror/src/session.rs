@@ -3,22 +3,26 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 use xalog_engine::StoreError;
 use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 
 use crate::{
+    append_stream::{AppendSender, AppendStream},
     error::{MirrorError, Result, fail},
     mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
-    protocol::{AppendStream, Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
+    protocol::{Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
     transfer::{Pace, Transfer, TransferProgress},
 };
 
 /// The least time between two checkpoints that a mirror gets. Its promotion replays about this much.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// An idle node learns this soon that a mirror is gone, has lost data, or follows another node.
+/// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A mirror answers a heartbeat only between appends, so this also limits one sync.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 
@@ -38,12 +42,15 @@ impl MirrorSet {
     }
 }
 
-/// Returns once a mirror that has confirmed `tip` no longer answers as it did then.
-async fn watch_idle_mirror(link: &Link, tip: LogTip) -> Result<Infallible> {
+/// Returns once a mirror whose last confirmation was `tip` no longer answers as it did then.
+async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) -> Result<Infallible> {
     loop {
         sleep(HEARTBEAT_INTERVAL).await;
-        let status = link.call_for_status(Request::GetStatus).await?;
-        if (status.promised_epoch, status.tip) != (link.epoch, Some(tip)) {
+        let Ok(status) = timeout(HEARTBEAT_TIMEOUT, link.call_for_status(Request::GetStatus)).await else {
+            fail!(Unreachable, "it did not answer a heartbeat within {HEARTBEAT_TIMEOUT:?}")
+        };
+        let status = status?;
+        if status.promised_epoch != link.epoch || (status.tip != Some(tip) && sender.lock().is_idle()) {
             fail!(Unreachable, "its log or its promise has changed");
         }
     }
@@ -200,27 +207,33 @@ impl Session<'_> {
         Ok(fenced)
     }
 
-    /// Sends each batch as soon as the writer has it, without waiting for the replies to earlier ones.
+    /// Receives the confirmations, and sends the batches that the writer could not send itself.
     async fn stream_batches(&self, link: &Link, tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
         let (set, log) = (self.set, self.set.engine.get_log());
-        let (mut stream, mut pin) = (AppendStream::open(link), Some(pin));
-        let (mut sent_tip, mut confirmed_tip) = (tip, tip);
+        let mut stream = AppendStream::open(link, tip, log.get_target_segment_size()).await?;
+        let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
+        self.update(|mirror| mirror.sender = Arc::downgrade(&sender));
         loop {
             let is_near = self.record_confirmation(confirmed_tip);
             pin.take_if(|_| is_near);
-            let has_batch = move |state: &SetState| state.sent_tip > sent_tip;
+            sender.lock().segment_size = log.get_target_segment_size();
+            let weak_sender = Arc::downgrade(&sender);
+            let has_unsent_batch = move |state: &SetState| {
+                let can_send = |sender: &AppendSender| state.sent_tip > sender.sent_tip && !sender.is_full();
+                weak_sender.upgrade().is_some_and(|sender| can_send(&sender.lock()))
+            };
             tokio::select! {
                 biased;
-                () = set.state.wait_until(has_batch), if !stream.is_full() => {}
-                error = watch_idle_mirror(link, confirmed_tip), if stream.is_idle() => return error,
-                tip = stream.receive_tip(), if !stream.is_idle() => {
+                () = set.state.wait_until(has_unsent_batch) => {}
+                tip = stream.receive_tip() => {
                     confirmed_tip = tip?;
                     continue;
                 }
+                error = watch_mirror(link, &sender, confirmed_tip) => return error,
             }
+            let sent_tip = sender.lock().sent_tip;
             if let Some((batches, tip)) = self.take_queued_batches(sent_tip) {
-                stream.send_batches(sent_tip, log.get_target_segment_size(), batches);
-                sent_tip = tip;
+                sender.lock().send_batches(batches, tip);
                 continue;
             }
             pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
@@ -228,12 +241,16 @@ impl Session<'_> {
             let job =
                 move || Ok(directory.read_batches(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?);
             let batches = run_blocking(&set.node.environment, job).await?;
-            stream.send_batches(sent_tip, log.get_target_segment_size(), batches.into());
             // Only the last reply says where these batches end.
-            while !stream.is_idle() {
-                confirmed_tip = stream.receive_tip().await?;
+            sender.lock().send_batches(batches.into(), sent_tip);
+            while !sender.lock().is_idle() {
+                confirmed_tip = tokio::select! {
+                    biased;
+                    tip = stream.receive_tip() => tip?,
+                    error = watch_mirror(link, &sender, confirmed_tip) => return error,
+                };
             }
-            sent_tip = confirmed_tip;
+            sender.lock().sent_tip = confirmed_tip;
         }
     }
 

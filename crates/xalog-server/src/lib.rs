@@ -24,4 +24,4 @@ mod transport;
 
 pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{ServerError, ServerOptions, run_server};
-pub use tonic::transport::{Certificate, Identity};
+pub use xalog_client::TlsOptions;

@@ -3,6 +3,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+use futures::{Stream, stream};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -52,6 +53,13 @@ impl BoundedListener {
                 }
             }
         }
+    }
+
+    pub fn into_stream(self) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
+        stream::unfold(self, async |mut listener| {
+            let (socket, _, permit) = listener.accept_socket().await;
+            Some(((socket, permit), listener))
+        })
     }
 }
 

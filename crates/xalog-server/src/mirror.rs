@@ -3,20 +3,21 @@
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use futures::{StreamExt, future::ready};
 use tokio_util::sync::CancellationToken;
-use tonic::transport::{Certificate, Identity};
+use xalog_client::TlsOptions;
 use xalog_engine::Environment;
-use xalog_mirror::{Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
+use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 
 use crate::{
     admission::Pools,
     metrics::{Metric, list_metrics},
     prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
-    transport::start_transport,
+    transport::{accept_connections, start_transport},
 };
 
-/// One for each connection of a node: its log's, and those of a transfer.
+/// One for each connection of a node: its session's, and those of a transfer.
 const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Each holds a whole chunk of a file, or the largest usual batch.
 const WINDOW_SIZE: u32 = 16 << 20;
@@ -25,7 +26,7 @@ pub struct MirrorOptions {
     pub data_directory: PathBuf,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
-    pub tls: Option<(Identity, Certificate)>,
+    pub tls: Option<TlsOptions>,
 }
 
 /// Serves until `shutdown` completes or a write fails. Calls `on_listening` with the gRPC address
@@ -35,7 +36,7 @@ pub async fn run_mirror(
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
-    let server = configure_server(options.tls)?;
+    let server = configure_server(options.tls.clone())?;
     let mirror = Mirror::open(&Environment::from_os(), &options.data_directory).map_err(ServerError::Open)?;
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
@@ -48,8 +49,19 @@ pub async fn run_mirror(
         .initial_stream_window_size(WINDOW_SIZE)
         .initial_connection_window_size(WINDOW_SIZE)
         .add_service(create_service(mirror.connect()));
-    let transport =
-        start_transport(&router, listener, THREAD_COUNT, &Pools::default().replies, CancellationToken::new());
+    let append_server =
+        AppendServer::new(mirror.connect(), options.tls.as_ref()).map_err(ServerError::Open)?;
+    let connections = accept_connections(listener)
+        .map(move |(socket, permit)| append_server.clone().route_connection(socket, permit))
+        .buffer_unordered(usize::MAX)
+        .filter_map(ready);
+    let transport = start_transport(
+        &router,
+        connections,
+        THREAD_COUNT,
+        &Pools::default().replies,
+        CancellationToken::new(),
+    );
     tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
     on_listening(address);
     tokio::select! {

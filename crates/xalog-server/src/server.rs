@@ -17,6 +17,7 @@ use tonic::{
     transport::{Certificate, Identity, ServerTlsConfig, server::Router},
 };
 use tonic_health::pb::health_server::HealthServer;
+use xalog_client::TlsOptions;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress};
 use xalog_mirror::{
     MirrorError, MirroredNode,
@@ -35,7 +36,7 @@ use crate::{
     prometheus,
     replies::attach_reservation,
     resource_manager::ResourceManagerService,
-    transport::start_transport,
+    transport::{accept_connections, start_transport},
 };
 
 /// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
@@ -64,7 +65,7 @@ pub struct ServerOptions {
     /// Plain HTTP: `/metrics` and `/health`.
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
-    pub tls: Option<(Identity, Certificate)>,
+    pub tls: Option<TlsOptions>,
     /// In addition to the mirrors that the store remembers.
     pub mirror_addresses: Vec<String>,
     pub mirror_transport: GrpcTransport,
@@ -95,23 +96,22 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketA
     bind().map_err(|error| ServerError::Listen(address, error))
 }
 
-pub(crate) fn configure_server(
-    tls: Option<(Identity, Certificate)>,
-) -> Result<tonic::transport::Server, ServerError> {
+pub(crate) fn configure_server(tls: Option<TlsOptions>) -> Result<tonic::transport::Server, ServerError> {
     let mut builder = tonic::transport::Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_SIZE)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
         .max_frame_size(MAX_FRAME_SIZE)
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT));
-    if let Some((identity, ca)) = tls {
+    if let Some(TlsOptions { certificate_pem, key_pem, ca_pem }) = tls {
+        let (identity, ca) = (Identity::from_pem(certificate_pem, key_pem), Certificate::from_pem(ca_pem));
         let tls = ServerTlsConfig::new().identity(identity).client_ca_root(ca).timeout(TLS_HANDSHAKE_TIMEOUT);
         builder = builder.tls_config(tls).map_err(ServerError::Tls)?;
     }
     Ok(builder)
 }
 
-fn build_router(node: &Arc<Node>, tls: Option<(Identity, Certificate)>) -> Result<Router, ServerError> {
+fn build_router(node: &Arc<Node>, tls: Option<TlsOptions>) -> Result<Router, ServerError> {
     let mut builder = configure_server(tls)?;
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -187,8 +187,13 @@ pub async fn run_server(
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
     let drain_token = CancellationToken::new();
-    let transport =
-        start_transport(&router, listener, options.thread_count, &node.pools.replies, drain_token.clone());
+    let transport = start_transport(
+        &router,
+        accept_connections(listener),
+        options.thread_count,
+        &node.pools.replies,
+        drain_token.clone(),
+    );
     let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
     let result = tokio::select! {

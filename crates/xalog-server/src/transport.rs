@@ -5,9 +5,9 @@
 
 use std::{io, net, num::NonZeroUsize, sync::Arc, thread};
 
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     runtime::Builder,
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
 };
@@ -17,6 +17,10 @@ use tonic::transport::server::Router;
 use crate::{budget::Pool, connection::Connection, listener::BoundedListener};
 
 const FILE_DESCRIPTOR_DIVISOR: u64 = 2;
+
+pub fn accept_connections(listener: TcpListener) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
+    BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR).into_stream()
+}
 
 async fn serve_connections(
     router: Router,
@@ -34,13 +38,13 @@ async fn serve_connections(
 
 /// Uses the caller's runtime and `thread_count - 1` more threads. The returned future accepts
 /// connections until `drain_token` is cancelled, and then waits for them to close.
-pub fn start_transport(
+pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
     router: &Router,
-    listener: TcpListener,
+    connections: S,
     thread_count: NonZeroUsize,
     reply_pool: &Arc<Pool>,
     drain_token: CancellationToken,
-) -> io::Result<impl Future<Output = ()> + use<>> {
+) -> io::Result<impl Future<Output = ()> + use<S>> {
     let (mut senders, mut servers) = (Vec::new(), Vec::new());
     for index in 0..thread_count.get() {
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -57,10 +61,10 @@ pub fn start_transport(
             .spawn(move || (runtime.block_on(server), drop(guard)))?;
         servers.push(has_ended.map(drop).boxed());
     }
-    let mut listener = BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR);
     let accept = async move {
+        let mut connections = std::pin::pin!(connections);
         for sender in senders.iter().cycle() {
-            let (socket, _, permit) = listener.accept_socket().await;
+            let Some((socket, permit)) = connections.next().await else { return };
             match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
                 // The receiver is gone only while the node stops.
                 Ok(socket) => drop(sender.send((socket, permit))),

@@ -13,9 +13,10 @@ use std::{
 
 use support::*;
 use tokio::time::timeout;
-use xalog_client::{Client, operation};
+use xalog_client::{Client, ClientOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
 use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
+use xalog_mirror::{grpc::GrpcTransport, protocol::Transport};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -107,6 +108,27 @@ async fn a_store_waits_for_its_mirror_without_the_flag_until_it_is_dropped() {
     check_store(&client).await;
     check_store(&node.crash_and_restart()).await;
     assert_eq!(node.run_command(&["mirrors"]).assert_success(), "no mirrors\n");
+}
+
+#[tokio::test]
+async fn a_paused_mirror_with_an_append_in_flight_becomes_unreachable_until_it_resumes() {
+    let (node, _) = start_cluster(1, 1);
+    wait_for_states(&node, &["counting"]).await;
+    node.process.mirrors[0].pause().unwrap();
+    let client = node.create_client();
+    let put = tokio::spawn(async move { try_put(&client, "key", "value").await });
+    wait_for_states(&node, &["unreachable"]).await;
+    assert!(!put.is_finished());
+    node.process.mirrors[0].resume().unwrap();
+    put.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn an_append_connection_to_a_server_with_only_grpc_fails_with_a_hint_at_the_version() {
+    let node = TestNode::start();
+    let transport = GrpcTransport(ClientOptions { connect_timeout: LONG_TIMEOUT, ..build_client_options() });
+    let result = transport.connect(&node.process.get_endpoint()).unwrap().open_stream().await;
+    assert!(result.err().unwrap().to_string().contains("earlier version"));
 }
 
 #[tokio::test]

@@ -2,14 +2,24 @@
 
 mod support;
 
-use std::fs;
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
 
+use futures::StreamExt;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use support::*;
 use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
-use xalog_client::{Client, ClientError, ClientOptions, TlsOptions};
+use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_mirror::{
+    MirrorError,
+    grpc::GrpcTransport,
+    protocol::{Call, Request, Transport},
+};
 use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
 
 struct Authority(CertifiedIssuer<'static, KeyPair>);
@@ -118,12 +128,16 @@ fn unusable_tls_files_are_refused_before_listening() {
     }
 }
 
+fn start_mirrored_node() -> TestNode {
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory }
+}
+
 #[tokio::test]
 async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
     let (_files, flags) = write_files(&Authority::generate().issue_certificate("127.0.0.1"));
-    let directory = create_directory();
-    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
-    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
+    let mut node = start_mirrored_node();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     node.process.kill().unwrap();
     node.process.mirrors[0].serve_arguments.extend(flags.clone());
@@ -138,4 +152,78 @@ async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
     let arguments = [&["get", "key"], &flags.each_ref().map(String::as_str)[..]].concat();
     wait_until("the node serves its mirror's row", async || node.run_command(&arguments).stdout == "value\n")
         .await;
+}
+
+/// Returns the cluster, whose node is stopped, and the address of its mirror.
+fn start_mirror(tls: &TlsOptions) -> (TestNode, String) {
+    let mut node = start_mirrored_node();
+    node.process.kill().unwrap();
+    let (_files, flags) = write_files(tls);
+    let mirror = &mut node.process.mirrors[0];
+    mirror.serve_arguments.extend(flags);
+    mirror.restart().unwrap();
+    let address = mirror.get_endpoint();
+    (node, address)
+}
+
+async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), MirrorError> {
+    let options = ClientOptions { tls, connect_timeout: LONG_TIMEOUT, ..build_client_options() };
+    let (send_call, mut replies) = GrpcTransport(options).connect(address)?.open_stream().await?;
+    send_call(Call { epoch: 0, request: Request::GetStatus, data: Default::default() });
+    replies.next().await.unwrap().map(drop)
+}
+
+#[tokio::test]
+async fn a_mirror_accepts_an_append_connection_only_with_a_certificate_from_the_authority() {
+    let authority = Authority::generate();
+    let (_node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let trusted = authority.issue_certificate("node");
+    call_on_append_connection(&address, Some(trusted.clone())).await.unwrap();
+
+    let untrusted = TlsOptions { ca_pem: trusted.ca_pem, ..Authority::generate().issue_certificate("node") };
+    call_on_append_connection(&address, Some(untrusted)).await.unwrap_err();
+
+    let mut socket = TcpStream::connect(&address).unwrap();
+    // The preface, and an empty frame in place of a TLS handshake.
+    socket.write_all(b"xalog appends 1\n\0\0\0\0\0").unwrap();
+    let mut response = Vec::new();
+    // The mirror may reset the connection.
+    let _ = socket.read_to_end(&mut response);
+    assert!(!response.starts_with(b"xalog"), "{response:?}");
+}
+
+#[tokio::test]
+async fn a_node_refuses_an_append_connection_to_a_mirror_with_another_name_or_authority() {
+    let authority = Authority::generate();
+    for tls in [authority.issue_certificate("other"), Authority::generate().issue_certificate("127.0.0.1")] {
+        let (_node, address) = start_mirror(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
+        let result = call_on_append_connection(&address, Some(authority.issue_certificate("node"))).await;
+        assert!(result.unwrap_err().to_string().contains("invalid peer certificate"));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_exceeds_the_socket_buffers_is_mirrored_with_and_without_tls() {
+    let tls = Authority::generate().issue_certificate("127.0.0.1");
+    let (_files, flags) = write_files(&tls);
+    for tls in [None, Some(tls)] {
+        let mut node = start_mirrored_node();
+        node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        if tls.is_some() {
+            node.process.mirrors[0].serve_arguments.extend(flags.clone());
+            node.process.mirrors[0].restart().unwrap();
+            node.process.serve_arguments.extend(flags.clone());
+            node.process.restart().unwrap();
+        }
+        let options = ClientOptions { tls, ..build_client_options() };
+        let connect = |node: &TestNode| Client::new(&node.process.get_endpoint(), options.clone()).unwrap();
+        let value = "0123456789".repeat(800_000);
+        let operations = ["a", "b", "c"].map(|key| operation::put(key, value.clone()));
+        create_branch(&connect(&node), "large").execute_and_commit(operations.into()).await.unwrap();
+
+        node.process.kill().unwrap();
+        fs::remove_dir_all(&node.process.data_directory).unwrap();
+        node.process.start().unwrap();
+        assert!(try_get(&connect(&node), "c").await.unwrap() == Some(value));
+    }
 }

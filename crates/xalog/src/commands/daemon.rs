@@ -13,7 +13,7 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 use tracing::Level;
-use xalog_server::{Certificate, Identity};
+use xalog_server::TlsOptions;
 
 use crate::{
     arguments::TlsArguments,
@@ -70,7 +70,7 @@ impl DaemonArguments {
     }
 
     /// Fails if `listen` or the metrics address would be open to the network without permission.
-    pub fn read_server_tls(&self, listen: SocketAddr) -> anyhow::Result<Option<(Identity, Certificate)>> {
+    pub fn read_server_tls(&self, listen: SocketAddr) -> anyhow::Result<Option<TlsOptions>> {
         let tls = self.tls.read_files()?;
         let mut addresses = [Some(listen), self.metrics_listen].into_iter().flatten();
         if let Some(address) = addresses.find(|address| !address.ip().to_canonical().is_loopback())
@@ -82,9 +82,7 @@ impl DaemonArguments {
                  --allow-insecure to serve anyone who can connect"
             )));
         }
-        Ok(tls.map(|tls| {
-            (Identity::from_pem(tls.certificate_pem, tls.key_pem), Certificate::from_pem(tls.ca_pem))
-        }))
+        Ok(tls)
     }
 
     /// `serve` gets a function that prints its address, and a future that a signal completes.

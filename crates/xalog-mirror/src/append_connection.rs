@@ -1,0 +1,243 @@
+//! The connection that carries a node's appends: length-prefixed frames over TCP or TLS, on the port
+//! of the mirror's gRPC service.
+//!
+//! An HTTP/2 connection belongs to one task, so every batch would have to wake its thread. Here the
+//! thread that writes the log also writes to the socket. See `journal/mirror.md`.
+
+use std::{
+    io, net,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use bytes::{BufMut, BytesMut};
+use futures::{
+    FutureExt, SinkExt, StreamExt,
+    future::ready,
+    stream::{self, BoxStream},
+};
+use parking_lot::Mutex;
+use prost::Message;
+use rustix::net::sockopt;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+use tokio_rustls::{TlsAcceptor, rustls::pki_types::ServerName};
+use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
+use xalog_client::{ClientOptions, TlsOptions};
+
+use crate::{
+    error::{MirrorError, Result},
+    grpc::{Frame, LOG_RUNTIME, MAX_MESSAGE_SIZE, decode_call, decode_reply, encode_call, encode_reply},
+    protocol::{CallSender, Peer, Reply},
+    tls,
+};
+
+/// The node sends it before any TLS handshake, and the mirror after it. Neither HTTP/2 nor TLS starts
+/// with its first byte.
+const PREFACE: &[u8; 16] = b"xalog appends 1\n";
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The kernel probes a silent connection this often, and closes one that acknowledges nothing for the
+/// timeout. That detects a machine that has restarted or is cut off.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The initial size of each buffer. One read takes all batches that usually arrive during a sync.
+const BUFFER_SIZE: usize = 256 << 10;
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+struct FrameCodec(LengthDelimitedCodec);
+
+impl Encoder<Frame> for FrameCodec {
+    type Error = io::Error;
+
+    fn encode(&mut self, frame: Frame, output: &mut BytesMut) -> io::Result<()> {
+        output.reserve(size_of::<u32>() + frame.encoded_len());
+        output.put_u32(frame.encoded_len() as u32);
+        Ok(frame.encode(output)?)
+    }
+}
+
+impl Decoder for FrameCodec {
+    type Error = io::Error;
+    type Item = Frame;
+
+    fn decode(&mut self, input: &mut BytesMut) -> io::Result<Option<Frame>> {
+        Ok(self.0.decode(input)?.map(|bytes| Frame::decode(bytes.freeze())).transpose()?)
+    }
+}
+
+type Frames = Framed<Box<dyn Socket>, FrameCodec>;
+
+fn create_frames(socket: Box<dyn Socket>) -> Frames {
+    let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_SIZE).new_codec();
+    Framed::with_capacity(socket, FrameCodec(codec), BUFFER_SIZE)
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    Ok(sockopt::set_tcp_user_timeout(socket, KEEPALIVE_TIMEOUT.as_millis() as u32)?)
+}
+
+async fn read_preface(socket: &mut impl Socket) -> io::Result<()> {
+    let mut bytes = [0; PREFACE.len()];
+    socket.read_exact(&mut bytes).await?;
+    if bytes != *PREFACE {
+        return Err(io::Error::other(format!("the connection starts with \"{}\"", bytes.escape_ascii())));
+    }
+    Ok(())
+}
+
+async fn connect_socket(address: &str, tls: Option<&TlsOptions>) -> io::Result<Box<dyn Socket>> {
+    let mut socket = TcpStream::connect(address).await?;
+    configure_socket(&socket)?;
+    socket.write_all(PREFACE).await?;
+    let handshake = async {
+        let mut socket: Box<dyn Socket> = match tls {
+            Some(tls) => {
+                let host =
+                    address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
+                let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+                Box::new(tls::create_connector(tls).map_err(io::Error::other)?.connect(name, socket).await?)
+            }
+            None => Box::new(socket),
+        };
+        read_preface(&mut socket).await.map(|()| socket)
+    };
+    handshake.await.map_err(|error: io::Error| {
+        io::Error::other(format!("{error}; does the mirror run an earlier version than the node?"))
+    })
+}
+
+/// The node's end, which the senders of calls share with the task that reads the replies.
+struct SharedConnection {
+    frames: Frames,
+    /// That task's. It sends what the socket did not take at once.
+    waker: Waker,
+    write_error: Option<io::Error>,
+}
+
+impl SharedConnection {
+    fn flush_frames(&mut self) {
+        if self.write_error.is_none()
+            && let Poll::Ready(Err(error)) =
+                self.frames.poll_flush_unpin(&mut Context::from_waker(&self.waker))
+        {
+            self.write_error = Some(error);
+            self.waker.wake_by_ref();
+        }
+    }
+
+    /// The caller bounds the calls in flight, and so the buffer.
+    fn send_frame(&mut self, frame: Frame) {
+        self.frames.start_send_unpin(frame).expect("the buffer grows as needed");
+        self.flush_frames();
+    }
+
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Frame>> {
+        self.waker.clone_from(context.waker());
+        self.flush_frames();
+        if let Some(error) = &self.write_error {
+            return Poll::Ready(Err(io::Error::new(error.kind(), error.to_string())));
+        }
+        let frame = self.frames.poll_next_unpin(context);
+        frame.map(|frame| frame.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into())))
+    }
+}
+
+fn convert_error(error: io::Error) -> MirrorError {
+    MirrorError::Unreachable(format!("the connection for appends failed: {error}"))
+}
+
+pub(crate) async fn open_stream(
+    address: &str,
+    options: &ClientOptions,
+) -> Result<(CallSender, BoxStream<'static, Reply>)> {
+    let socket = timeout(options.connect_timeout, connect_socket(address, options.tls.as_ref())).await;
+    let frames = create_frames(socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
+    let sender =
+        Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
+    let receiver = sender.clone();
+    let replies = stream::poll_fn(move |context| receiver.lock().poll_frame(context).map(Some));
+    Ok((
+        Box::new(move |call| sender.lock().send_frame(encode_call(call))),
+        replies.map(|frame| decode_reply(frame.map_err(convert_error)?)).boxed(),
+    ))
+}
+
+/// The mirror's end.
+#[derive(Clone)]
+pub struct AppendServer {
+    peer: Arc<dyn Peer>,
+    acceptor: Option<TlsAcceptor>,
+}
+
+impl AppendServer {
+    pub fn new(peer: Arc<dyn Peer>, tls: Option<&TlsOptions>) -> Result<Self> {
+        let acceptor = tls.map(tls::create_acceptor).transpose();
+        let acceptor = acceptor
+            .map_err(|error| MirrorError::Refused(format!("invalid TLS certificate, key or CA: {error}")))?;
+        Ok(Self { peer, acceptor })
+    }
+
+    /// Returns a connection that is for gRPC. Serves one for appends on a thread that no transfer
+    /// uses, and keeps `guard` until it closes. Closes one that sends nothing.
+    pub async fn route_connection<G: Send + 'static>(
+        self,
+        socket: TcpStream,
+        guard: G,
+    ) -> Option<(TcpStream, G)> {
+        let mut first_byte = [0];
+        timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await.ok()?.ok()?;
+        if first_byte[0] != PREFACE[0] {
+            return Some((socket, guard));
+        }
+        LOG_RUNTIME.spawn(self.serve_connection(socket.into_std().ok()?).map(move |result| {
+            drop(guard);
+            result.unwrap_or_else(|error| tracing::debug!(%error, "a connection for appends failed"));
+        }));
+        None
+    }
+
+    async fn accept_socket(&self, mut socket: TcpStream) -> io::Result<Box<dyn Socket>> {
+        configure_socket(&socket)?;
+        read_preface(&mut socket).await?;
+        let mut socket: Box<dyn Socket> = match &self.acceptor {
+            Some(acceptor) => Box::new(acceptor.accept(socket).await?),
+            None => Box::new(socket),
+        };
+        socket.write_all(PREFACE).await?;
+        socket.flush().await.map(|()| socket)
+    }
+
+    /// The first bad frame ends the connection, after the replies to the calls before it.
+    async fn serve_connection(self, socket: net::TcpStream) -> io::Result<()> {
+        let socket = timeout(HANDSHAKE_TIMEOUT, self.accept_socket(TcpStream::from_std(socket)?)).await??;
+        let (mut sink, frames) = create_frames(socket).split();
+        let pending_count = Arc::new(AtomicUsize::new(0));
+        let calls = frames.scan(pending_count.clone(), |pending_count, frame| {
+            let call = frame.ok().and_then(|frame| decode_call(frame).ok());
+            ready(call.inspect(|_| _ = pending_count.fetch_add(1, Ordering::Relaxed)))
+        });
+        let mut replies = self.peer.stream_calls(calls.boxed());
+        while let Some(reply) = replies.next().await {
+            sink.feed(encode_reply(reply)).await?;
+            // The replies of one sync share a packet, which leaves before the next sync blocks this thread.
+            if pending_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+                sink.flush().await?;
+            }
+        }
+        Ok(())
+    }
+}

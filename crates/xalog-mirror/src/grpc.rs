@@ -100,7 +100,13 @@ impl Transport for GrpcTransport {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        LOG_RUNTIME.spawn(task);
+        if xalog_log::is_variant_enabled(4) {
+            tokio::spawn(task);
+        } else if xalog_log::is_variant_enabled(7) {
+            crate::shared_task::SharedTask::spawn(task);
+        } else {
+            LOG_RUNTIME.spawn(task);
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod repair;
 mod replica;
 mod scrub;
 mod session;
+mod shared_task;
 mod snapshot;
 mod staging;
 mod startup;

@@ -123,7 +123,7 @@ impl FollowerLog {
         let end_offset = start.offset + bytes.len() as u32;
         let path = directory.get_segment_path(start.segment);
         let file = self.open_head(start.segment, end_offset.into(), segment_size)?;
-        if tips.len() > 1 && !crate::is_variant_enabled(2) {
+        if tips.len() > 1 {
             self.record_group(start, end_offset)?;
         }
         file.write_at(bytes, start.offset.into()).with_path("write", &path)?;

@@ -50,7 +50,7 @@ impl Shared {
             && batch.get_end_offset(0) as u64 <= file_length
             && state.last_sync_latency <= MAX_SYNC_LATENCY
             // A task that waits for a mirror's confirmation does not return to write later records.
-            && (state.unconfirmed.is_empty() || (crate::is_variant_enabled(1) && !state.unconfirmed.is_full()))
+            && state.unconfirmed.is_empty()
             && !self.is_closing()
             // The thread would neither submit nor finish its cold reads during the sync.
             && self.directory.environment.file_system.count_pending_reads() == 0

@@ -51,15 +51,3 @@ pub use segment::{Location, LogPosition, SegmentId};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
 pub use watermark::Watermark;
 pub use writer::compute_segment_size;
-
-/// Selects variants for `journal/mirror.md`. Bit 0: the session sends every batch. Bit 1: inline syncs
-/// while batches are unconfirmed. Bit 2: no sync of a group's extent (unsafe). Bit 3: no checkpoints to
-/// mirrors. Bit 4: sessions on the first request thread. Bit 5: checkpoints every 5 s. Bit 6: the
-/// sending request thread also waits for the socket. Bit 7: it then polls the session. Bit 8: no padding
-/// on the wire. Bit 9: the session confirms batches itself.
-pub fn is_variant_enabled(bit: u32) -> bool {
-    static MASK: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| {
-        std::env::var("XALOG_MIRROR_VARIANT").map_or(0, |text| text.parse().expect("a bit mask"))
-    });
-    *MASK >> bit & 1 == 1
-}

@@ -207,7 +207,6 @@ impl Log {
         // The mutex and the queue span several lines, which the last appender has in its cache.
         prefetch_for_write(&*shared.state);
         let mut state = shared.state.lock();
-        let was_empty = state.queue.is_empty();
         let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
         let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;
         state.pending_bytes += record.get_length() as u64;
@@ -217,14 +216,7 @@ impl Log {
         let wakes_writer =
             state.is_writer_idle && state.can_begin_write() && !shared.is_left_to_waiters(&state);
         state.is_writer_idle &= !wakes_writer;
-        let wakes_waiters = was_empty
-            && !state.unconfirmed.is_empty()
-            && !state.is_writing
-            && shared.is_left_to_waiters(&state);
         drop(state);
-        if wakes_waiters {
-            shared.waiter_signal.notify_waiters();
-        }
         if wakes_writer {
             shared.writer_signal.notify_one();
         }

@@ -6,8 +6,6 @@
 
 use std::{
     io, net,
-    os::fd::{AsFd, OwnedFd},
-    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -101,40 +99,8 @@ async fn read_preface(socket: &mut impl Socket) -> io::Result<()> {
     Ok(())
 }
 
-/// Reads before its own reactor has seen that the socket is readable.
-struct EagerReader(tokio::io::unix::AsyncFd<OwnedFd>);
-
-impl AsyncRead for EagerReader {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut tokio::io::ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        loop {
-            let readiness = self.0.poll_read_ready(context)?;
-            match (
-                rustix::io::read(
-                    self.0.get_ref(),
-                    buffer.initialize_unfilled_to(buffer.remaining().min(1024)),
-                ),
-                readiness,
-            ) {
-                (Err(rustix::io::Errno::AGAIN), Poll::Ready(mut guard)) => guard.clear_ready(),
-                (Err(rustix::io::Errno::AGAIN), Poll::Pending) => return Poll::Pending,
-                (result, _) => {
-                    return Poll::Ready(result.map(|length| buffer.advance(length)).map_err(Into::into));
-                }
-            }
-        }
-    }
-}
-
-async fn connect_socket(
-    address: &str,
-    tls: Option<&TlsOptions>,
-) -> io::Result<(Box<dyn Socket>, Arc<OwnedFd>)> {
+async fn connect_socket(address: &str, tls: Option<&TlsOptions>) -> io::Result<Box<dyn Socket>> {
     let mut socket = TcpStream::connect(address).await?;
-    let descriptor = Arc::new(socket.as_fd().try_clone_to_owned()?);
     configure_socket(&socket)?;
     socket.write_all(PREFACE).await?;
     let handshake = async {
@@ -145,13 +111,9 @@ async fn connect_socket(
                 let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
                 Box::new(tls::create_connector(tls).map_err(io::Error::other)?.connect(name, socket).await?)
             }
-            None if xalog_log::is_variant_enabled(7) => Box::new(tokio::io::join(
-                EagerReader(tokio::io::unix::AsyncFd::new(socket.as_fd().try_clone_to_owned()?)?),
-                socket,
-            )),
             None => Box::new(socket),
         };
-        read_preface(&mut socket).await.map(|()| (socket, descriptor))
+        read_preface(&mut socket).await.map(|()| socket)
     };
     handshake.await.map_err(|error: io::Error| {
         io::Error::other(format!("{error}; does the mirror run an earlier version than the node?"))
@@ -194,18 +156,6 @@ impl SharedConnection {
     }
 }
 
-/// Removes the zeros between the last record and the closing tag, within the last block.
-fn remove_padding(data: &[u8]) -> bytes::Bytes {
-    let (body, tag) = data.split_at(data.len() - 8);
-    let zero_count = body.rchunks_exact(8).take(511).take_while(|word| **word == [0; 8]).count() * 8;
-    [&body[..body.len() - zero_count], tag].concat().into()
-}
-
-fn restore_padding(data: &[u8]) -> bytes::Bytes {
-    let (body, tag) = data.split_at(data.len() - 8);
-    [body, &[0; 4096][..data.len().next_multiple_of(4096) - data.len()], tag].concat().into()
-}
-
 fn convert_error(error: io::Error) -> MirrorError {
     MirrorError::Unreachable(format!("the connection for appends failed: {error}"))
 }
@@ -215,35 +165,13 @@ pub(crate) async fn open_stream(
     options: &ClientOptions,
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
     let socket = timeout(options.connect_timeout, connect_socket(address, options.tls.as_ref())).await;
-    let (socket, descriptor) = socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?;
-    let frames = create_frames(socket);
-    let task = crate::shared_task::CURRENT_TASK
-        .with_borrow(|task| task.as_ref().map(Arc::downgrade))
-        .unwrap_or_default();
+    let frames = create_frames(socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
     let sender =
         Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
     let receiver = sender.clone();
     let replies = stream::poll_fn(move |context| receiver.lock().poll_frame(context).map(Some));
     Ok((
-        Box::new(move |mut call| {
-            if xalog_log::is_variant_enabled(8) {
-                call.data = remove_padding(&call.data);
-            }
-            sender.lock().send_frame(encode_call(call));
-            if xalog_log::is_variant_enabled(6)
-                && tokio::task::try_id().is_some()
-                && let Ok(descriptor) =
-                    tokio::io::unix::AsyncFd::with_interest(descriptor.clone(), tokio::io::Interest::READABLE)
-            {
-                let task = task.clone();
-                tokio::spawn(async move {
-                    let _ = descriptor.readable().await;
-                    task.upgrade().inspect(|task| task.poll_now());
-                    // The response leaves before the socket is deregistered.
-                    tokio::task::yield_now().await;
-                });
-            }
-        }),
+        Box::new(move |call| sender.lock().send_frame(encode_call(call))),
         replies.map(|frame| decode_reply(frame.map_err(convert_error)?)).boxed(),
     ))
 }
@@ -300,12 +228,6 @@ impl AppendServer {
         let pending_count = Arc::new(AtomicUsize::new(0));
         let calls = frames.scan(pending_count.clone(), |pending_count, frame| {
             let call = frame.ok().and_then(|frame| decode_call(frame).ok());
-            let call = call.map(|mut call| {
-                if xalog_log::is_variant_enabled(8) {
-                    call.data = restore_padding(&call.data);
-                }
-                call
-            });
             ready(call.inspect(|_| _ = pending_count.fetch_add(1, Ordering::Relaxed)))
         });
         let mut replies = self.peer.stream_calls(calls.boxed());

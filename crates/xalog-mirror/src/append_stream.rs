@@ -46,8 +46,7 @@ impl AppendSender {
     /// Sends the writer's new batch, unless the session has earlier ones to send. So the two never
     /// send at the same time.
     pub fn offer_batch(&mut self, data: &Bytes, tip: LogTip) {
-        if self.sent_tip.next_batch == tip.last_batch && !self.is_full() && !xalog_log::is_variant_enabled(0)
-        {
+        if self.sent_tip.next_batch == tip.last_batch && !self.is_full() {
             self.send_batches(data.clone(), tip);
         }
     }

@@ -100,13 +100,7 @@ impl Transport for GrpcTransport {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        if xalog_log::is_variant_enabled(4) {
-            tokio::spawn(task);
-        } else if xalog_log::is_variant_enabled(7) {
-            crate::shared_task::SharedTask::spawn(task);
-        } else {
-            LOG_RUNTIME.spawn(task);
-        }
+        LOG_RUNTIME.spawn(task);
     }
 }
 

@@ -17,7 +17,6 @@ mod repair;
 mod replica;
 mod scrub;
 mod session;
-mod shared_task;
 mod snapshot;
 mod staging;
 mod startup;

@@ -83,7 +83,7 @@ impl SetState {
     }
 
     /// No batch up to the returned tip has to wait for a mirror.
-    pub fn get_released_tip(&self) -> Option<LogTip> {
+    fn get_released_tip(&self) -> Option<LogTip> {
         if self.membership.members.is_empty() { Some(self.sent_tip) } else { self.get_confirmed_tip() }
     }
 

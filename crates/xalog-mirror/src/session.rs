@@ -215,10 +215,6 @@ impl Session<'_> {
         self.update(|mirror| mirror.sender = Arc::downgrade(&sender));
         loop {
             let is_near = self.record_confirmation(confirmed_tip);
-            if xalog_log::is_variant_enabled(9) {
-                let released_tip = set.state.lock().get_released_tip();
-                released_tip.inspect(|tip| log.confirm_batches(*tip));
-            }
             pin.take_if(|_| is_near);
             sender.lock().segment_size = log.get_target_segment_size();
             let weak_sender = Arc::downgrade(&sender);
@@ -322,7 +318,7 @@ impl Session<'_> {
         let mut sent_state = None;
         loop {
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
-            if state != sent_state && !xalog_log::is_variant_enabled(3) {
+            if state != sent_state {
                 let result = async {
                     let (_pin, snapshot) = self.set.store.pin_snapshot().await?;
                     self.wait_for_confirmation(snapshot.tip).await;
@@ -343,7 +339,7 @@ impl Session<'_> {
                     Err(error) => self.recover_from(&error).await,
                 }
             }
-            sleep(CHECKPOINT_INTERVAL * if xalog_log::is_variant_enabled(5) { 5 } else { 1 }).await;
+            sleep(CHECKPOINT_INTERVAL).await;
         }
     }
 }

@@ -94,7 +94,7 @@ async fn read_preface(socket: &mut impl Socket) -> io::Result<()> {
     let mut bytes = [0; PREFACE.len()];
     socket.read_exact(&mut bytes).await?;
     if bytes != *PREFACE {
-        return Err(io::Error::other(format!("the connection starts with \"{}\"", bytes.escape_ascii())));
+        return Err(io::Error::other("the connection does not start with the preface of appends"));
     }
     Ok(())
 }

@@ -89,13 +89,16 @@ impl Session<'_> {
     }
 
     async fn repeat_until_fenced(&self) -> String {
+        let mut last_message = None;
         loop {
             let Err(error) = self.run().await;
             if matches!(error, MirrorError::Fenced(_)) && self.inspect(|mirror| mirror.is_ready) {
                 return error.to_string();
             }
             let message = Some(error.to_string());
-            if self.inspect(|mirror| mirror.session_error != message) {
+            // An error that repeats is logged again only after a session that streamed batches.
+            if message != last_message || self.inspect(|mirror| mirror.confirmed_tip.is_some()) {
+                last_message.clone_from(&message);
                 tracing::warn!(address = self.address, %error, "cannot use a mirror");
             }
             self.update(|mirror| (mirror.session_error, mirror.confirmed_tip) = (message, None));

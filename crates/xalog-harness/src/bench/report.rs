@@ -89,7 +89,17 @@ pub struct UsageReport {
 #[derive(Debug, Serialize)]
 pub struct TimeSeries {
     pub committed_count: Vec<u64>,
+    pub p50_ms: Vec<f64>,
     pub p99_ms: Vec<f64>,
+}
+
+impl TimeSeries {
+    fn new(statistics: &LoadStatistics) -> Self {
+        let latencies = statistics.intervals.iter().map(|interval| interval.latency.summarize_latency());
+        let (p50_ms, p99_ms) = latencies.map(|latency| (latency.p50, latency.p99)).unzip();
+        let committed_count = statistics.intervals.iter().map(|interval| interval.committed_count).collect();
+        Self { committed_count, p50_ms, p99_ms }
+    }
 }
 
 /// What the members of a run measured, added up.
@@ -158,7 +168,7 @@ impl BenchReport {
             committed_count: total.committed_count,
             rolled_back_count: statistics.rolled_back_count,
             unstarted_count: statistics.unstarted_count,
-            first_failure: statistics.first_failure,
+            first_failure: statistics.first_failure.take(),
             branches_per_second: get_rate(statistics.committed_branch_count),
             hottest_key_updates_per_second: hottest_key_rate,
             idle_key_bound: KeyBound::new(&statistics.idle_hold_times, hottest_key_rate),
@@ -171,18 +181,7 @@ impl BenchReport {
             setup_seconds: divide_rounded(measurements.setup_time.as_secs_f64(), 1.0),
             audit,
             machine: measurements.machine,
-            per_second: TimeSeries {
-                committed_count: statistics
-                    .intervals
-                    .iter()
-                    .map(|interval| interval.committed_count)
-                    .collect(),
-                p99_ms: statistics
-                    .intervals
-                    .iter()
-                    .map(|interval| interval.latency.summarize_latency().p99)
-                    .collect(),
-            },
+            per_second: TimeSeries::new(&statistics),
         }
     }
 }

@@ -24,12 +24,12 @@ use crate::{
     metadata_file,
     pin::Pins,
     reader::SegmentReader,
+    recycling::RecyclableFiles,
     scheduler::Environment,
     segment::{Location, SegmentId},
 };
 
 const MAX_OPEN_FILE_COUNT: usize = 8192;
-const MAX_RECYCLABLE_FILE_COUNT: usize = 3;
 /// Background writes are synced in pieces of this size, so that a log sync never queues behind more.
 pub(crate) const BACKGROUND_WRITE_SIZE: usize = 1 << 20;
 
@@ -101,9 +101,7 @@ pub struct LogDirectory {
     open_segments: Cache<SegmentId, Arc<dyn File>>,
     /// Grows after a segment leaves `open_segments`, and before its file can be recycled.
     removal_count: AtomicU64,
-    /// Files of removed segments, with their lengths. Their blocks are already written, so reusing
-    /// one saves the zero fill.
-    recyclable_files: Mutex<Vec<(SegmentId, u32)>>,
+    pub(crate) recyclable_files: Mutex<RecyclableFiles>,
     /// Segment files that the manifest did not list at startup.
     unlisted_files: Mutex<Vec<SegmentId>>,
     pub(crate) pins: Mutex<Pins>,
@@ -230,7 +228,9 @@ impl LogDirectory {
 
     pub(crate) fn take_recyclable_file(&self, length: u32) -> Result<Option<(SegmentId, u32)>, LogError> {
         loop {
-            let Some((segment, file_length)) = self.recyclable_files.lock().pop() else { return Ok(None) };
+            let Some((segment, file_length)) = self.recyclable_files.lock().take_longest_file() else {
+                return Ok(None);
+            };
             if (length / 2..=length.saturating_mul(2)).contains(&file_length) {
                 return Ok(Some((segment, file_length)));
             }
@@ -270,27 +270,29 @@ impl LogDirectory {
         for (segment, length) in self.take_unpinned_files(removed_files)? {
             self.open_segments.remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
-            let mut recyclable_files = self.recyclable_files.lock();
-            if recyclable_files.len() < MAX_RECYCLABLE_FILE_COUNT {
-                recyclable_files.push((segment, length));
-            } else {
-                drop(recyclable_files);
-                self.delete_file(segment)?;
-            }
+            self.recyclable_files.lock().add_file((segment, length));
         }
-        Ok(())
+        self.delete_excess_files()
+    }
+
+    pub(crate) fn delete_excess_files(&self) -> Result<(), LogError> {
+        loop {
+            let Some((segment, _)) = self.recyclable_files.lock().take_excess_file() else { return Ok(()) };
+            self.delete_file(segment)?;
+        }
     }
 
     /// Deletes the files that wait to be recycled or are pinned, and those that a crash left unlisted.
     pub fn delete_unused_files(&self) -> Result<(), LogError> {
         let mut segments = std::mem::take(&mut *self.unlisted_files.lock());
-        segments.extend(self.recyclable_files.lock().drain(..).map(|(segment, _)| segment));
+        segments
+            .extend(self.recyclable_files.lock().take_all_files().into_iter().map(|(segment, _)| segment));
         segments.extend(self.pins.lock().files.drain(..).map(|(segment, _)| segment));
         segments.into_iter().try_for_each(|segment| self.delete_file(segment))
     }
 
     pub fn get_recyclable_bytes(&self) -> u64 {
-        self.recyclable_files.lock().iter().map(|(_, length)| u64::from(*length)).sum()
+        self.recyclable_files.lock().sum_lengths()
     }
 
     pub(crate) fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {

@@ -36,6 +36,7 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         let next_number = shared.directory.get_manifest().next_head_number;
         if next_number > open_number + SPARE_SEGMENT_COUNT {
             shared.is_out_of_space.store(false, Ordering::Relaxed);
+            shared.directory.delete_excess_files()?;
             shared.allocator_signal.notified().await;
             continue;
         }

@@ -20,6 +20,7 @@ mod random_access_file;
 mod reader;
 mod record;
 mod recovery;
+mod recycling;
 mod replication;
 pub mod scheduler;
 mod sealed_writer;

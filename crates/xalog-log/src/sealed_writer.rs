@@ -26,7 +26,24 @@ impl SealedWriter {
     pub fn create(directory: &Arc<LogDirectory>) -> Result<Self, LogError> {
         let segment = directory.allocate_sealed_id();
         let path = directory.get_segment_path(segment);
-        let file = directory.environment.file_system.create_file(&path).with_path("create", &path)?;
+        let file_system = &*directory.environment.file_system;
+        let surplus_file = directory.recyclable_files.lock().take_surplus_file();
+        let file = match surplus_file {
+            Some((old_segment, _)) => {
+                let old_path = directory.get_segment_path(old_segment);
+                let reuse_file = || {
+                    let file = file_system.open_for_writing(&old_path)?;
+                    file_system.rename_file(&old_path, &path).map(|()| file)
+                };
+                let result = reuse_file();
+                if result.is_err() {
+                    directory.discard_file(old_segment);
+                    directory.discard_file(segment);
+                }
+                result.with_path("recycle", &old_path)?
+            }
+            None => file_system.create_file(&path).with_path("create", &path)?,
+        };
         let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
         Ok(Self { directory: directory.clone(), file, path, batch, may_be_listed: false })
     }
@@ -71,8 +88,13 @@ impl SealedWriter {
     /// Syncs the segment and lists it in the manifest. Returns its length.
     pub fn publish(mut self) -> Result<u32, LogError> {
         self.batch.ends_segment = true;
+        let length = self.get_length() as u32;
+        // A recycled file may be longer. The last batch's sync makes the new length durable.
+        if self.file.get_length().with_path("inspect", &self.path)? > length.into() {
+            let file_system = &self.directory.environment.file_system;
+            file_system.truncate_file(&self.path, length.into()).with_path("truncate", &self.path)?;
+        }
         self.write_batch()?;
-        let length = self.batch.start.offset;
         let result = self.directory.add_sealed_segment(self.get_segment(), length);
         self.may_be_listed = !result.as_ref().is_err_and(LogError::is_storage_full);
         result.map(|()| length)

@@ -265,6 +265,17 @@ async fn run_timer(shared: Arc<Shared>) {
             .min(shared.segment_size_limit.load(Ordering::Relaxed))
             .clamp(shared.min_segment_size, shared.max_segment_size);
         shared.target_segment_size.store(size - size % BLOCK_SIZE as u64, Ordering::Relaxed);
+        {
+            let mut files = shared.directory.recyclable_files.lock();
+            files.update_capacity(
+                2 * recent_bytes,
+                size,
+                shared.max_segment_size.min(MAX_RATE_BASED_SEGMENT_SIZE),
+            );
+            if files.find_excess_file().is_some() {
+                shared.allocator_signal.notify_one();
+            }
+        }
         sleep(TIMER_INTERVAL).await;
     }
 }

@@ -1,0 +1,119 @@
+//! The reuse of removed segments' files, on the simulated disk.
+
+use std::{path::Path, time::Duration};
+
+use tokio::time::sleep;
+use xalog_log::{
+    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, SealedWriter, SegmentId, create_log,
+    simulated_disk::{Fault, IoKind, SimulatedDisk},
+    simulated_scheduler::SimulatedScheduler,
+};
+
+const DIRECTORY: &str = "/log";
+const RECORD_LENGTH: usize = 30_000;
+
+fn open_log(disk: &SimulatedDisk) -> Log {
+    let environment = SimulatedScheduler::new(disk.get_crash_count()).create_environment(disk);
+    let mut log = RecoveringLog::open(&environment, Path::new(DIRECTORY), LogOptions::default()).unwrap();
+    log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+    log.start().unwrap()
+}
+
+async fn create_idle_log(seed: u64) -> (SimulatedDisk, Log) {
+    let disk = SimulatedDisk::new(seed);
+    create_log(&SimulatedScheduler::new(seed).create_environment(&disk), Path::new(DIRECTORY)).unwrap();
+    let log = open_log(&disk);
+    sleep(Duration::from_secs(10)).await;
+    (disk, log)
+}
+
+/// Every byte of each record is `record_count`.
+fn write_sealed_segment(log: &Log, record_count: u8) -> Result<SegmentId, LogError> {
+    let mut writer = SealedWriter::create(log.get_directory())?;
+    for _ in 0..record_count {
+        writer.append(&RecordBuffer::from_metadata(vec![record_count; RECORD_LENGTH]), 0)?;
+    }
+    let segment = writer.get_segment();
+    writer.publish().map(|_| segment)
+}
+
+fn add_removed_files(log: &Log, file_count: usize) {
+    let segments: Vec<_> = (0..file_count).map(|_| write_sealed_segment(log, 4).unwrap()).collect();
+    log.remove_segments(&segments).unwrap();
+}
+
+fn check_sealed_segment(log: &Log, segment: SegmentId, record_count: u8) {
+    let mut reader = log.open_reader(segment).unwrap();
+    assert_eq!(reader.get_file_length(), log.get_manifest().segments[&segment] as usize);
+    let mut records = Vec::new();
+    while let Some(batch) = reader.read_next_batch().unwrap() {
+        records.extend(batch.parse_records().map(|record| record.unwrap().metadata.to_vec()));
+    }
+    assert!(records == vec![vec![record_count; RECORD_LENGTH]; record_count.into()]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sealed_segment_in_a_recycled_file_is_exact_or_unlisted_after_a_crash_at_any_step() {
+    for record_count in [1, 4, 40] {
+        for skip_count in 0.. {
+            let (disk, log) = create_idle_log(skip_count).await;
+            add_removed_files(&log, 3);
+            let recyclable_bytes = log.get_recyclable_bytes();
+            disk.schedule_fault(Fault::crash_after(skip_count));
+            let published_segment = write_sealed_segment(&log, record_count).ok();
+            assert_eq!(log.get_recyclable_bytes(), recyclable_bytes / 3 * 2);
+            disk.cancel_faults();
+            disk.lose_power();
+
+            let log = open_log(&disk);
+            let sealed_segment = log.list_segments().into_iter().find(|segment| !segment.is_head());
+            sealed_segment.inspect(|segment| check_sealed_segment(&log, *segment, record_count));
+            if published_segment.is_some() {
+                assert_eq!(sealed_segment, published_segment);
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sealed_segments_leave_the_last_files_to_head_segments() {
+    let (_disk, log) = create_idle_log(1).await;
+    add_removed_files(&log, 2);
+    let recyclable_bytes = log.get_recyclable_bytes();
+    write_sealed_segment(&log, 1).unwrap();
+    assert!(recyclable_bytes > 0 && log.get_recyclable_bytes() == recyclable_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_log_keeps_more_removed_files_than_an_idle_one() {
+    let (disk, log) = create_idle_log(1).await;
+    add_removed_files(&log, 8);
+    assert_eq!(disk.get_operation_count(Some(IoKind::Remove)), 5);
+    let idle_bytes = log.get_recyclable_bytes();
+
+    for _ in 0..50 {
+        let sequence = log.append(&RecordBuffer::from_metadata(vec![7; RECORD_LENGTH])).sequence;
+        log.wait_until_durable(sequence).await.unwrap();
+        sleep(Duration::from_millis(10)).await;
+    }
+    add_removed_files(&log, 8);
+    assert_eq!(disk.get_operation_count(Some(IoKind::Remove)), 5);
+
+    let busy_bytes = log.get_recyclable_bytes();
+    sleep(Duration::from_secs(30)).await;
+    assert!(idle_bytes < busy_bytes && log.get_recyclable_bytes() == idle_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_too_long_for_a_head_segment_is_deleted() {
+    let (disk, log) = create_idle_log(1).await;
+    let mut writer = SealedWriter::create(log.get_directory()).unwrap();
+    writer
+        .append(&RecordBuffer::from_metadata(vec![7; 2 * log.get_target_segment_size() as usize]), 0)
+        .unwrap();
+    let segment = writer.get_segment();
+    writer.publish().unwrap();
+    log.remove_segments(&[segment]).unwrap();
+    assert!(!disk.list_files(DIRECTORY).contains(&log.get_segment_path(segment)));
+}

@@ -10,7 +10,7 @@ use std::{
     io::{Read, Write},
     net::{TcpListener, TcpStream},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
@@ -38,6 +38,8 @@ const RECORD_LENGTHS: [u32; 5] = [0, 0, 1400, 100, 80];
 const PREPARE_ROUND: usize = 2;
 const DECISION_ROUND: usize = 3;
 const COMMIT_ROUND: usize = 4;
+/// With the 256-byte inodes of ext4.
+const INODES_PER_BLOCK: usize = 16;
 const WARM_UP: Duration = Duration::from_millis(500);
 const MIN_TICK: Duration = Duration::from_micros(100);
 
@@ -66,6 +68,15 @@ struct Arguments {
     /// Each node also zero-fills this many MB a second, as one whose data grows does
     #[arg(long)]
     fill_rate: Option<f64>,
+    /// Gives each log its own block of the inode table, as separate data directories do
+    #[arg(long)]
+    separate_inodes: bool,
+    /// A node computes for this long on each prepare and each commit
+    #[arg(long, default_value_t = 0)]
+    node_cpu_us: u64,
+    /// A coordinator computes for this long on each response
+    #[arg(long, default_value_t = 0)]
+    coordinator_cpu_us: u64,
 }
 
 /// Sockets with their buffers. A flush makes one `write` call for each socket that has output.
@@ -116,20 +127,30 @@ impl Connections {
     }
 }
 
+fn spin_for(duration: Duration) {
+    let start_time = Instant::now();
+    while start_time.elapsed() < duration {}
+}
+
 /// A ring of written blocks, so that a sync allocates nothing.
 struct LogFile {
     file: File,
     offset: usize,
+    /// Empty files that take the inodes after that of `file`.
+    _padding_files: Vec<File>,
 }
 
 impl LogFile {
-    fn create(directory: &Path) -> Result<Self> {
-        let mut file = tempfile::tempfile_in(directory)?;
+    fn create(arguments: &Arguments) -> Result<Self> {
+        let create_file = || tempfile::tempfile_in(&arguments.directory);
+        let mut file = create_file()?;
+        let padding_count = if arguments.separate_inodes { INODES_PER_BLOCK - 1 } else { 0 };
+        let padding_files = (0..padding_count).map(|_| create_file()).collect::<Result<_, _>>()?;
         // Small writes make small folios, which are cheaper to sync.
         let chunk = &BATCH[..4 * BLOCK_SIZE];
         (0..FILE_SIZE / chunk.len()).try_for_each(|_| file.write_all(chunk))?;
         file.sync_all()?;
-        Ok(Self { file, offset: 0 })
+        Ok(Self { file, offset: 0, _padding_files: padding_files })
     }
 
     fn write_and_sync(&mut self, record_length: usize) -> Result<()> {
@@ -142,7 +163,12 @@ impl LogFile {
 }
 
 /// Runs until a coordinator closes its socket.
-fn run_log(mut log: LogFile, mut connections: Connections, sync_interval: Duration) -> Result<()> {
+fn run_log(
+    mut log: LogFile,
+    mut connections: Connections,
+    sync_interval: Duration,
+    request_cpu_time: Duration,
+) -> Result<()> {
     loop {
         let requests = connections.receive_messages(None)?;
         let start_time = Instant::now();
@@ -150,6 +176,7 @@ fn run_log(mut log: LogFile, mut connections: Connections, sync_interval: Durati
             let requests = requests.iter().filter(|request| (request.2 > 0) == needs_sync);
             let length = requests.clone().map(|request| request.2 as usize).sum();
             if length > 0 {
+                spin_for(request_cpu_time * requests.clone().count() as u32);
                 log.write_and_sync(length)?;
             }
             requests.for_each(|&(socket_index, index, _)| connections.queue_message(socket_index, index, 0));
@@ -215,7 +242,7 @@ fn run_coordinator(
     locked_keys: &Mutex<HashSet<Key>>,
     connections: &mut Connections,
 ) -> Result<LoadStatistics> {
-    let mut own_log = arguments.rate.is_none().then(|| LogFile::create(&arguments.directory)).transpose()?;
+    let mut own_log = arguments.rate.is_none().then(|| LogFile::create(arguments)).transpose()?;
     let (start_time, end) = (Instant::now(), WARM_UP + Duration::try_from_secs_f64(arguments.seconds)?);
     let interval = arguments
         .rate
@@ -246,6 +273,9 @@ fn run_coordinator(
         let timeout = if waiting_indexes.is_empty() { timeout } else { Some(MIN_TICK) };
         for (_, index, _) in connections.receive_messages(timeout)? {
             let booking = &mut bookings[index as usize];
+            if booking.round != DECISION_ROUND {
+                spin_for(Duration::from_micros(arguments.coordinator_cpu_us));
+            }
             booking.pending_count -= 1;
             if booking.pending_count > 0 {
                 continue;
@@ -284,17 +314,18 @@ fn start_logs(arguments: &Arguments, node_count: usize) -> Result<Vec<Connection
     let coordinator_count = if arguments.rate.is_some() { arguments.coordinators } else { 1 };
     let mut coordinator_sockets: Vec<_> = (0..coordinator_count).map(|_| Vec::new()).collect();
     for log_index in 0..node_count + coordinator_count {
-        let (clients, sync_interval_us) = match log_index.checked_sub(node_count) {
-            Some(owner_index) => (&mut coordinator_sockets[owner_index..=owner_index], 0),
-            None => (&mut coordinator_sockets[..], arguments.sync_interval_us),
+        let (clients, microseconds) = match log_index.checked_sub(node_count) {
+            Some(owner_index) => (&mut coordinator_sockets[owner_index..=owner_index], [0, 0]),
+            None => (&mut coordinator_sockets[..], [arguments.sync_interval_us, arguments.node_cpu_us]),
         };
         let mut sockets = Vec::new();
         for client_sockets in clients {
             client_sockets.push(TcpStream::connect(listener.local_addr()?)?);
             sockets.push(listener.accept()?.0);
         }
-        let (log, connections) = (LogFile::create(&arguments.directory)?, Connections::new(sockets)?);
-        thread::spawn(move || run_log(log, connections, Duration::from_micros(sync_interval_us)));
+        let (log, connections) = (LogFile::create(arguments)?, Connections::new(sockets)?);
+        let [sync_interval, request_cpu_time] = microseconds.map(Duration::from_micros);
+        thread::spawn(move || run_log(log, connections, sync_interval, request_cpu_time));
     }
     coordinator_sockets.into_iter().map(Connections::new).collect()
 }

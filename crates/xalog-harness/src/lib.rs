@@ -5,6 +5,7 @@ pub mod chaos;
 pub mod cluster;
 pub mod demo;
 pub mod history;
+pub mod interrupts;
 pub mod machine;
 pub mod memory_limit;
 pub mod power_loss;

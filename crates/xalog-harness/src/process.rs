@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rustix::{
     process::{Signal, getpid, getppid, set_parent_process_death_signal},
-    thread::{CpuSet, sched_setaffinity},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
@@ -72,6 +72,16 @@ pub fn run_command(command: &mut Command) -> Result<String> {
 pub struct CpuList(CpuSet);
 
 impl CpuList {
+    /// The calling thread's CPUs without `cpu`. `None` if it lacks `cpu`, or has too few to spare one.
+    pub fn from_current_thread_without(cpu: usize) -> Option<Self> {
+        const MIN_CPU_COUNT: u32 = 16;
+        let mut cpus = sched_getaffinity(None).ok()?;
+        (cpu < CpuSet::MAX_CPU && cpus.is_set(cpu) && cpus.count() >= MIN_CPU_COUNT).then(|| {
+            cpus.unset(cpu);
+            Self(cpus)
+        })
+    }
+
     /// Restricts the calling thread, and every thread or process that it starts later.
     pub fn apply_to_current_thread(&self) -> io::Result<()> {
         Ok(sched_setaffinity(None, &self.0)?)

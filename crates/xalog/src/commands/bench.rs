@@ -16,6 +16,7 @@ use xalog_harness::{
         report::BenchReport,
     },
     cluster::LocalCluster,
+    interrupts::find_disk_interrupt_cpu,
     machine::Machine,
     process::CpuList,
     workload::Workload,
@@ -112,12 +113,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
         temporary_directory = create_temporary_directory(None)?;
         temporary_directory.path()
     };
-    let cluster_options = arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
+    let mut cluster_options =
+        arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
     let machine = Machine::measure(directory)?;
+    let default_cpus = find_disk_interrupt_cpu(directory).and_then(CpuList::from_current_thread_without);
+    cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);
     let cluster =
         arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
     // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
-    if let Some(cpu_list) = arguments.generator_cpus {
+    if let Some(cpu_list) = arguments.generator_cpus.or(default_cpus) {
         cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")?;
     }
     let mut options = arguments.build_bench_options(workload, directory, machine, cluster.as_ref());

@@ -24,4 +24,5 @@ mod transport;
 
 pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{ServerError, ServerOptions, run_server};
+pub use transport::create_runtime_builder;
 pub use xalog_client::TlsOptions;

@@ -22,6 +22,15 @@ pub fn accept_connections(listener: TcpListener) -> impl Stream<Item = (TcpStrea
     BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR).into_stream()
 }
 
+/// The settings of a request thread's runtime, which the caller of `run_server` should use too.
+pub fn create_runtime_builder() -> Builder {
+    let mut builder = Builder::new_current_thread();
+    // By default one task that another thread has woken runs for every 31 local ones, and a busy stream's task
+    // runs many requests each time. A granted lock would wait for seconds; see `journal/overload.md`.
+    builder.global_queue_interval(1).enable_all();
+    builder
+}
+
 async fn serve_connections(
     router: Router,
     mut connections: mpsc::UnboundedReceiver<(net::TcpStream, OwnedSemaphorePermit)>,
@@ -54,7 +63,7 @@ pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
             servers.push(server.boxed());
             continue;
         }
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = create_runtime_builder().build()?;
         let (guard, has_ended) = oneshot::channel::<()>();
         thread::Builder::new()
             .name("requests".into())
@@ -75,4 +84,29 @@ pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
     Ok(async move {
         tokio::join!(drain_token.run_until_cancelled(accept), join_all(servers));
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn tasks_that_another_thread_wakes_run_before_local_ones() {
+        let runtime = create_runtime_builder().build().unwrap();
+        let (handle, run_count) = (runtime.handle().clone(), Arc::new(AtomicUsize::new(0)));
+        let count_at_local_task = runtime.block_on(async {
+            let counter = run_count.clone();
+            let local_task = tokio::spawn(async move { counter.load(Relaxed) });
+            let spawn_remotely = move || {
+                for counter in std::iter::repeat_n(run_count, 100) {
+                    handle.spawn(async move { counter.fetch_add(1, Relaxed) });
+                }
+            };
+            thread::spawn(spawn_remotely).join().unwrap();
+            local_task.await.unwrap()
+        });
+        assert_eq!(count_at_local_task, 100);
+    }
 }

@@ -62,6 +62,8 @@ impl LoadThread {
         start: oneshot::Receiver<StartSignal>,
     ) -> Result<LoadStatistics> {
         let mut builder = Builder::new_current_thread();
+        // A task that another thread wakes has been handed a key, or relays the decision log's sync.
+        builder.global_queue_interval(1);
         builder.event_interval(EVENT_INTERVAL).enable_all().build_local(LocalOptions::default())?.block_on(
             async {
                 // A directory always has the same stores, but their ports may change between runs.

@@ -8,10 +8,7 @@ use std::{
 use clap::{Args, ValueEnum};
 use futures::future::LocalBoxFuture;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::{
-    runtime::Builder,
-    signal::unix::{SignalKind, signal},
-};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
 use xalog_server::TlsOptions;
 
@@ -97,10 +94,8 @@ impl DaemonArguments {
         if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        let runtime = Builder::new_current_thread()
-            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-            .enable_all()
-            .build()?;
+        let runtime =
+            xalog_server::create_runtime_builder().max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).build()?;
         let result = runtime.block_on(async {
             let (mut terminate, mut interrupt) =
                 (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -260,11 +260,10 @@ impl BranchSet {
             let grant = window.enqueue_waiter(ticket, self.handles.len() as u64, deadline);
             // After the enqueuing, so that a node which falls silent meanwhile interrupts the wait.
             self.avoid_silent_nodes()?;
-            if grant.await.is_ok() {
-                continue;
-            } else if shared.is_closed() {
+            let is_granted = grant.await.is_ok();
+            if shared.is_closed() {
                 return Err(TransactionError::Closed);
-            } else if Instant::now() >= deadline {
+            } else if !is_granted && Instant::now() >= deadline {
                 let reason = format!("its backlog outlasted the request_timeout of {request_timeout:?}");
                 return Err(TransactionError::Unavailable {
                     node_index: self.handles[handle_index].node_index,

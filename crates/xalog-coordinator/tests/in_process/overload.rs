@@ -79,7 +79,9 @@ async fn backlog_fails_when_its_node_disconnects_or_its_coordinator_closes() {
         for error in join_all(queued).await.into_iter().map(Result::unwrap_err) {
             match error {
                 TransactionError::Closed => assert!(closes_coordinator),
-                TransactionError::Node { .. } => assert!(!closes_coordinator && error.is_retryable()),
+                TransactionError::Node { .. } => {
+                    assert!(!closes_coordinator && error.is_retryable(), "{error}")
+                }
                 error => panic!("{error}"),
             }
         }

@@ -13,6 +13,8 @@ use crate::{
 
 /// Cleaning starts when dead data exceeds this share of live data.
 const DEAD_RATIO: f64 = 0.39;
+/// A small store may keep this much more, which lowers its write amplification; see `journal/log-space.md`.
+const MAX_TOLERATED_RATIO: f64 = 0.15;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
 const PINNED_RATIO: f64 = 0.05;
 pub(super) const THOROUGH_PINNED_RATIO: f64 = 0.005;
@@ -262,6 +264,17 @@ fn compute_max_log_bytes(live_bytes: u64, segment_size: u64, slack_bytes: u64) -
     live_bytes + overhead_bytes as u64
 }
 
+/// Dead data that does not count towards cleaning, because small segments leave `slack_bytes` unused.
+fn compute_tolerated_bytes(
+    live_bytes: u64,
+    segment_size: u64,
+    slack_bytes: u64,
+    available_bytes: u64,
+) -> u64 {
+    let unused_bytes = slack_bytes as f64 - OVERHEAD_SEGMENT_COUNT * segment_size as f64 - UNPACED_SLACK;
+    (unused_bytes.min(MAX_TOLERATED_RATIO * live_bytes as f64) as u64).min(available_bytes / 16)
+}
+
 impl Node {
     /// Chooses victims and marks them busy. Returns `None` if there is nothing to do. `volume` is set
     /// if the volume is full.
@@ -308,6 +321,16 @@ impl Node {
             }
         });
         let output_size = self.log.get_target_segment_size();
+        if effort == Effort::Normal && volume.is_none() {
+            let available_bytes = self.admission.available_bytes.load(Ordering::Relaxed);
+            let tolerated_bytes = compute_tolerated_bytes(
+                space.live_bytes,
+                output_size,
+                self.options.log_slack_bytes,
+                available_bytes,
+            );
+            space.dead_bytes = space.dead_bytes.saturating_sub(tolerated_bytes);
+        }
         let requested_victim = (effort == Effort::Thorough).then(|| {
             let mut requested = self.cleaner.requested_segments.lock();
             candidates.iter().find_map(|candidate| requested.take(&candidate.segment))
@@ -382,6 +405,24 @@ mod tests {
     /// Two outputs and a spare segment are written before they are listed, and a removed segment is
     /// deleted after it is unlisted.
     const UNLISTED_SEGMENT_COUNT: u64 = 4;
+
+    #[test]
+    fn tolerated_dead_data_leaves_the_cleaner_its_margin_before_the_throttle() {
+        let slack_bytes = EngineOptions::default().log_slack_bytes;
+        for live_bytes in (0..40_000u64).step_by(50).map(|mib| mib << 20) {
+            for segment_size in (1..=64).map(|mib| mib << 20) {
+                let tolerated_bytes =
+                    compute_tolerated_bytes(live_bytes, segment_size, slack_bytes, u64::MAX);
+                let unpaced_bytes = (1.0 + DEAD_RATIO + UNPACED_RATIO) * live_bytes as f64
+                    + OVERHEAD_SEGMENT_COUNT * segment_size as f64
+                    + UNPACED_SLACK;
+                let max_log_bytes = compute_max_log_bytes(live_bytes, segment_size, slack_bytes);
+                assert!(tolerated_bytes <= max_log_bytes.saturating_sub(unpaced_bytes as u64));
+            }
+        }
+        assert_eq!(compute_tolerated_bytes(400_000_000, 8 << 20, slack_bytes, u64::MAX), 60_000_000);
+        assert_eq!(compute_tolerated_bytes(400_000_000, 8 << 20, slack_bytes, 16_000_000), 1_000_000);
+    }
 
     #[test]
     fn the_throttle_leaves_slack_below_the_documented_bound_at_every_size() {

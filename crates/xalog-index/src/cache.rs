@@ -21,9 +21,24 @@ use parking_lot::{Mutex, MutexGuard};
 const RESIDENT_OVERHEAD: usize = 96;
 /// Evictions between attempts to release evicted blocks.
 const COLLECTION_INTERVAL: usize = 32;
+/// A stripe is every [`STRIPE_COUNT`]th address range of this size, which spans many allocator pages.
+const STRIPE_WIDTH: usize = 1 << 20;
+const STRIPE_COUNT: usize = 64;
+/// Smaller reservations come too often to scan the queue for each.
+const MIN_STRIPED_RESERVATION: usize = 256 << 10;
+
+/// Allocators have four size classes for each doubling, so a block of 2,100 bytes takes 2,560.
+fn round_to_size_class(size: usize) -> usize {
+    size.next_multiple_of((size.next_power_of_two() / 8).max(1))
+}
 
 pub(crate) trait Cacheable: Send + Sync + 'static {
     fn get_memory_bytes(&self) -> usize;
+
+    /// The address of its bytes, if it is cheap enough to load again that it may be evicted by address.
+    fn get_address(&self) -> Option<usize> {
+        None
+    }
 }
 
 pub(crate) struct Slot<T> {
@@ -97,7 +112,8 @@ impl<T: Cacheable> Resident for Slots<T> {
 struct QueueEntry {
     slots: Box<dyn Resident>,
     index: usize,
-    size: usize,
+    size: u32,
+    stripe: Option<u8>,
 }
 
 #[derive(Default)]
@@ -106,6 +122,24 @@ struct Clock {
     queue: VecDeque<QueueEntry>,
     size: usize,
     eviction_count: usize,
+    next_stripe: usize,
+}
+
+impl Clock {
+    fn evict_next_stripe(&mut self, guard: &Guard) {
+        let stripe = Some(self.next_stripe as u8);
+        self.next_stripe = (self.next_stripe + 1) % STRIPE_COUNT;
+        self.queue.retain(|entry| {
+            // The first attempt may only clear the reference bit.
+            let is_evicted =
+                entry.stripe == stripe && (0..2).any(|_| entry.slots.try_evict(entry.index, guard));
+            if is_evicted {
+                self.size -= entry.size as usize;
+                self.eviction_count += 1;
+            }
+            !is_evicted
+        });
+    }
 }
 
 pub(crate) struct Cache {
@@ -123,10 +157,19 @@ impl Cache {
     }
 
     /// Permanently counts `size` bytes of another cache against the capacity.
+    ///
+    /// No block will reuse the memory that this frees. CLOCK's victims are scattered over the allocator's
+    /// pages, which would all stay resident, so a large reservation evicts whole stripes of addresses.
     pub fn reserve_bytes(&self, size: usize) {
-        let mut clock = self.clock.lock();
+        let (mut clock, guard) = (self.clock.lock(), crossbeam_epoch::pin());
         clock.size += size;
-        self.evict_blocks(clock, &crossbeam_epoch::pin());
+        for _ in 0..STRIPE_COUNT {
+            if size < MIN_STRIPED_RESERVATION || clock.size <= self.capacity {
+                break;
+            }
+            clock.evict_next_stripe(&guard);
+        }
+        self.evict_blocks(clock, &guard);
     }
 
     #[inline]
@@ -178,9 +221,11 @@ impl Cache {
         block: T,
         guard: &Guard,
     ) -> *const T {
-        let size = block.get_memory_bytes() + size_of::<T>() + RESIDENT_OVERHEAD;
+        let size = round_to_size_class(block.get_memory_bytes()) + size_of::<T>() + RESIDENT_OVERHEAD;
+        let stripe = block.get_address().map(|address| (address / STRIPE_WIDTH % STRIPE_COUNT) as u8);
         let block = Arc::new(block);
-        let entry = QueueEntry { slots: Box::new(Slots(Arc::clone(&slots.0))), index, size };
+        let entry =
+            QueueEntry { slots: Box::new(Slots(Arc::clone(&slots.0))), index, size: size as u32, stripe };
 
         let mut clock = self.clock.lock();
         let existing = slots.load_pointer(index);
@@ -200,7 +245,7 @@ impl Cache {
             && let Some(entry) = clock.queue.pop_front()
         {
             if entry.slots.try_evict(entry.index, guard) {
-                clock.size -= entry.size;
+                clock.size -= entry.size as usize;
                 clock.eviction_count += 1;
             } else {
                 clock.queue.push_back(entry);
@@ -211,5 +256,43 @@ impl Cache {
             drop(clock);
             guard.flush();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLOCK_SIZE: usize = 2100;
+    const BLOCKS_PER_RANGE: usize = 100;
+    const BLOCK_COUNT: usize = 2 * STRIPE_COUNT * BLOCKS_PER_RANGE;
+
+    struct TestBlock(usize);
+
+    impl Cacheable for TestBlock {
+        fn get_memory_bytes(&self) -> usize {
+            BLOCK_SIZE
+        }
+
+        fn get_address(&self) -> Option<usize> {
+            Some(self.0 / BLOCKS_PER_RANGE * STRIPE_WIDTH)
+        }
+    }
+
+    #[test]
+    fn a_large_reservation_frees_whole_address_ranges_and_blocks_count_at_their_size_class() {
+        let capacity = BLOCK_COUNT * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
+        let (cache, slots, guard) = (Cache::new(capacity), Slots::new(BLOCK_COUNT), crossbeam_epoch::pin());
+        for index in (0..BLOCK_COUNT).map(|step| step * 101 % BLOCK_COUNT) {
+            cache.get_or_load(&slots, index, &guard, || Ok::<_, ()>(TestBlock(index))).unwrap();
+        }
+        assert_eq!(cache.get_size(), capacity);
+        (0..BLOCK_COUNT).step_by(2).for_each(|index| assert!(slots.get(index, &guard).is_some()));
+
+        cache.reserve_bytes(capacity / 2);
+        let is_cached: Vec<bool> = (0..BLOCK_COUNT).map(|index| slots.get(index, &guard).is_some()).collect();
+        assert!(is_cached.chunks(BLOCKS_PER_RANGE).all(|range| range.iter().all(|block| *block == range[0])));
+        assert_eq!(is_cached.iter().filter(|is_cached| **is_cached).count(), BLOCK_COUNT / 2);
+        assert_eq!(cache.get_size(), capacity);
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! mimalloc puts its whole heap on transparent huge pages, which makes each thread's barely used pages
 //! and every hole resident: 600 MiB for 290 MiB of live data. Only large blocks, which hold the caches
-//! and memtables, are dense and read at random. See `journal/memory.md`.
+//! and memtables, are dense and read at random. [`crate::shared_heap`] takes the rare medium ones.
+//! See `journal/memory.md`.
 
 use std::{
-    alloc::{GlobalAlloc, Layout},
+    alloc::{GlobalAlloc, Layout, System},
     cell::Cell,
     ptr::{self, NonNull},
     sync::OnceLock,
@@ -18,10 +19,12 @@ use mimalloc::{
 };
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 
+use crate::shared_heap::{MEDIUM_SIZES, admit_shared_block, is_shared_block, is_shared_heap_enabled};
+
 /// The chunk size of memtables and of the value cache.
 const CHUNK_SIZE: usize = 32 << 10;
 /// Below this, each thread would keep a mostly empty mimalloc page of 512 KiB for each size class.
-const MIN_LARGE_SIZE: usize = 96 << 10;
+pub const MIN_LARGE_SIZE: usize = 96 << 10;
 /// mimalloc waits four times this long before it returns free memory. Its default is a second.
 const PURGE_DELAY_MS: std::ffi::c_long = 200;
 /// For memtables and buffers, beside five eighths of the cache size for the row and value caches.
@@ -86,45 +89,71 @@ fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Opt
     Some(block)
 }
 
-// SAFETY: each method forwards its contract to mimalloc, which frees blocks of any heap.
+/// Whether blocks of up to `size` bytes are all in mimalloc's main heap, which can resize one in place.
+#[inline(always)]
+pub fn is_main_heap_size(size: usize) -> bool {
+    size < MEDIUM_SIZES.start || (POOL.get().is_none() && !is_shared_heap_enabled())
+}
+
+// SAFETY: each method forwards its contract to the block's allocator. mimalloc frees blocks of the pool too.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        allocate_in_pool(layout.size(), |pool| pool.alloc(layout))
-            .unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        allocate_in_pool(layout.size(), |pool| pool.alloc(layout)).unwrap_or_else(|| unsafe {
+            if admit_shared_block(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
+        })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        allocate_in_pool(layout.size(), |pool| pool.alloc_zeroed(layout))
-            .unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if layout.size().max(new_size) < CHUNK_SIZE || POOL.get().is_none() {
-            return unsafe { MiMalloc.realloc(block, layout, new_size) };
-        }
-        // mimalloc does not move a block between heaps, not even out of a full one.
-        unsafe {
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-            if !new_block.is_null() {
-                ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));
-                self.dealloc(block, layout);
+        allocate_in_pool(layout.size(), |pool| pool.alloc_zeroed(layout)).unwrap_or_else(|| unsafe {
+            if admit_shared_block(layout.size()) {
+                System.alloc_zeroed(layout)
+            } else {
+                MiMalloc.alloc_zeroed(layout)
             }
-            new_block
-        }
+        })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe {
+            if is_shared_block(block, layout.size()) {
+                System.dealloc(block, layout)
+            } else {
+                MiMalloc.dealloc(block, layout)
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_env = "gnu")]
+    fn medium_blocks_keep_their_contents_as_they_enter_and_leave_the_shared_heap() {
+        let is_shared = |block: &Vec<u8>| is_shared_block(block.as_ptr().cast_mut(), block.capacity());
+        let mut block = vec![7; 20_000];
+        assert!(!is_shared(&block));
+        crate::shared_heap::enable_shared_heap().unwrap();
+        for (size, is_medium) in [
+            (30_000, true),
+            (90_000, true),
+            (200_000, false),
+            (11_000, true),
+            (9000, false),
+            (12_000, true),
+            (10, false),
+        ] {
+            block.resize(size, 7);
+            block.shrink_to_fit();
+            assert_eq!(is_shared(&block), is_medium, "{size} bytes");
+            assert!(block.iter().all(|byte| *byte == 7));
+            assert!(std::hint::black_box(vec![0u8; size]).iter().all(|byte| *byte == 0));
+        }
+    }
 
     #[test]
     fn large_blocks_fill_the_pool_and_then_overflow_with_their_contents() {

@@ -6,6 +6,7 @@ mod commands;
 mod exit_status;
 mod narayana;
 mod output;
+mod shared_heap;
 mod thread_cache;
 
 use std::process::ExitCode;

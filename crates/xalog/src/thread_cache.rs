@@ -9,7 +9,9 @@ use std::{
     ptr,
 };
 
-use crate::allocator::Allocator;
+use mimalloc::MiMalloc;
+
+use crate::allocator::{Allocator, is_main_heap_size};
 
 /// Every small block has a multiple of this size, and this alignment.
 const GRANULE_SIZE: usize = 16;
@@ -93,9 +95,12 @@ unsafe impl GlobalAlloc for ThreadCachingAllocator {
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
-            if get_class_layout(layout).or(get_class_layout(new_layout)).is_none() {
-                return Allocator.realloc(block, layout, new_size);
+            if get_class_layout(layout).or(get_class_layout(new_layout)).is_none()
+                && is_main_heap_size(layout.size().max(new_size))
+            {
+                return MiMalloc.realloc(block, layout, new_size);
             }
+            // The block may change its class or its heap.
             let new_block = self.alloc(new_layout);
             if !new_block.is_null() {
                 ptr::copy_nonoverlapping(block, new_block, layout.size().min(new_size));

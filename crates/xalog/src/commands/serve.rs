@@ -14,6 +14,7 @@ use super::{
 use crate::{
     allocator::confine_huge_pages,
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size},
+    shared_heap::enable_shared_heap,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -110,6 +111,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     arguments.daemon.run(async |announce, shutdown| {
         let options = options?;
+        enable_shared_heap()?;
         // A kernel without huge pages refuses the advice, and then they cost no memory either.
         if let Err(error) = confine_huge_pages(options.engine.cache_size) {
             tracing::debug!(%error, "the node has no pool of huge pages");

@@ -205,8 +205,9 @@ impl BranchTable {
         let (mut branches, mut end) = (Vec::new(), Bound::Unbounded);
         for shard in &self.0 {
             let (mut shard, bounds) = (shard.lock(), (start, end.as_ref()));
-            let prepared = shard.prepared.list_lowest(bounds, count);
-            branches.extend(prepared.map(|branch| ListedBranch::Prepared(branch.vote.clone())));
+            shard.prepared.sort_keys();
+            let prepared = shard.prepared.get_range(bounds).take(count);
+            branches.extend(prepared.map(|(_, branch)| ListedBranch::Prepared(branch.vote.clone())));
             let heuristics = shard.heuristics.range(bounds).take(count);
             branches.extend(
                 heuristics
@@ -218,7 +219,8 @@ impl BranchTable {
                 branches.truncate(count);
             }
         }
-        branches.sort_unstable_by(compare_ids);
+        // The stable sort merges the sorted runs of the shards.
+        branches.sort_by(compare_ids);
         branches.truncate(count);
         branches
     }

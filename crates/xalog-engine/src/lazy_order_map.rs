@@ -7,19 +7,16 @@ use std::{
     borrow::Borrow,
     collections::{BTreeSet, HashMap, hash_map::Entry},
     hash::Hash,
-    ops::{Bound, Deref, RangeBounds},
+    ops::{Bound, Deref},
 };
 
 use foldhash::fast::FixedState;
-use itertools::Either;
 
 /// The order outlasts its last use by this many insertions, plus one for each key. So sorting again
 /// never costs much more than keeping the order would have.
 const MIN_ORDER_LIFETIME: usize = 1;
 /// A table this large is shrunk when it is mostly empty, so that one large branch leaves no memory behind.
 const MIN_SHRUNK_CAPACITY: usize = 1024;
-/// A scan of this many entries is cheaper than building their order.
-const MAX_SCANNED_COUNT: usize = 256;
 /// Differs from the seed that selects a shard, or the keys of one shard would share hash bits.
 const SEED: u64 = 1;
 
@@ -77,23 +74,6 @@ impl<K: Clone + Hash + Ord, V> LazyOrderMap<K, V> {
     pub fn sort_keys(&mut self) {
         self.order_lifetime = self.entries.len() + MIN_ORDER_LIFETIME;
         self.order.get_or_insert_with(|| self.entries.keys().cloned().collect());
-    }
-
-    /// Values in `bounds`, in any order, among which are those of its `count` lowest keys.
-    pub fn list_lowest<'a>(
-        &'a mut self,
-        bounds: (Bound<&'a K>, Bound<&'a K>),
-        count: usize,
-    ) -> impl Iterator<Item = &'a V> {
-        let entries = if self.entries.len() <= count.min(MAX_SCANNED_COUNT) {
-            Either::Left(
-                self.entries.iter().filter(move |(key, _)| RangeBounds::<K>::contains(&bounds, *key)),
-            )
-        } else {
-            self.sort_keys();
-            Either::Right(self.get_range(bounds).take(count))
-        };
-        entries.map(|(_, value)| value)
     }
 
     pub fn get_range<'a, Q: Ord + ?Sized>(

@@ -72,6 +72,7 @@ impl Node {
         }
         sleep(START_DELAY).await;
         self.warm_up.wait_for_deep_queue().await;
+        tracing::info!("requests are waiting for the disk; reading the log into the page cache");
         for segment in manifest.segments.keys().take_while(|_| !self.is_stopped()) {
             // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
             if let Err(error) = self.load_segment(*segment) {

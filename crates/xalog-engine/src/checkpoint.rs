@@ -30,10 +30,6 @@ const COMPACTION_THREAD_COUNT: usize = 2;
 /// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
 const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
-/// A log that writes this many bytes a second always has retired files, and each checkpoint delays
-/// its syncs, so they wait longer. See `journal/log-writes.md`.
-const BUSY_WRITE_RATE: u64 = 1 << 20;
-const BUSY_REMOVAL_DELAY: Duration = Duration::from_secs(3);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
@@ -160,10 +156,8 @@ impl Node {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
-        let is_busy = self.log.get_write_rate() >= BUSY_WRITE_RATE;
         self.get_backlog_factor() >= 1
-            || (has_waited(if is_busy { BUSY_REMOVAL_DELAY } else { MAX_REMOVAL_DELAY })
-                && has_removable_files())
+            || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
                 && self.log.get_end_position().batch.segment != position.batch.segment)

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The interval is half of what the round trip exceeds this by.
+/// The interval is what the round trip exceeds this by.
 const MAX_UNPACED_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// Tokio's timers cannot keep a shorter interval, so there is none.
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
-/// Longer samples count as this, which bounds the interval at 15 ms.
+/// Longer samples count as this, which bounds the interval at 30 ms.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// The weight of a sample in the moving average is the reciprocal of this.
 const AVERAGE_SAMPLE_COUNT: u32 = 8;
@@ -30,7 +30,7 @@ pub(crate) struct SendPacer {
 impl SendPacer {
     pub fn record_write(&mut self, first_request_id: u64, now: Instant) {
         self.sample.get_or_insert((first_request_id, now));
-        let interval = self.round_trip.saturating_sub(MAX_UNPACED_ROUND_TRIP) / 2;
+        let interval = self.round_trip.saturating_sub(MAX_UNPACED_ROUND_TRIP);
         self.next_write_time = (interval >= MIN_INTERVAL).then(|| now + interval);
     }
 
@@ -61,9 +61,9 @@ mod tests {
 
     #[test]
     fn interval_follows_the_round_trip_within_its_bounds() {
-        let intervals = [1, 13, 20, 5000]
+        let intervals = [1, 11, 20, 5000]
             .map(|round_trip_ms| measure_interval(&mut SendPacer::default(), round_trip_ms, 200));
-        assert_eq!(intervals, [None, None, Some(5.0), Some(15.0)]);
+        assert_eq!(intervals, [None, None, Some(10.0), Some(30.0)]);
     }
 
     #[test]

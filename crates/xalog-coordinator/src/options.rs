@@ -23,7 +23,7 @@ pub struct CoordinatorOptions {
     /// times their latency, but not beyond 100 ms or `lock_timeout`.
     pub parallel_lock_timeout: Duration,
     /// A transaction waits in the coordinator while one of its nodes has more queued requests than it serves
-    /// in this time. It must exceed the network's round trip, or it limits the throughput.
+    /// in this time. It must exceed the network's round trip by 30 ms, or it limits the throughput.
     pub max_queue_delay: Duration,
     /// Shared with other coordinators of this process, so that their transactions wait for each
     /// other here instead of on the nodes.
@@ -61,7 +61,7 @@ impl Default for CoordinatorOptions {
             release_interval: Some(Duration::from_millis(200)),
             lock_timeout: Duration::from_secs(1),
             parallel_lock_timeout: Duration::from_millis(5),
-            max_queue_delay: Duration::from_millis(50),
+            max_queue_delay: Duration::from_millis(100),
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,
             syncs_inline: false,

@@ -16,7 +16,10 @@ use tokio::time::timeout;
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
 use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
-use xalog_mirror::{grpc::GrpcTransport, protocol::Transport};
+use xalog_mirror::{
+    grpc::GrpcTransport,
+    protocol::{Link, Request, Transport},
+};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -320,9 +323,10 @@ async fn a_sealed_segment_with_only_a_damaged_header_is_repaired() {
     // A read does not use the header, but a new mirror verifies it.
     let new_mirror = &mut spares[0].mirrors[0];
     new_mirror.start().unwrap();
-    let address = new_mirror.get_endpoint();
-    // It gives up after its timeout, but the node keeps trying.
-    node.run_command(&["add-mirror", &address]);
+    // Unlike the command, the request does not wait for the mirror to count.
+    let peer = GrpcTransport(build_client_options()).connect(&node.process.get_endpoint()).unwrap();
+    let request = Request::AddMirror { address: new_mirror.get_endpoint() };
+    Link::new(peer, 0).call_for_mirrors(request).await.unwrap();
     wait_for_states(&node, &["counting", "counting"]).await;
     assert!(read_files() == expected_contents);
 }

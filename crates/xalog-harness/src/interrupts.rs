@@ -1,7 +1,7 @@
 //! Finds the CPU that completes every request of a virtual disk with one queue.
 //!
 //! With dozens of logs on the disk, that CPU is the bottleneck, and a thread that runs on it delays
-//! every sync. See `journal/log-writes.md`.
+//! every sync. See `journal/shared-disk.md`.
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 

@@ -1,7 +1,7 @@
 //! The files of removed segments, which wait to become new segments.
 //!
 //! Their blocks are already written. Reusing one saves a head segment its zero fill, and the device
-//! a discard and an allocation. See `journal/log-writes.md`.
+//! a discard and an allocation. See `journal/shared-disk.md`.
 
 use crate::segment::SegmentId;
 

@@ -45,4 +45,5 @@ lock conflicts on nodes, and without them there is no limit. Every 50 ms it fall
 **The gain is modest:** fewer retries and a lower p99, no more throughput, and on `mixed.toml` perhaps a tenth less. We had expected the limit to be the
 cure for thrashing, but most of that came from [the key queues](coordinator-hot-keys.md#readers). The final rule gives up most of the second version's
 gain to keep other keys available beside a stalled branch. In a deep overload its signal is weak, probably because the retries themselves wait for up to
-a second. Telling a stalled holder from a slow one, by its age in the node's refusal, would allow both. It was not built.
+a second. Telling a stalled holder from a slow one, by its age in the node's refusal, would allow both. It was not built. [overload.md](overload.md) has the
+window that now bounds a backlog.

@@ -3,7 +3,7 @@
 ## Problem
 
 The goals are 300,000 bookings/s at p99 of 10 ms, and 90% of linear from 10 nodes to 40. The first measurement missed both, and blamed the network's tunnels without proof.
-[docs/scale-out.md](../docs/scale-out.md) has the hardware and the current figures, which are of `2a226f8`.
+[docs/scale-out.md](../docs/scale-out.md) has the hardware and the current figures. The sections up to [the send interval](#the-send-interval) are of `2a226f8`.
 
 ## The first measurement
 
@@ -39,7 +39,7 @@ An echo program with the same messages shows that the network forbids the latenc
 | 4 | 30,000/s | 30,034 | 14 | 30 |
 
 A least interval between sends gains 64%, or halves the latency, because the tunnels pay for each packet. The coordinator has no such interval: it batches well only when its thread is saturated.
-**That is the next thing to try,** since it should allow more coordinators without more packets. It has not been built.
+We expected it to allow more coordinators without more packets, and [built it later](#the-send-interval).
 
 ## Tuning
 
@@ -75,7 +75,7 @@ Single runs of 5 or 6 s on 40 nodes. The same settings vary by a factor of two w
 Only the number of coordinators clearly matters. One request thread was 7 to 9% faster in two pairs, which is within the noise.
 
 6 × 2 was chosen first, from its one good run, and then gave 117,000 to 223,000. 10 × 1 was then run three times while one machine was slow, and three times more when it no longer was.
-All nine runs are in the docs. The second guess, that 10 × 1 would tolerate a slow machine better, was wrong.
+10 × 1 gave 223,847, 241,215 and 245,248, and with the slow machine 85,416, 117,566 and 128,496. Ten nodes gave 76,908, 77,879 and 77,708. The second guess, that 10 × 1 would tolerate a slow machine better, was wrong.
 
 For `fleet.toml` at 30,000/s, p50 and p99 were 15 and 65 ms with 12 generators, 22 and 57 with six, and 17 and 47 with 12 and default flags.
 
@@ -83,3 +83,53 @@ For `fleet.toml` at 30,000/s, p50 and p99 were 15 and 65 ms with 12 generators, 
 
 The first measurement took the capped disk for one whose every sync takes 3.3 ms, and could not explain a p50 of 138 ms. That figure is like a mean: a plain loop shows syncs of 0.3 ms, and a stall of up to 99 ms ten times a second.
 A booking meets a stall in its prepare and again in its commit. `--sync-interval 10ms`, which was built for a shared disk, keeps a node just below the cap and lowers p50 from 144 to 25 ms.
+
+## The send interval
+
+A fixed interval would delay a lone client, so it has to follow some sign of load. The client measures the time from a write to the first response to it or to a later request.
+
+| Rule | Result |
+|---|---|
+| Nagle's: write only while few writes are unanswered | Not built. Group commit answers in bursts, so most requests would wait a whole sync, and a decision could wait behind the lock waiter that it frees. |
+| A quarter of the round trip | `fleet.toml`'s shape on one busy machine: p50 of 31.7 against 26.8 ms, for 5% less generator CPU (one pair). There the round trip is syncs, which larger writes do not shorten. |
+| Half of what the round trip exceeds 10 ms by (`a2dea67`) | Below. |
+| **The round trip minus 10 ms, at most 30 ms** (`b0b0645`) | Below. On the busy machine: p50 of 42, 35 and 26 against 51, 22 and 28 ms, which is noise. A quiet machine stays under the threshold. |
+
+Single runs of 3 or 4 s on 40 nodes and 12 generators of 4 cores, while two nodes lost 0.4 and 0.5 cores to their hosts. The last three rows have a `max_queue_delay` of 250 ms, and the others of 50.
+
+| Interval | In flight each | One coordinator each, bookings/s | Two |
+|---|---|---|---|
+| None | 2,560 | 227,442 | 168,196 |
+| (Round trip − 10 ms) / 2 | 2,560 | 245,376 | 195,532 |
+| Round trip / 2 | 2,560 | | 225,186 |
+| (Round trip − 10 ms) / 2 | 3,584 | 249,193 | |
+| Fixed 25 ms | 2,560 | 268,167 | |
+| Fixed 30 ms | 3,584 | | 248,142 |
+
+Longer was better each time, so we doubled the interval, and `max_queue_delay` with it. Then, with those two nodes replaced, alternately and on the same node binary:
+
+| Generator | Bookings/s | p99, ms | Generator CPU per booking, µs | TCP segments/s on the median node |
+|---|---|---|---|---|
+| `311fc1d` | 204,549; 156,516; 132,002 | 737; 2,114; 2,474 | 60; 74; 81 | 27,000 to 39,000 |
+| With [the window](overload.md) and the CPU changes below | 224,321; 236,186; 223,324 | 434; 590; 440 | 54; 52; 54 | 26,000 to 29,000 |
+| **And the interval** | 254,725; 281,222; 279,688 | 516; 416; 387 | 49; 46; 45 | 16,000 to 19,000 |
+
+The interval gains 14 to 25% by itself. `fleet.toml` at 30,000/s had a p50 and p99 of 12.7 and 45 ms, against 12.4 and 37 before (one pair).
+
+**The guess that it would allow more coordinators was wrong.** Two on each generator gave 205,145. A rule that follows the round trip stops growing as soon as it has shortened the round trip, so 24 coordinators still send more
+packets than 12. Fewer in flight, 1,792, gave 254,522. Not tried: an interval that follows a stream's bytes per write, or more generators with one coordinator each.
+
+## The coordinator's CPU
+
+The profile is flat, and nearly every entry is a cache miss: 3,000 bookings in flight do not fit in the 1 MiB L2 cache, and the L3 is shared with other tenants.
+
+| Change | Share of the process's samples before | After |
+|---|---|---|
+| Key queues: one cache line for each shard, and plain loads of all of a booking's shards before the first lock | About 10% | About 4% |
+| The transaction's state is boxed, so its future has 2,192 bytes instead of 4,072, and responses are stored compactly | `memmove`: 7.6% | 4.9% |
+| A slab instead of a channel for each request | 6 to 7% | The same. The miss is in the slot, not the allocation. It stays because [silence detection](overload.md) needs it. |
+
+They were not timed one by one. With the removal of each call's timer, on an otherwise idle 8-core VM with 40 nodes, one coordinator and 2,048 in flight, alternately:
+28.1, 47.1 and 45.5 µs a booking before, and 27.4, 38.7 and 35.4 after. That is 2, 18 and 22% less; the host's load moved both.
+
+What remains is spread over three wake-ups of a cold task, the responses' small allocations, and `writev`. Halving it would need a coordinator that processes arrays of transactions and not a task for each.

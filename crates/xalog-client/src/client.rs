@@ -74,6 +74,15 @@ impl Client {
         Ok(Self { owner, request_timeout, wait_for_ready })
     }
 
+    /// Like [`Self::new`] for the same endpoint, but the first stream uses this client's connection, if
+    /// it has one. That saves a handshake, and the node sees one connection instead of two.
+    pub fn create_successor(&self, options: ClientOptions) -> Result<Self, ClientError> {
+        let successor = Self::new(self.get_endpoint(), options)?;
+        let channel = self.owner.0.state.lock().channel.clone();
+        successor.owner.0.state.lock().channel = channel;
+        Ok(successor)
+    }
+
     /// A handle to the same stream whose requests have another timeout.
     pub fn with_request_timeout(&self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self.clone() }

@@ -20,7 +20,12 @@ use tokio::{
     sync::Notify,
     time::{Instant, Sleep, sleep, timeout, timeout_at},
 };
-use tonic::{Code, Status, Streaming, body::Body, codegen::http, transport::Endpoint};
+use tonic::{
+    Code, Status, Streaming,
+    body::Body,
+    codegen::http,
+    transport::{Channel, Endpoint},
+};
 use tower::ServiceExt;
 use xalog_proto::{
     ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexResponse, Request, Response,
@@ -67,10 +72,13 @@ pub(crate) struct State {
     pacer: SendPacer,
     /// A task may be waiting for `progress_signal`.
     pub has_progress_waiter: bool,
+    /// The HTTP/2 connection of the open stream, or one that was inherited for the first stream.
+    pub channel: Option<Channel>,
 }
 
 impl State {
     fn abandon_stream(&mut self, reason: &str) {
+        self.channel = None;
         self.stream_number += 1;
         self.pacer = SendPacer::default();
         self.requests.fail_sent(reason);
@@ -109,6 +117,7 @@ impl Connection {
             is_stream_paced: false,
             pacer: SendPacer::default(),
             has_progress_waiter: false,
+            channel: None,
         };
         let transport = options.build_transport(&endpoint)?;
         Ok(Self {
@@ -192,11 +201,15 @@ impl Connection {
     /// No request follows the handshake until the node has accepted the store ID and history point.
     async fn open_stream(self: &Arc<Self>) -> Result<Streaming<MultiplexResponse>, ClientError> {
         let convert_status = |status: Status| self.create_not_sent_error(&describe_status(&status));
-        let channel = self
-            .transport
-            .connect()
-            .await
-            .map_err(|error| convert_status(Status::from_error(error.into())))?;
+        let inherited_channel = self.state.lock().channel.clone();
+        let channel = match inherited_channel {
+            Some(channel) => channel,
+            None => self
+                .transport
+                .connect()
+                .await
+                .map_err(|error| convert_status(Status::from_error(error.into())))?,
+        };
         let (known_point, stream_number) = {
             let state = self.state.lock();
             (state.history_point.clone(), state.stream_number)
@@ -220,7 +233,7 @@ impl Connection {
             let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from(chunk))));
             call.map(|_| Body::new(StreamBody::new(frames)))
         };
-        let mut responses = ResourceManagerClient::new(channel.map_request(replace_body))
+        let mut responses = ResourceManagerClient::new(channel.clone().map_request(replace_body))
             .max_decoding_message_size(usize::MAX)
             .multiplex(stream::empty())
             .await
@@ -237,6 +250,7 @@ impl Connection {
                 let mut state = self.state.lock();
                 state.history_point = Some(point);
                 state.phase = Phase::Connected;
+                state.channel = Some(channel);
                 state.response_count += 1;
                 state.wake_stream();
                 Ok(responses)

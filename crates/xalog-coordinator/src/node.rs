@@ -41,11 +41,8 @@ impl Node {
         self.store.get().ok_or_else(|| failure.ok().and_then(|failure| failure.clone()).unwrap_or_default())
     }
 
-    async fn probe_store_id(&self, shared: &Shared) -> Result<[u8; 16], String> {
-        // A client pins the first store that answers, so each probe needs a new one.
-        let client = Client::new(&self.endpoint, build_client_options(&shared.options));
-        let response =
-            client.map_err(|error| error.to_string())?.get_store_info(GetStoreInfoRequest::default());
+    async fn probe_store_id(&self, client: &Client) -> Result<[u8; 16], String> {
+        let response = client.get_store_info(GetStoreInfoRequest::default());
         let store_id = response.await.map_err(|error| error.to_string())?.point.unwrap_or_default().store_id;
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
     }
@@ -71,7 +68,10 @@ impl Node {
 
     /// Connects the store that this endpoint serves.
     async fn connect_store(&self, shared: &Shared) -> Result<(Arc<Store>, [u8; 16]), String> {
-        let store_id = self.probe_store_id(shared).await?;
+        // A client pins the first store that answers, so each probe needs a new one.
+        let probe = Client::new(&self.endpoint, build_client_options(&shared.options))
+            .map_err(|error| error.to_string())?;
+        let store_id = self.probe_store_id(&probe).await?;
         let key = StoreKey::from_store_id(&store_id);
         if shared.stores.retired_keys.contains(&key) {
             return Err(format!("{} serves store {key}, which is retired", self.endpoint));
@@ -90,9 +90,7 @@ impl Node {
             ));
         }
         let session = Session { owner_id: shared.id.0.into(), epoch: shared.table.epoch };
-        store
-            .connect(store_id, &self.endpoint, session, &shared.options)
-            .map_err(|error| error.to_string())?;
+        store.connect(store_id, &probe, session, &shared.options).map_err(|error| error.to_string())?;
         Ok((store.clone(), store_id))
     }
 

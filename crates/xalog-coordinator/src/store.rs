@@ -83,11 +83,11 @@ impl Store {
         self.get_streams().iter().all(|stream| !stream.client.get_progress().is_down && !stream.is_silent())
     }
 
-    /// Creates the streams, pinned to `store_id`.
+    /// Creates the streams, pinned to `store_id`. The first takes over the connection of `probe`.
     pub fn connect(
         self: &Arc<Self>,
         store_id: [u8; 16],
-        endpoint: &str,
+        probe: &Client,
         session: Session,
         options: &CoordinatorOptions,
     ) -> Result<(), ClientError> {
@@ -96,8 +96,11 @@ impl Store {
             handshake_hook: Some(Arc::new(StoreHandshake { store: Arc::downgrade(self), store_id, session })),
             ..build_client_options(options)
         };
-        let create_stream = |_| {
-            let client = Client::new(endpoint, client_options.clone())?;
+        let create_stream = |index| {
+            let client = match index {
+                0 => probe.create_successor(client_options.clone())?,
+                _ => Client::new(probe.get_endpoint(), client_options.clone())?,
+            };
             Ok(Stream {
                 decision_client: client.with_request_timeout(options.delivery_timeout),
                 client,

@@ -14,7 +14,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_index::{IndexState, PinnedState};
-use xalog_log::{IoContext, LogError, LogPosition, StoreId, file_system::FileSystem, metadata_file};
+use xalog_log::{
+    IoContext, LogError, LogPosition, StoreId, file_system::FileSystem, metadata_file,
+    thread_priority::ThreadPriority,
+};
 
 use crate::{
     branches::PreparedBranch,
@@ -164,6 +167,7 @@ impl Node {
     }
 
     async fn run_checkpointer(&self) {
+        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         loop {
             let requests = self.checkpointer.trigger.take_requests();
             if !requests.is_empty() || self.is_checkpoint_due() {
@@ -239,6 +243,7 @@ impl Node {
     }
 
     async fn run_compaction(&self) {
+        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         while !self.is_stopped() {
             self.environment.yield_at("compaction.before_step").await;
             let spending_guard = self.lock_spending_if_full().await;

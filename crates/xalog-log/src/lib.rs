@@ -30,6 +30,7 @@ pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
 mod statistics;
+pub mod thread_priority;
 mod watermark;
 mod writer;
 

@@ -4,6 +4,7 @@
 //! single-threaded runtime is deterministic.
 
 use std::{
+    cell::Cell,
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -11,11 +12,16 @@ use std::{
 use futures::future::BoxFuture;
 use tokio::{runtime::Handle, sync::oneshot};
 
-use crate::file_system::{FileSystem, OsFileSystem};
+use crate::{
+    file_system::{FileSystem, OsFileSystem},
+    thread_priority::{ThreadPriority, set_thread_priority},
+};
 
 pub trait Scheduler: Send + Sync {
     /// Runs a long-lived task that may block on I/O.
     fn spawn_worker(&self, name: &'static str, task: BoxFuture<'static, ()>);
+    /// Called by a task of [`Self::spawn_worker`], for itself.
+    fn set_worker_priority(&self, _priority: ThreadPriority) {}
     /// Runs a short job that may block on I/O.
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>);
     /// Marks a point at which a real thread could be preempted. A test returns a future to delay
@@ -24,6 +30,8 @@ pub trait Scheduler: Send + Sync {
     fn get_unix_time_ms(&self) -> i64;
     fn generate_random(&self) -> u64;
 }
+
+thread_local! { static IS_BACKGROUND_WORKER: Cell<bool> = const { Cell::new(false) }; }
 
 /// Operating-system threads on the current Tokio runtime.
 pub struct OsScheduler(Handle);
@@ -37,8 +45,18 @@ impl Scheduler for OsScheduler {
             .unwrap_or_else(|error| panic!("cannot start thread {name}: {error}"));
     }
 
+    fn set_worker_priority(&self, priority: ThreadPriority) {
+        IS_BACKGROUND_WORKER.set(priority == ThreadPriority::Background);
+        set_thread_priority(priority);
+    }
+
     fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
-        self.0.spawn_blocking(job);
+        if IS_BACKGROUND_WORKER.get() {
+            // A pool thread that started here would keep the low priority, and later run requests' reads.
+            self.0.spawn(async { drop(tokio::task::spawn_blocking(job)) });
+        } else {
+            self.0.spawn_blocking(job);
+        }
     }
 
     fn get_delay(&self, _point: &'static str) -> Option<BoxFuture<'static, ()>> {

@@ -17,6 +17,7 @@ use crate::{
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
+    thread_priority::ThreadPriority,
 };
 
 /// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
@@ -87,6 +88,7 @@ pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
 /// Always ends with an error: [`LogError::Closed`], or the write or sync that failed. That write is
 /// never retried, because the kernel may already have dropped its pages.
 async fn run_writer(shared: &Shared) -> Result<(), LogError> {
+    shared.directory.environment.scheduler.set_worker_priority(ThreadPriority::Foreground);
     loop {
         let next_batch = {
             let mut state = shared.state.lock();

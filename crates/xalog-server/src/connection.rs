@@ -34,6 +34,8 @@ pub(crate) struct Connection<Info = ConnectionInfo> {
     pub socket: TcpStream,
     pub info: Info,
     pub _permit: OwnedSemaphorePermit,
+    /// Counts the connection for its request thread.
+    pub _thread_counter: Option<Arc<()>>,
 }
 
 impl Connection {
@@ -41,13 +43,19 @@ impl Connection {
     pub fn new(
         socket: std::net::TcpStream,
         permit: OwnedSemaphorePermit,
+        thread_counter: Arc<()>,
         reply_pool: &Arc<Pool>,
     ) -> io::Result<Self> {
         let info = ConnectionInfo {
             client: socket.peer_addr()?.to_string().into(),
             reply_budget: Budget::new(reply_pool),
         };
-        Ok(Self { socket: TcpStream::from_std(socket)?, info, _permit: permit })
+        Ok(Self {
+            socket: TcpStream::from_std(socket)?,
+            info,
+            _permit: permit,
+            _thread_counter: Some(thread_counter),
+        })
     }
 }
 

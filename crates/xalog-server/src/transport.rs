@@ -13,6 +13,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::Router;
+use xalog_log::thread_priority::{ThreadPriority, set_thread_priority};
 
 use crate::{budget::Pool, connection::Connection, listener::BoundedListener};
 
@@ -33,15 +34,38 @@ pub fn create_runtime_builder() -> Builder {
 
 async fn serve_connections(
     router: Router,
-    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, OwnedSemaphorePermit)>,
+    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, OwnedSemaphorePermit, Arc<()>)>,
     reply_pool: Arc<Pool>,
     drain_token: CancellationToken,
 ) {
+    set_thread_priority(ThreadPriority::Foreground);
     let connections = stream::poll_fn(move |context| connections.poll_recv(context))
-        .map(|(socket, permit)| Connection::new(socket, permit, &reply_pool));
+        .map(|(socket, permit, counter)| Connection::new(socket, permit, counter, &reply_pool));
     if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
     {
         tracing::error!(%error, "a request thread stopped");
+    }
+}
+
+/// Gives each connection to the thread that has the fewest. Taking turns is not enough: every short
+/// connection between two lasting ones would leave a thread idle.
+struct ThreadBalancer {
+    /// Each open connection holds a reference to the counter of its thread.
+    counters: Vec<Arc<()>>,
+    next_index: usize,
+}
+
+impl ThreadBalancer {
+    fn new(thread_count: NonZeroUsize) -> Self {
+        Self { counters: (0..thread_count.get()).map(|_| Arc::default()).collect(), next_index: 0 }
+    }
+
+    fn choose_thread(&mut self) -> (usize, Arc<()>) {
+        let indexes = (self.next_index..self.counters.len()).chain(0..self.next_index);
+        let index =
+            indexes.min_by_key(|index| Arc::strong_count(&self.counters[*index])).expect("there is a thread");
+        self.next_index = index + 1;
+        (index, self.counters[index].clone())
     }
 }
 
@@ -72,11 +96,12 @@ pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
     }
     let accept = async move {
         let mut connections = std::pin::pin!(connections);
-        for sender in senders.iter().cycle() {
-            let Some((socket, permit)) = connections.next().await else { return };
+        let mut balancer = ThreadBalancer::new(thread_count);
+        while let Some((socket, permit)) = connections.next().await {
+            let (index, counter) = balancer.choose_thread();
             match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
                 // The receiver is gone only while the node stops.
-                Ok(socket) => drop(sender.send((socket, permit))),
+                Ok(socket) => drop(senders[index].send((socket, permit, counter))),
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
         }
@@ -108,5 +133,18 @@ mod tests {
             local_task.await.unwrap()
         });
         assert_eq!(count_at_local_task, 100);
+    }
+
+    #[test]
+    fn lasting_connections_get_a_thread_each_despite_short_ones_between_them() {
+        let mut balancer = ThreadBalancer::new(NonZeroUsize::new(4).unwrap());
+        let connect = |_| {
+            drop(balancer.choose_thread());
+            balancer.choose_thread()
+        };
+        let connections: Vec<_> = (0..4).map(connect).collect();
+        let mut indexes: Vec<_> = connections.iter().map(|(index, _)| *index).collect();
+        indexes.sort();
+        assert_eq!(indexes, [0, 1, 2, 3]);
     }
 }

@@ -22,7 +22,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xalog_log::SegmentId;
+use xalog_log::{SegmentId, thread_priority::ThreadPriority};
 
 pub use self::policy::measure_space;
 use self::{
@@ -73,6 +73,7 @@ impl Node {
     }
 
     async fn run_cleaner(self: &Arc<Self>) {
+        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         while !self.is_stopped() {
             let requests = self.cleaner.trigger.take_requests();
             let result = if !requests.is_empty() {

@@ -109,3 +109,38 @@ the rate (107 Âµs, p50 15.0 against 12.3 ms), and six gain nothing at p50 (179 Â
 - Separate cores for the generator and the 40 nodes: p50 20.5 against 19.3 ms.
 - Eight coordinators instead of four for the fleet: p50 21.0 against 18.9 ms, with more CPU on both sides.
 - Four request threads instead of eight for 100,000 branches/s: they saturate, p99 643 ms.
+
+## Which thread runs first
+
+At 150,000 to 200,000 branches/s, p99 was twice p50 or more. The disk was the suspect, but the roofline program gets p99 of 5.2 ms at 240,000 with the same writes.
+A trace of slow operations then showed that a thread which slept for 1 ms woke 4 ms late about ten times a second: one timer tick. `schedstat` showed the log writer
+runnable for 0.14 s a second, and running for 0.2.
+
+Runs on one host differ by more than these changes gain. So each row is **one run in which the settings changed every 3 s**, with 9 to 12 s for each. A cell is the median of those seconds:
+thousands of branches/s, and p99 in ms. "Short" is a 0.1 ms slice for the request threads and the writer; the background threads are the cleaner, compaction and checkpoints.
+
+| Coordinators, request threads, clients | Default | Short only | Short, and `SCHED_BATCH` at nice 0 | At nice 5 | **At nice 10** | At nice 19 | Short, and `SCHED_IDLE` |
+|---|---|---|---|---|---|---|---|
+| 8, 8, 1,024 | 154; 14.2 | 154; 13.1 | | | | 158; 11.8 | 153; 13.6, once 545 |
+| 12, 6, 1,200 | 188; 12.5 | | | | | 210; 9.7 | |
+| 16, 8, 1,200 | 171; 14.2 | | | | | 186; 10.9 | |
+| 12, 6, 1,200 | 169; 15.1 | | 166; 16.6 | 172; 14.3 | | 172; 13.1 | |
+| 8, 8, 1,200, balanced, on a busy host | 151; 16.9 | | | | 154; 17.4 | 159; 16.2 | |
+| 6, 8, 1,200, balanced | 178; 13.5 | | | | 181; 12.3 | 185; 11.6 | |
+| 12, 6, 1,200, balanced | 186; 13.6 | | | | 195; 10.6 | | |
+| 7, 8, 1,200, balanced | 196; 13.0 | | | | 208; 9.9 | | |
+| 8, 8, 4,096, balanced | 239; 44 | | | | 240; 52 | | |
+
+The nice value does most of it, which the single run under "Tried without gain" had denied. 19 is slightly better than 10, but beside a busy neighbour it leaves the cleaner 1.5% of a core instead of 10%.
+The cost shows at saturation: background work falls behind sooner, and the throttle then holds new branches for up to 200 ms.
+
+Pinning each request thread to a core gained nothing in four such runs (195 against 192, and 11.5 ms against 10.8). It tripled the time that background threads waited for a core, and they then
+fell behind. Confining them to two cores was worse still.
+
+## Which thread gets a connection
+
+The same `schedstat` showed one request thread twice as busy as the others, and one idle. Connections went to the threads in turn, and each coordinator made two: a probe for the store's ID, and
+the real one. With several starting at once, the assignment was random. Now a connection goes to the thread that has the fewest, and the coordinator keeps its probe's connection. The first change
+alone would leave a race between the probe's close and the next accept.
+
+Its gain was not measured by itself. Idle connections still count like busy ones; moving a connection between threads would need an executor of our own for `hyper`.

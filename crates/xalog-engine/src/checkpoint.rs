@@ -36,6 +36,11 @@ const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// New branches are throttled once a restart would replay this many checkpoint intervals.
 const MAX_BACKLOG_FACTOR: u64 = 5;
+/// Restoring and listing a stalled branch lengthens a restart as much as replaying this many bytes
+/// does; see `journal/restart.md`.
+const REPLAY_BYTES_PER_STALLED_BRANCH: u64 = 4 << 10;
+/// Stalled branches never shorten the interval to less than this multiple of the checkpoint's length.
+const MIN_INTERVAL_PER_FILE_BYTE: u64 = 8;
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
@@ -81,11 +86,22 @@ pub struct PublishedCheckpoint {
     /// The value of [`Node::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
+    /// Branches that were prepared at the previous checkpoint too.
+    pub stalled_count: u64,
     pub time: Instant,
     /// Only releases that are durable may discard outcomes from the index.
     pub released: Arc<ReleasedRanges>,
     /// Keeps the checkpoint's tables on disk.
     pub index_pin: PinnedState,
+}
+
+impl PublishedCheckpoint {
+    /// The share of an interval that a restart can replay beside its work for stalled branches.
+    fn compute_interval_share(&self, interval_bytes: u64) -> f64 {
+        let budget = interval_bytes.saturating_sub(self.stalled_count * REPLAY_BYTES_PER_STALLED_BRANCH);
+        let budget = budget.max(self.file_length * MIN_INTERVAL_PER_FILE_BYTE);
+        (budget as f64 / interval_bytes as f64).clamp(0.5, 1.0)
+    }
 }
 
 pub struct Checkpointer {
@@ -151,8 +167,10 @@ impl Node {
         let published = self.checkpointer.get_published();
         let Some(position) = published.position else { return true };
         let is_storage_full = self.admission.is_storage_full.load(Ordering::Relaxed);
+        let interval_bytes = self.options.get_checkpoint_log_bytes().max(1);
+        let interval_share = published.compute_interval_share(interval_bytes);
         // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.
-        let delay_factor = 0.75 + (position.sequence % 512) as f64 / 1024.0;
+        let delay_factor = interval_share * (0.75 + (position.sequence % 512) as f64 / 1024.0);
         let has_waited =
             |delay: Duration| is_storage_full || published.time.elapsed() >= delay.mul_f64(delay_factor);
         let has_removable_files = || {
@@ -160,6 +178,7 @@ impl Node {
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
         self.get_backlog_factor() >= 1
+            || self.get_replay_bytes() as f64 >= interval_share * interval_bytes as f64
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
@@ -197,6 +216,10 @@ impl Node {
             segments.collect_changes(shards);
             (position, log_bytes, segments.to_snapshot(), released, prepared)
         };
+        let previous_sequence =
+            self.checkpointer.get_published().position.map_or(0, |position| position.sequence);
+        let stalled_count =
+            prepared.iter().filter(|branch| branch.sequence <= previous_sequence).count() as u64;
         self.environment.yield_at("checkpoint.after_cut").await;
         self.log.wait_until_durable(position.sequence).await?;
         let filter = self.create_outcome_filter(released.clone());
@@ -225,6 +248,7 @@ impl Node {
             position: Some(position),
             log_bytes,
             file_length: bytes.len() as u64,
+            stalled_count,
             time: Instant::now(),
             released,
             index_pin,

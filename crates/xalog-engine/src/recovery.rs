@@ -175,6 +175,7 @@ fn assemble_node(
         position: checkpoint_position,
         log_bytes: 0,
         file_length: checkpoint_length,
+        stalled_count: 0,
         time: Instant::now(),
         released: state.read_released().clone(),
         index_pin: state.index.pin_state(),

@@ -83,6 +83,8 @@ One node at 35,000/s whose page cache is dropped for 2 s, with a window of 50 ms
 The final code against `311fc1d`: 25,238, 25,097 and 34,885 against 29,144, 20,758 and 20,078, with at most 1,078 retries against 17,903 to 63,015. The two shared one disk, and the old code won the first pair.
 
 The price is that single-node transactions which wait for a stalled branch, on keys that the key queues do not know to be locked, delay others above about 640 a second for each coordinator and node.
+**The count was therefore removed again.** Other keys must stay fully available beside a branch in doubt, and a coordinator cannot tell a call that waits for a lock from one that waits for the disk. The node could say which; that is not built.
+The figures on separate machines were taken with the count.
 
 ## What remains
 

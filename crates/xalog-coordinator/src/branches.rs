@@ -86,13 +86,10 @@ pub(crate) struct BranchSet {
     pub keeps_entry: bool,
     pub schedule: Schedule,
     pub silence_policy: SilencePolicy,
-    /// Set while the first call counts against the windows.
-    pub first_call_period: Option<usize>,
 }
 
 impl Drop for BranchSet {
     fn drop(&mut self) {
-        self.end_first_call();
         let shared = self.coordinator.get_shared();
         if self.keeps_entry {
             return self.schedule.finish(shared);
@@ -191,7 +188,7 @@ impl BranchSet {
         &mut self,
         branches: &[Branch],
         handle_indexes: &[usize],
-        ExecuteOptions { priority, is_contended, .. }: ExecuteOptions,
+        priority: u64,
     ) -> Result<(), TransactionError> {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
@@ -199,12 +196,7 @@ impl BranchSet {
         if self.wait_for_windows((priority, self.id)).await? {
             self.check_participants()?;
         }
-        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id), self.is_retried()).await?;
-        // A retry after a conflict probably waits for a lock, which is no load on the node.
-        if !is_contended {
-            self.begin_first_call();
-        }
-        Ok(())
+        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id), self.is_retried()).await
     }
 
     fn build_context(&self) -> Vec<u8> {
@@ -228,13 +220,10 @@ impl BranchSet {
             {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
             }
-            self.wait_for_turn(&branches, &handle_indexes, options).await?;
+            self.wait_for_turn(&branches, &handle_indexes, options.priority).await?;
         }
         let policy = self.choose_lock_policy(options, self.handles.len());
-        let results =
-            self.send_branches(branches, &handle_indexes, completion, !is_first_call, policy, options).await;
-        self.end_first_call();
-        results
+        self.send_branches(branches, &handle_indexes, completion, !is_first_call, policy, options).await
     }
 
     /// Returns whether to take the nodes in order, and the lock timeout.

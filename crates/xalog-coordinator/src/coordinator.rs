@@ -4,7 +4,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -38,8 +38,6 @@ pub(crate) struct Shared {
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
     pub load_control: LoadControl,
-    /// The rounds of `run_stream_checks` so far.
-    pub stream_check_count: AtomicUsize,
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
@@ -195,7 +193,6 @@ impl Coordinator {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
             load_control: LoadControl::default(),
-            stream_check_count: AtomicUsize::new(0),
             options,
             durable: Watermark::new(log.get_durable_sequence()),
             log,

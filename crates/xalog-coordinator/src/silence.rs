@@ -85,12 +85,10 @@ pub(crate) async fn run_stream_checks(shared: Arc<Shared>) {
     let list_stores = || shared.nodes.iter().filter_map(|node| node.store.get());
     loop {
         sleep(CHECK_INTERVAL).await;
-        let period = shared.stream_check_count.fetch_add(1, Relaxed) + 1;
         let (now, mut has_changed) = (Instant::now(), false);
         for store in list_stores() {
             for stream in store.get_streams() {
                 let progress = stream.client.get_progress();
-                stream.window.call_counter.start_period(period);
                 stream.window.update_size(progress, now);
                 if stream.check_silence(progress) {
                     has_changed = true;

@@ -38,7 +38,6 @@ impl Transaction {
             keeps_entry: false,
             schedule: Default::default(),
             silence_policy,
-            first_call_period: None,
         };
         Self {
             owner: coordinator.get_id(),

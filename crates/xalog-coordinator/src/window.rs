@@ -4,9 +4,6 @@
 //! lock holds of its whole transaction. So a transaction starts only while each of its streams has fewer
 //! queued requests than its window: what the stream has recently served in `max_queue_delay`. A request stops
 //! counting once a later one has a response, so neither a lock wait nor a slow sync closes the window.
-//!
-//! That also hides a node's queue of disk reads, which decisions overtake. So the first calls without a
-//! response are limited too, less tightly.
 //! See `journal/overload.md`.
 
 use std::{
@@ -26,17 +23,13 @@ use tokio::{
 };
 use xalog_client::{Client, StreamProgress};
 
-use self::call_counter::CallCounter;
 use crate::{TransactionError, branches::BranchSet, load_control::Ticket, silence::send_probe};
 
-mod call_counter;
 #[cfg(test)]
 mod tests;
 
 /// The window of an idle stream, in requests. It doubles in each round trip while it is full.
 const MIN_WINDOW_SIZE: u64 = 64;
-/// The first calls without a response may exceed the window by this.
-const EXTRA_CALL_COUNT: u64 = 192;
 /// A transaction waits for one window only, unless another is this many times full when it wakes.
 const MAX_OVERCOMMIT_FACTOR: u64 = 2;
 /// Waiters have no timers. Their deadlines are checked this often.
@@ -49,7 +42,7 @@ const NO_WAITER: u64 = u64::MAX;
 #[derive(Default)]
 struct Reservations {
     request_count: AtomicU64,
-    /// Signals a first waiter, or that the window may have room.
+    /// Signals a first waiter, or that `request_count` has returned to 0.
     signal: Notify,
 }
 
@@ -91,9 +84,12 @@ pub(crate) struct Window {
     size: AtomicU64,
     /// Of the oldest waiter, or `NO_WAITER`.
     first_priority: AtomicU64,
-    pub call_counter: CallCounter,
     reservations: Arc<Reservations>,
     state: Mutex<State>,
+}
+
+fn count_queued_requests(progress: StreamProgress) -> u64 {
+    progress.last_request_number - progress.last_finished_number
 }
 
 impl Window {
@@ -110,7 +106,6 @@ impl Window {
             max_queue_delay,
             size: MIN_WINDOW_SIZE.into(),
             first_priority: NO_WAITER.into(),
-            call_counter: CallCounter::default(),
             reservations: Arc::default(),
             state: Mutex::new(state),
         }
@@ -129,14 +124,9 @@ impl Window {
         size
     }
 
-    fn count_queued_requests(&self, progress: StreamProgress) -> u64 {
-        let call_count = self.call_counter.count_calls().saturating_sub(EXTRA_CALL_COUNT);
-        call_count.max(progress.last_request_number - progress.last_finished_number)
-    }
-
     /// Whether a transaction must wait here. One that `has_waited` may overtake the waiters.
     fn is_full(&self, progress: StreamProgress, has_waited: bool) -> bool {
-        let (queued_count, size) = (self.count_queued_requests(progress), self.size.load(Relaxed));
+        let (queued_count, size) = (count_queued_requests(progress), self.size.load(Relaxed));
         if has_waited {
             return queued_count >= MAX_OVERCOMMIT_FACTOR * size;
         }
@@ -163,7 +153,7 @@ impl Window {
 
     /// Wakes the oldest waiters that fit, and those that have timed out. Returns whether any remain.
     fn admit_waiters(&self, progress: StreamProgress, now: Instant) -> bool {
-        let free_count = self.update_size(progress, now).saturating_sub(self.count_queued_requests(progress));
+        let free_count = self.update_size(progress, now).saturating_sub(count_queued_requests(progress));
         let mut state = self.state.lock();
         while self.reservations.request_count.load(Relaxed) < free_count
             && let Some((_, Waiter { sender, request_count, .. })) = state.waiters.pop_first()
@@ -219,25 +209,6 @@ impl Window {
 }
 
 impl BranchSet {
-    /// Counts the first call against each participant's window, until `end_first_call`.
-    pub fn begin_first_call(&mut self) {
-        let period = self.coordinator.get_shared().stream_check_count.load(Relaxed);
-        (0..self.handles.len()).for_each(|index| self.get_stream(index).window.call_counter.add_call(period));
-        self.first_call_period = Some(period);
-    }
-
-    /// May be repeated.
-    pub fn end_first_call(&mut self) {
-        let Some(start_period) = self.first_call_period.take() else { return };
-        let period = self.coordinator.get_shared().stream_check_count.load(Relaxed);
-        for window in (0..self.handles.len()).map(|index| &self.get_stream(index).window) {
-            window.call_counter.remove_call(start_period, period);
-            if window.first_priority.load(Relaxed) != NO_WAITER {
-                window.reservations.signal.notify_one();
-            }
-        }
-    }
-
     /// Waits, holding nothing, at the full window with the oldest waiter. Returns whether it waited.
     pub async fn wait_for_windows(&self, ticket: Ticket) -> Result<bool, TransactionError> {
         let shared = self.coordinator.get_shared();

@@ -79,21 +79,3 @@ fn wait_fails_at_its_deadline_and_when_the_window_is_closed() {
         assert_eq!(waiter.try_recv().err(), Some(TryRecvError::Closed));
     }
 }
-
-#[test]
-fn overtaken_calls_fill_the_window_until_they_end_or_lapse() {
-    let window = Window::new(DELAY, Instant::now());
-    let (counter, is_full) = (&window.call_counter, || window.is_full(create_progress(0, 0), false));
-    (0..MIN_WINDOW_SIZE + EXTRA_CALL_COUNT).for_each(|_| counter.add_call(0));
-    assert!(is_full());
-    counter.remove_call(0, 1);
-    assert!(!is_full());
-    counter.add_call(1);
-    assert!(is_full());
-
-    let late_period = call_counter::COUNTED_PERIOD_COUNT;
-    counter.start_period(late_period);
-    counter.add_call(late_period);
-    counter.remove_call(0, late_period);
-    assert_eq!(counter.count_calls(), 2);
-}

@@ -53,6 +53,7 @@ The figures come from three 4-core virtual machines, about 2 ms apart. Their hos
 |---|---|---|
 | One booking at a time, round trip 2 ms | 1.51; 1.51; 1.69 | 1.46; 1.47; 1.61 |
 | 750 bookings/s, 2 ms | 2.48; 2.79; 2.80 | 1.46; 1.74; 1.77 |
+| One booking at a time, 12 ms | | 1.11; 1.11; 1.11 |
 | 750 bookings/s, 12 ms | 1.95; 1.95; 1.99 | 1.04; 1.06; 1.07 |
 
 Bookings/s with 512 in flight. Each row is a series of its own, with the variants alternating.
@@ -95,7 +96,85 @@ No step is slow by itself: verifying 4 KiB takes microseconds on a busy core. Ea
 | An inline sync while no batch is unconfirmed | 5.17; 4.88; 3.66 | 5.21; 4.80; 3.59 | Yes: it removes a special case |
 | A single-threaded runtime for the sessions | 4.70; 9.73; 8.03 | 4.79; 9.79; 7.90 | No |
 
-A bare TCP exchange with a sync at the far end added 0.9 to 1.1 round trips, so a second transport without gRPC, written by the request's thread, might remove most of the fixed part. It needs its own port, framing and TLS, and was not built.
+A bare TCP exchange with a sync at the far end added 0.9 to 1.1 round trips, so a second transport without gRPC, written by the request's thread, might remove most of the fixed part. I thought that it would need its own port. The next section has what it did remove.
+
+## A connection for appends
+
+Appends now use length-prefixed frames on a TCP or TLS connection of their own (6229105). The mirror tells it from gRPC by its first byte, so it needs no port, and an earlier node can still use gRPC. The log's writer writes to the socket itself while the stream is neither behind nor full, and the session sends the rest, as before. That rule is in `append_stream.rs`, above the transport, so the simulation runs it. HTTP/2's pings no longer cover the appends, so the heartbeat also runs while some are in flight, and TCP keepalive finds a machine that has restarted.
+
+An executor that polls the HTTP/2 tasks on the thread that wakes them would have kept the wire format. It was not built: it removes only the wake-up, which turned out to be the smaller part.
+
+### Latency
+
+The first series alternated runs of 2 s and could not tell the variants apart: one of them gave 1.20 to 1.46. Running them at the same time, at a low rate, repeats to about 0.05 round trips. The variants are in 57b6fc0, and f15c8a9 removed them. These builds have no LTO. Each cell has the round trips added to a sync in three runs of 10 s.
+
+| Variant | 50/s, round trip 2 ms | One at a time, 1.8 ms | Other machines: 35/s, 1.2 ms | One at a time, 1.0 ms |
+|---|---|---|---|---|
+| gRPC | 1.55; 1.57; 1.54 | 1.68; 1.67; 1.68 | 1.71; 1.62; 1.61 | |
+| Own connection, and the session sends | 1.37; 1.45; 1.42 | 1.51; 1.45; 1.50 | 1.42; 1.39; 1.39 | |
+| **And the writer sends (kept)** | 1.37; 1.46; 1.39 | 1.53; 1.47; 1.47 | 1.38; 1.33; 1.33 | 1.31; 1.23; 1.18 |
+| Kept, and the session confirms without a second task | | | 1.36; 1.32; 1.33 | |
+| Kept, and no padding on the wire | | | 1.34; 1.32; 1.34 | 1.28; 1.19; 1.09 |
+| Kept, and the socket also wakes the request's thread | | | 1.34; 1.33; 1.36 | 1.26; 1.20; 1.15 |
+| The same, and that thread polls the session and confirms | | | 1.29; 1.28; 1.30 | 1.23; 1.15; 1.08 |
+| Everything on one thread (as a bound; needs `--threads 1`) | 1.32; 1.39; 1.36 | 1.38; 1.32; 1.32 | 1.29; 1.28; 1.30 | 1.20; 1.13; 1.08 |
+| Roofline | 1.15; 1.16; 1.18 | 1.07; 1.05; 1.07 | 1.18; 1.16; 1.17 | 1.05; 0.97; 0.94 |
+| No mirror, and the client on the other machine | | | 1.31; 1.22; 1.19 | 1.04; 0.90; 0.73 |
+
+- I expected the two wake-ups to be most of the fixed part. Leaving HTTP/2 gained 0.25 to 0.4 ms, and the writer's own send 0.06 ms at most.
+- Confirming on the request's thread gained 0.04 to 0.08 ms, and matched the one-thread bound on those machines. On the others that bound was 0.05 to 0.29 ms. It needs a task that two threads poll, a reader that bypasses Tokio's readiness, and two `epoll_ctl` calls for each batch. It helps only a batch that is written inline, which a loaded node with a mirror rarely does. It was not kept.
+- Writing inline while earlier batches are unconfirmed, to spare the writer thread's wake-up, lost: 1.72, 1.61 and 1.58 against 1.09, 1.05 and 1.14 at 750 bookings/s with five nodes on one disk, and no difference at 2,250/s alone. A thread that syncs cannot send the replies that are confirmed meanwhile, which is my explanation, not a measurement.
+- Leaving out the sync of a group's extent (unsafe, as a bound) again showed nothing certain: 1.13, 1.00 and 0.94 in the first of those series, and 1.31 against 1.30 in the second.
+
+Timestamps in the kept design, one request at a time, while a bare round trip took 1.39 ms. It added 0.59 ms beyond that, and the roofline 0.05 ms.
+
+| Step | Median ms beyond an unmirrored node |
+|---|---|
+| Send until the reply is decoded, less the mirror's work and the bare round trip: 4 KiB instead of the probe's 0.1 to 1.4 KB, the socket calls and Tokio at both ends | 0.29 |
+| The mirror decodes, verifies, writes, syncs and replies (0.37), less the node's own write and sync (0.36) | 0.01 |
+| Confirming, and waking the request's thread | 0.10 |
+| From a reply to the next append: the client and the request path, which have no mirror code but start cold | 0.13 |
+
+`perf` on the mirror's thread was flat. The bare round trip depends on the traffic too: 1.6 to 1.9 ms on an otherwise idle tunnel, and 1.0 ms beside 2,250 bookings/s, so it must be measured during each run.
+
+The release builds ran on machines whose hosts were busier. There, gRPC against the own connection:
+
+| Load | gRPC | Own connection | Roofline |
+|---|---|---|---|
+| One at a time, alternately | 1.78; 1.86; 1.80 | 1.63; 1.66; 1.59 | 1.11; 1.29; 1.29 |
+| One at a time, all at once | 1.54; 1.59; 1.60 | 1.45; 1.47; 1.55 | 1.20; 1.24; 1.30 |
+| 750/s, alternately | 1.83; 1.27; 1.59 | 1.48; 1.68; 1.40 | 0.99; 1.15; 1.20 |
+| 750/s, all at once | 2.32; 1.87; 1.86 | 2.16; 1.67; 1.77 | 1.50; 1.35; 1.33 |
+
+In the first row, the client's own decision sync grew from 0.2 to 0.65 ms when the node had a mirror. That alone is 0.1 round trips for each of the node's syncs.
+
+### Throughput
+
+I expected fewer copies and packets to raise it. They did not, beyond the noise. The sessions' thread fell from 0.12 to 0.14 cores to 0.04 to 0.06, and nothing else moved.
+
+| Bookings/s | No mirror | gRPC | Own connection | That, without checkpoints (a bound) |
+|---|---|---|---|---|
+| 4,096 in flight | 58,926; 71,972; 49,784 | 47,207; 55,539; 35,003 | 48,330; 51,882; 35,515 | |
+| 512 | 40,644; 31,195; 23,204 | 24,171; 21,215; 15,907 | 24,762; 18,160; 17,767 | |
+| Other machines, no LTO, one run: 4,096 | 49,216 | 35,618 | 40,140 | 41,377 |
+| 512 | 31,434 | 22,657 | 23,446 | 23,242 |
+| A link of 42 to 45 MB/s, one run: 4,096 | 48,324 | 26,168 | 22,006 | 28,778 |
+
+The last row looked like a regression, with half of the node's cores idle. Bare TCP then showed that this machine could send only 44 MB/s; the three mirrored runs had sent 50, 40 and 45. Another machine sent 55 to 82 MB/s and received over 200. So the link must be measured in the right direction beside each series. A slow link may also explain the earlier 58%.
+
+Where a saturated node's cores go, as medians of the three runs of the first row:
+
+| Cores | No mirror | One mirror |
+|---|---|---|
+| Two request threads | 1.76 | 1.47 |
+| The log's writer, which now also sends | 0.19 | 0.22 |
+| The sessions, and the reads of checkpoints | 0 | 0.07 |
+| The tunnel | 0.15 | 0.28 |
+| Idle | 0.78 | 0.76 |
+
+The mirror used 0.5 to 0.7 cores, a third of it for appends, and its tunnel 0.2 to 0.3. The node sent 68 to 105 MB/s in 1,800 to 3,200 packets a second. Neither copies nor packets are a limit at that rate. I did not isolate why the request threads run less; six busy threads share four cores.
+
+With 512 or 64 in flight the round trip is the bound, and the roofline at 64 keeps only 51 to 55% of its own unmirrored rate. At 64 no mirror can reach 70% on this network, and at 512 only in some runs; [the manual](../docs/mirror.md#measurements) has the formula.
 
 ## What the checks found
 

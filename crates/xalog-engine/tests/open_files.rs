@@ -8,7 +8,10 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{get, put, to_xid};
 use tokio::{sync::Mutex, time::timeout};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::{Environment, MIN_SEGMENT_SIZE};
+use xalog_log::{
+    Environment, MIN_SEGMENT_SIZE,
+    file_system::{FileSystem, OsFileSystem},
+};
 use xalog_proto::*;
 
 const OPEN_FILE_LIMIT: u64 = 128;
@@ -91,5 +94,24 @@ fn segment_rolls_and_checkpoints_wait_for_a_free_file_descriptor() {
             check_row(&engine, index).await;
         }
         engine.close().await;
+    });
+}
+
+/// The cleaner truncates a recycled output, and a write on a full volume truncates the reserve.
+#[test]
+fn a_truncation_waits_for_a_free_file_descriptor() {
+    run_with_store(async |directory| {
+        let path = directory.join("file");
+        std::fs::write(&path, "content").unwrap();
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        std::thread::scope(|scope| {
+            let truncation = scope.spawn(|| OsFileSystem.truncate_file(&path, 3));
+            // A slow machine only makes the test weaker.
+            std::thread::sleep(Duration::from_millis(200));
+            setrlimit(Resource::Nofile, limit).unwrap();
+            truncation.join().unwrap().unwrap();
+        });
+        assert_eq!(std::fs::read(&path).unwrap(), b"con");
     });
 }

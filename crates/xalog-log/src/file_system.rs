@@ -166,7 +166,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
-        OpenOptions::new().write(true).open(path)?.set_len(length)
+        open_with_retries(OpenOptions::new().write(true), path)?.set_len(length)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {

@@ -143,12 +143,18 @@ impl<'a> Output<'a> {
         self.pending_rows.sources.reserve(sources.len());
         let metadata =
             postcard::to_allocvec(&LogRecord::Rows(rows)).expect("encoding into memory cannot fail");
-        let mut record = RecordBuffer::from_metadata(metadata.clone());
+        // Kept until the swap, so without spare capacity. Tombstones alone leave nothing to swap.
+        let kept_metadata = (!sources.is_empty()).then(|| metadata.clone());
+        let mut record = RecordBuffer::from_metadata(metadata);
         record.extend_payload(&payload);
         payload.clear();
         self.pending_rows.payload = payload;
         let payload = self.append_record(&record)?.advance_by(record.get_payload_offset());
-        self.relocations.push(Relocation::Rows { metadata, payload, sources });
+        self.relocations.extend(kept_metadata.map(|metadata| Relocation::Rows {
+            metadata,
+            payload,
+            sources,
+        }));
         Ok(())
     }
 

@@ -86,7 +86,7 @@ pub struct PublishedCheckpoint {
     /// The value of [`Node::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
-    /// Branches that were prepared at the previous checkpoint too.
+    /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
     pub stalled_count: u64,
     pub time: Instant,
     /// Only releases that are durable may discard outcomes from the index.

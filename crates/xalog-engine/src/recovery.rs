@@ -175,7 +175,7 @@ fn assemble_node(
         position: checkpoint_position,
         log_bytes: 0,
         file_length: checkpoint_length,
-        stalled_count: 0,
+        stalled_count: state.branches.lock_each_shard().map(|shard| shard.prepared.len() as u64).sum(),
         time: Instant::now(),
         released: state.read_released().clone(),
         index_pin: state.index.pin_state(),

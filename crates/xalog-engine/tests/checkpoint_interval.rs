@@ -21,9 +21,9 @@ async fn measure_longest_tail(stalled_count: usize, key_length: usize) -> u64 {
         let operations = vec![put(&format!("{index:0key_length$}"), "")];
         node.start(&index.to_string(), operations, Prepare).await.unwrap();
     }
-    for _ in 0..2 {
-        node.engine.write_checkpoint().await.unwrap();
-    }
+    node.engine.write_checkpoint().await.unwrap();
+    // The bound also holds for the first checkpoint cycle of a process.
+    let node = node.lose_power().await;
     let mut max_bytes = 0;
     for index in 0..150 {
         node.start(&format!("x{index}"), vec![put("key", [1; 20_000])], Commit).await.unwrap();

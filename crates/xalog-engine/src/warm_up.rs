@@ -21,7 +21,7 @@ use crate::engine::Node;
 /// The mean number of cold reads in flight is evaluated after each this many.
 const WINDOW_READ_COUNT: u64 = 1000;
 /// Below this mean the disk keeps up, and reading ahead would only delay the syncs of all who share it.
-const MIN_QUEUE_DEPTH: u32 = 8;
+const MIN_QUEUE_DEPTH: u32 = 32;
 /// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
 const START_DELAY: Duration = Duration::from_millis(500);
 /// A larger log takes too long to read, and requests would wait behind those reads all the while.

@@ -85,7 +85,7 @@ async fn the_log_is_read_ahead_once_and_only_when_cold_reads_queue_up() {
     };
     assert_eq!(node.read_value("key").await, Some(vec![1; 5000]));
     let mut counts = Vec::new();
-    for queue_depth in [1, 6, 12, 12] {
+    for queue_depth in [1, 24, 48, 48] {
         counts.push(count_reads_at_depth(queue_depth).await);
     }
     assert!(

@@ -37,3 +37,15 @@ It was 2.58 for uniform updates and 2.47 for Zipf 0.7, and the first new rule di
 The index and the cleaner's speed changed at the same time, so the cause is not isolated. It is 3.1 to 3.3 for
 stores of 200 to 400 MB, which use little of the 512 MiB of slack. A store of many gigabytes gains little from the slack either, so expect
 about 3 there; that was not measured.
+
+Cleaning started at 39% of live data plus two segments, whatever the slack. The slack is sized for eleven segments of 32 MiB, and at the rates of `space` a small store's
+segments have about a third of that. The cleaner now tolerates dead data in the unused part, up to 15% of live data and a sixteenth of the volume's free space.
+Using all of it was rejected: every small store would keep 300 MiB of garbage.
+
+| One run each, uniform, on one VM | Peak log, MiB | Bound, MiB | Write amplification |
+|---|---|---|---|
+| 400 MB live | 865 | 1,084 | 2.22 |
+| 2 GB live, before (five runs of 4 GB) | About 3,160 | 3,373 | 2.67 to 2.74 |
+| 2 GB live, after (8 GB) | 3,180 | 3,373 | 2.62 |
+
+The old code was not run at 400 MB on that VM, so the fall from 3.1 to 3.3 may include other changes.

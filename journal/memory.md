@@ -56,3 +56,43 @@ About 305 MiB is live there, and the pool is full. The remaining 130 MiB or so i
 
 With checkpoints at twice the interval under high rates, `deletes` peaked at 686 MiB, and at 615 when it wrote 1 GB. Without that, one run each on a busy machine gave
 598 MiB for 1 GB, and 516 for `space`. So the memtables are not what exceeds the target there.
+
+## What the 130 MiB were
+
+A sampling heap profile, with a walk over mimalloc's pages at the peak, showed four causes. `deletes` had 258 MiB live in 582 resident, and `space` 297 in 521.
+
+| Cause | MiB | Remedy |
+|---|---|---|
+| Pages of 512 KiB, one for each thread and each of 12 medium size classes (10 to 80 KiB), for short-lived buffers | 92 for 14 of data in `deletes`; 23 in `space` | Those blocks come from glibc's heap, which all threads and sizes share |
+| With long keys an index block has 2,116 bytes, and takes 2,560. The cache counted 2,116 | About 30 in `deletes` | It counts the size class |
+| The block cache fills first, and shrinks as the row cache grows. CLOCK's victims are scattered, so no page becomes free | 128 resident for 80 of blocks, in `space` | A large reservation evicts whole 1 MiB stripes of addresses |
+| A cleaning pass kept the keys of its tombstones until the swap, which has no use for them | 46 in `deletes` at 4 GB | It keeps only records with values |
+
+So "partly used small pages" was half wrong, and the earlier merging of medium classes had been tried on `space`, where they matter least.
+
+Peaks in MiB, one run each on one VM with syncs of 0.3 ms. `space` is uniform and writes 3 or 4 GB; `deletes` writes 1 GB. Every row after the first counts size classes.
+
+| Option | `space` | `deletes` |
+|---|---|---|
+| As it was | 504 | 514 |
+| Blocking threads give up their pages after each job | 502 | 530 |
+| 8 blocking threads instead of 64 | 495 | 488 |
+| Every medium block from glibc, one arena | 485 | 445 |
+| The same with two arenas, trimmed every second | | 476 |
+| Blocks above 2.5 KiB from glibc, 16 blocking threads, a pool of 192 MiB | 482 | 482 |
+| Every medium block from glibc, a pool of 192 MiB | 491 | |
+| **A thread's first 1,000 medium blocks of a size in each second from glibc, and stripes** | 469 | 474 |
+| The same with a pool of 192 MiB | 469 | |
+
+The first guess was again the blocking threads, and was again wrong. One configuration varies by 30 MiB or more: the first row's code gave 598 in `deletes` on a busier
+machine. Counting size classes was not measured alone.
+
+**Sending every medium block to glibc slowed requests.** With values of 10 to 60 KB a branch took 388, 366 and 386 µs instead of 358, 392 and 343, and `_int_malloc` had 7% of
+the request threads' time even with an arena for each. Hence the limit: a size that a thread uses often has dense mimalloc pages anyway.
+With the limit, on a shared 32-core VM, a branch took 339, 260 and 317 µs against 334, 282 and 295 without the shared heap, and a scan 214, 164 and 169 against 206, 160 and 195.
+
+What remains is mostly the pool. It is pinned, so it keeps its highest use: 128 to 150 MiB in `deletes`, which has no row cache, for about 60 in steady use.
+`deletes` at 4 GB reached 605 MiB before the last remedy, on tmpfs, where every read takes a blocking thread; it was not run again. At 2 GB on a disk it now takes 495.
+A separate pool for the row cache would bound the rest more tightly. It was not built.
+
+The walk over the pages crashed nodes, because `mi_heap_visit_blocks` collects the free lists of pages that other threads own.

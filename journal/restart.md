@@ -22,7 +22,7 @@ collapse gone and not a ratio. With 6 and 14 GB on the loop device there were st
 ## The cache filled too slowly
 
 With 400 MB, the node served 3,000 to 10,000 branches/s for the first 10 s after a power loss, and over 600,000 bookings failed in a run.
-It now reads the log sequentially once 1,000 reads have missed.
+It then read the log sequentially once 1,000 reads had missed; [storm.md](storm.md) has the present trigger.
 
 | Five crashes on each of three machines | Restart, ms | Failed bookings in a run |
 |---|---|---|
@@ -95,3 +95,32 @@ for their locks and 10 ms to list.
 
 Starting the reads earlier was meant to hide the decoding. It gave them time to fill the disk's queue, and opening the index then took 28 ms instead of 6.
 The last row also has the queue for each client of [cold-reads.md](cold-reads.md).
+
+### Where the time went
+
+The 75 GB scenario then gave 1.15 times, and the guess was the decoding and the locks. Timestamps in the node showed that **listing was the larger part.** A page of 5,000
+took 3 to 5 ms with every branch shard locked. Three coordinators and the benchmark each asked for one, so they ran in turn, and every other request waited.
+
+8-core VMs, 4 KiB rows. Each row includes those above it. The first two are from 1 GB of writes, and the others from 75 GB.
+
+| Change | Crashes of each node | None, ms | 5,000, ms | Ratio (95% interval) |
+|---|---|---|---|---|
+| Branches are decoded on another thread while the index opens | 12 | 49 | 79 | 1.63 (1.08 to 1.94) |
+| `Recover` locks one shard at a time, and builds its page unlocked | 15 | 59 | 69 | 1.16 (0.92 to 1.68) |
+| It merges the shards' sorted runs | 40 | 72 | 89 | 1.25 |
+| A stalled branch counts as 4 KiB of log towards the next checkpoint | 14 | 82 | 104 | 1.26 (1.05 to 1.43) |
+| **The same from the first checkpoint cycle of a process** | 35 | 85 | 81 | 0.95 (0.87 to 1.16) |
+
+- A restart varies by tens of milliseconds, so no ratio of 15 crashes, the 1.15 included, could tell 1.0 from 1.2. The scenario now reports an interval.
+- A listing now takes about 2 ms, and holds a shard for microseconds. `169353f` also scanned small shards without ordering them. Consecutive XIDs share a shard, so
+  that path rarely ran, and `3c89288` removes it.
+- Work for each branch cannot reach zero, and 10% of this restart is 7 ms. So the checkpoint trigger, which goes by the cost of a restart, now counts the branches.
+  The 4 KiB are the 18 ms of the third row at 1.1 ms for each MiB, rounded up. Ordinary rows replay more slowly, so beside them the restart should become shorter than with none.
+  The interval never falls below half, nor below eight times the checkpoint's length, so 200,000 branches do not make their large checkpoints more frequent.
+- The price was write amplification of 1.61 instead of 1.55, and 203 s for the 75 GB instead of 179. Without the change that pair was 210 and 197 s.
+- The last two rows are rounds of one run, in which the binary was replaced. The fourth row replayed 23 MiB against 37, so its ratio is unexplained, except by its few crashes
+  on a noisy host. Its first cycle after each start was a full one, which a second crash would have had to replay.
+- In the last row the node answers after 65 ms instead of 77. The probes then take longer, probably because the cold read shares a connection with the listing,
+  and so more often queues behind the load's backlog.
+
+Not built: listing on a blocking thread, because pipelined listings would escape the budget for replies; and a connection for each probe, which would improve only the benchmark.

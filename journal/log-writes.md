@@ -4,7 +4,7 @@
 
 Forty nodes on one disk had a p50 of 19 ms, although `fio` gave 44 writers a sync every 1.2 ms. One node at 100,000 branches/s, and one
 client, want other things from the same code. [docs/fleet-performance.md](../docs/fleet-performance.md) has the current figures, and
-[threading.md](threading.md) the largest gain, which was not in the writes.
+[threading.md](threading.md) the largest gain, which was not in the writes. [shared-disk.md](shared-disk.md) continues this entry.
 
 All variants are in `eee80f3` (first in `3335914`), selected by the variables in `variants.rs`. `91f6f33` removed the losers.
 
@@ -33,8 +33,8 @@ The block layer already merges about 14 to 27 syncs into one flush. So the disk 
 whatever the rate of bookings.
 
 Without a journal, `fdatasync` also writes the inode whenever the modification time has changed, which is every 4 ms. That is a third of the fleet's requests to the
-device. Mounting with `lazytime` did not lower the latency (one run: p50 12.2 against 11.7 ms). Flushing through another, clean file would skip the inode, but
-is durable only on some file systems, so it was not built.
+device. Mounting with `lazytime` did not lower the latency (one run: p50 12.2 against 11.7 ms). Flushing through another, clean file skips the inode, but
+is durable only on some file systems; [shared-disk.md](shared-disk.md) has its gain.
 
 ## Buffered, `O_DIRECT` or io_uring
 

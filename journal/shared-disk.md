@@ -11,6 +11,19 @@ changes the variant every second and repeats the list three times, so the varian
 later rounds are slower. The machine is an isolated 32-core AMD EPYC VM with ext4 without a journal, where an append and sync took 260 to 360 µs.
 **Each table is from another VM**, and the roofline's own p50 ranged from 8.7 to 10.4 ms on those, so compare within a table only.
 
+## Result
+
+`311fc1d` with the switches off against `b74b101`, three alternating runs, the first on a busy host. The second commit also has changes to the coordinator, the cleaner and thread priorities.
+
+| | Before | After |
+|---|---|---|
+| 30,000 bookings/s for 17 s: p50, ms | 18.3, 12.2, 11.6 | 17.5, 12.1, 10.9 |
+| p99, ms | 60, 23, 26 | 44, 26, 23 |
+| Saturation for 14 s, bookings/s | 107,443, 144,959, 135,018 | 138,675, 157,145, 147,724 |
+
+Saturation gained in each pair. **The latency did not change by more than the noise.** Those runs end before cleaning starts, so they do not test the reuse below, but they do not confirm the gain
+from the idle interrupt CPU either.
+
 ## What the device does
 
 `perf record` on the block and ext4 tracepoints, 0.6 to 0.8 s each:
@@ -37,7 +50,8 @@ of three came from comparing a saturated disk with one that the roofline's sync 
 3. **CPU time between syncs.** A node's thread computes for about 0.5 ms in each cycle, and this kernel packs runnable threads on few CPUs: the nodes' request threads ran for
    7 core-seconds a second and waited in run queues for 3, with half of the CPUs idle.
 
-The roofline program now has a flag for each. With them it has xalog's latency; the ladder is in the docs.
+The roofline program now has a flag for each, and with all of them it has xalog's latency; the docs have that table. The guess from the trace was that the inode writes
+were the main cause. In the two quiet runs they add only 0.2 to 0.5 ms to its p50. The nodes' CPU time adds 0.5 to 1.2 ms, and the generator's CPU time with the zero fill 4 to 6 ms. Those two were not measured apart.
 
 ## Skipping the inode write: not kept
 
@@ -84,7 +98,7 @@ A node does not do this by itself: which CPUs it may use is the operator's decis
 
 | Idea | Result |
 |---|---|
-| Checkpoints for removals after 3 s instead of 1 s (`028c771`, removed in `33b1d3d`) | Two quiet seconds, and then the cleaner works in a burst: p50 13.4 to 14.9 ms against 10.6 to 13.2. It was kept at first, on runs that also had the reuse. |
+| Checkpoints for removals after 3 s instead of 1 s (`028c771`, removed in `33b1d3d`) | Two quiet seconds, and then the cleaner works in a burst: p50 12.4 to 15.4 ms in its seconds, against 10.6 to 14.3. It was kept at first, on runs that also had the reuse. |
 | Sync intervals of 2 to 4 ms, with 0.7 to 1 ms on the coordinators | p50 10.2, 13.5, 12.4 against 10.9, 12.0, 12.3. The flag stays off. |
 | Sleeping 200 µs on a timer while the data is written, so that its completion wakes nobody | p50 13.2, 12.1, 15.9 against 11.1, 12.4, 13.3 |
 | Zero fill without a sync for each piece | 11.1, 12.4, 13.3 against 11.1, 10.4, 11.8 |
@@ -111,7 +125,7 @@ values and pinning changed nothing here.
 ## One client
 
 A trace shows no system call to remove: one read, one write and one sync for each step, and no other thread. The excess is user time on a CPU that has just been halted. Executing a branch takes
-about 30 µs on a busy node and 130 to 150 µs here.
+about 30 µs on a busy node and 130 to 150 µs in that trace, which is from a shared machine and a build without LTO.
 
 | Idea | p50, ms |
 |---|---|

@@ -61,8 +61,32 @@ a flush then takes 3.7 ms instead of 0.5. The old and the final code, alternatel
 | Final, with the warm-up turned off | 200, 181, 43 | 16, 15, 12 | 57, 59, 57 | 135, 184, 141 |
 
 The old code took 0.6 to 1.7 s here, so much of the original 2.3 to 8.0 s was a busy host. At 375 branches/s a node, the warm-up costs more than
-it gains. It stays, because it was built for a node at 22,500 branches/s on a disk of its own ([restart.md](restart.md)). Starting it by the
-rate of cold reads, and not by their count, was not tried.
+it gains. It was built for a node at 22,500 branches/s on a disk of its own ([restart.md](restart.md)).
+
+## When to warm up
+
+| Option | Result |
+|---|---|
+| Each cold read earns some bytes of read-ahead | Not built: by arithmetic, 64 KiB is 1 GB/s for the rack, and 16 KiB slows a busy node's warm-up. |
+| Start at a rate of cold reads | Not built: a slow disk never reaches the rate, and gains most. |
+| Start at a mean of 8 cold reads in flight | Four nodes were watched in each of two runs. None started under the load in one; on a congested disk one did, and each start congests it further. |
+| **The same with 32** | A node at 22,500 branches/s had a normal p99 after 1.6 to 2.5 s, in four crashes, and failed no booking. |
+
+One disk, with the survivors' p99 before the crash and in the worst second, in ms. The 32-core VM had other load throughout, so **these show a direction, not a ratio.**
+
+| Trigger | Runs |
+|---|---|
+| 1,000 cold reads | 28 and 356; 76 and 774 |
+| Depth 8 | 15 and 82; 19 and 81; 29 and 130; 38 and 110; 45 and 582; 55 and 118; 71 and 139; 91 and 1,630 |
+| 1,000 cold reads, alternating with the next row | 21 and 406; 96 and 553; 128 and 1,081 |
+| Depth 32 | 38 and 104; 115 and 467; 160 and 311 |
+
+The long peak, one to three seconds after the restart, is gone. The second of the crash remains, at 4 to 5 times normal in the quietest runs, which matches the runs without any warm-up above.
+Samples of the disk every 100 ms show why. Before the crash it already flushes 99% of the time. The remounts then read 960 MB/s for 0.2 s, and the replays 400 to 600 MB/s for as long.
+After that come 25,000 to 41,000 random reads a second beside 22,000 to 29,000 writes, and a flush takes 1 to 3 ms. One run with `--crash kill` gave 20 and 171, so cold reads are not the only cause.
+
+The other rows of the table were run again too, but the host's load average reached 56, and the p99 before the crash up to 12 s. Those runs were discarded as timings, as was one with `--second-crash` on one disk (766 and 1,704).
+The three *apart* runs before the load rose gave 33 and 57, 15 and 79 with `--second-crash`, and 134 and 819 with `--silence 3s`.
 
 ## A power loss closes no connection
 

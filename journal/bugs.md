@@ -46,6 +46,10 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 | `EMFILE` or `ENOMEM` in a read was reported as `DATA_CORRUPTED`, and the cleaner skipped that segment until a restart. In the index it stopped the node. | Review |
 | A mirror's metrics listener had no limit on connections. | Review |
 | Each cleaner thread held three copies of a large prepare record: 96 MiB in all for records of 16 MiB. | Review, then a counting allocator |
+| `EMFILE` or `ENOMEM` in an index read of the cleaner's swap stopped the node. | Review, while making `EMFILE` a delay |
+| `EMFILE` in the truncation of a recycled cleaner output or of the reserve stopped the node, although other opens for writes wait. Never released. | Review |
+| The block cache counted a block's length instead of its allocator size class, so with long keys it took 21% more than `--cache-size`. | A heap profile of `bench-storage deletes` |
+| A cleaning pass kept every tombstone's key in memory until its swap: 46 MiB. | The same |
 
 ## Stalls and collapses
 
@@ -65,6 +69,9 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 | A transaction that needed two saturated hot keys could starve: it timed out before its 16th wait, and each retry began the count again. | Review, then a test |
 | Conflicts with a stalled branch lowered the admission limit to its minimum, which delayed transactions on other keys. Never released. | Review, then a test |
 | An overload became a storm of `ReleaseOutcomes` calls. | A profile of the fleet |
+| After a pause or an outage, the coordinator's goodput stayed far below its peak: every waiting transaction held locks, woke every 50 ms and polled the dead node. | Open-loop benchmarks; see [overload.md](overload.md) |
+| A saturated request thread ran a task that another thread had woken only after about 1,000 requests. So granted locks stayed held until their 1 s timer, and a convoy grew. | An open-loop overload of one node; see [overload.md](overload.md) |
+| `Recover` built its page with every branch shard locked, which blocked all appends for 4 ms for each 5,000 branches. | Timestamps in `bench-storage stalled` |
 | The cleaner's throttle ignored spare and retired segments, so the log reached 701 MiB against a bound of 655. | `bench-storage stalled` |
 | All shards of the row cache grew at once, under their locks: a stall of 200 to 300 ms. | `bench-storage cleaning` |
 | A throttled branch could wait for a record that never came. | Review |
@@ -79,6 +86,7 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 | Latency histograms had no `+Inf` bucket, so the slow-sync alert could never fire. | Reading a real scrape; the alert's own test used invented series |
 | A restored store refused xalog's coordinator for ever. One damaged value, even a dead one, failed every backup. `status` did not show a dead mirror. Scans made a thread hand-off for each uncached value. | Following the runbook |
 | `xalog bench` and `xalog storm` blamed a 30 s timeout for a rollback that had returned at once. | Reading a storm's report |
+| A repair that could not read a sealed segment without a header logged that no mirror had supplied the batch, and dropped the read error. | Review |
 
 A repair could not check the incarnation of a sealed segment without a readable header, and would have copied a mirror's older segment of the same name. A review found that. The bytes
 after the header must now be equal, so a segment of one batch with damage in both its header and its body is no longer repaired while the node runs.

@@ -12,6 +12,7 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 | During a freeze of the memtable, a scan could accept an outdated plan, and miss a row or return a stale one. Never released. | Review, then a test on real threads |
 | A promoted mirror ignored its own promise when it chose an epoch, so a returning old disk outranked acknowledged records. | The mirrored simulation, 1 seed in 3,000 |
 | A snapshot matched a sealed segment whose first header was damaged by its name alone. A backup kept another incarnation's file of that name, reported success, and lacked its rows. | The mirrored simulation, at seed 22,096, just beyond the seeds of earlier runs |
+| A mirror discarded the error of a spare segment's allocation, and repeated it. If the directory sync after the manifest's rename had failed, that truncated a listed segment, and a crash then left the copy damaged until the node repaired it. | The mirrored simulation, at seed 9,815 |
 | A visibly old node disk was trusted although one mirror was empty and the other lagged. | The Spin model |
 | If a mirror was emptied between a starting node's two fences, the old node could refill it, and both acknowledged. | The Spin model |
 

@@ -9,7 +9,7 @@ use std::{
     io,
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, Ordering},
     },
 };
@@ -45,18 +45,30 @@ struct Allocator {
     lock: Mutex<()>,
     segment_size: AtomicU32,
     is_cancelled: AtomicBool,
+    /// The first error other than a full volume. The manifest on disk may then list a segment that
+    /// the one in memory lacks, and another attempt would truncate its file.
+    failure: OnceLock<LogError>,
 }
 
 impl Allocator {
+    fn check_failure(&self) -> Result<(), LogError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
     fn allocate_through(&self, number: u64, max_length: u32) -> Result<(), LogError> {
         while self.directory.get_manifest().next_head_number <= number {
             let _guard = self.lock.lock();
             if self.is_cancelled.load(Ordering::Acquire) {
                 return Err(LogError::Closed);
             }
+            self.check_failure()?;
             if self.directory.get_manifest().next_head_number <= number {
                 let length = self.segment_size.load(Ordering::Relaxed).min(max_length);
-                self.directory.add_head_segment(length, &self.is_cancelled)?;
+                self.directory.add_head_segment(length, &self.is_cancelled).inspect_err(|error| {
+                    if !error.is_storage_full() {
+                        self.failure.get_or_init(|| error.clone());
+                    }
+                })?;
             }
         }
         Ok(())
@@ -96,6 +108,7 @@ impl FollowerLog {
             lock: Mutex::default(),
             segment_size: AtomicU32::new(0),
             is_cancelled: AtomicBool::new(false),
+            failure: OnceLock::new(),
         };
         let cleanup = Some(end.torn_tail);
         Ok(Self { allocator: Arc::new(allocator), tip: end.tip, cleanup, head: None, group_file: None })
@@ -118,6 +131,7 @@ impl FollowerLog {
             return Ok(None);
         };
         let directory = self.get_directory().clone();
+        self.allocator.check_failure()?;
         self.clean_up()?;
         let start = previous.next_batch;
         let end_offset = start.offset + bytes.len() as u32;
@@ -189,7 +203,8 @@ impl FollowerLog {
                 allocator.segment_size.store(size as u32, Ordering::Relaxed);
                 allocator.allocate_through(segment.get_number(), URGENT_SEGMENT_SIZE)?;
                 directory.environment.scheduler.spawn_blocking(Box::new(move || {
-                    // The append that needs the segment repeats the attempt and reports its error.
+                    // After a full volume, the append that needs the segment repeats the attempt. The
+                    // next append reports any other error.
                     let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, u32::MAX);
                 }));
                 let file =

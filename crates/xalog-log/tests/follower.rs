@@ -1,0 +1,98 @@
+//! A follower's allocation of spare segments, on the simulated disk.
+
+use std::{path::Path, time::Duration};
+
+use tokio::time::sleep;
+use xalog_log::{
+    FollowerLog, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
+    simulated_scheduler::SimulatedScheduler,
+};
+
+const DIRECTORY: &str = "/log";
+const SEGMENT_SIZE: u64 = 16 << 10;
+/// Simulated time, in which the background work finishes.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
+
+fn open_follower(disk: &SimulatedDisk) -> Result<FollowerLog, LogError> {
+    let environment = SimulatedScheduler::new(1).create_environment(disk);
+    FollowerLog::open(&environment, Path::new(DIRECTORY), None)
+}
+
+/// Returns a log, and a copy of its disk that lacks several segments.
+async fn create_source_and_old_copy() -> (Log, SimulatedDisk) {
+    let (disk, directory) = (SimulatedDisk::new(1), Path::new(DIRECTORY));
+    let environment = SimulatedScheduler::new(1).create_environment(&disk);
+    create_log(&environment, directory).unwrap();
+    let options = LogOptions { segment_size: SEGMENT_SIZE, ..Default::default() };
+    let mut log = RecoveringLog::open(&environment, directory, options).unwrap();
+    log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+    let log = log.start().unwrap();
+    sleep(SETTLING_TIME).await;
+    let copy = disk.fork(2);
+    copy.crash_process();
+    for _ in 0..40 {
+        let sequence = log.append(&RecordBuffer::from_metadata(vec![7; 100])).sequence;
+        log.wait_until_durable(sequence).await.unwrap();
+    }
+    (log, copy)
+}
+
+async fn append_next_batch(source: &Log, follower: &mut FollowerLog) -> Result<(), LogError> {
+    let (start, end) = (follower.get_tip().unwrap().next_batch, source.get_tip().next_batch);
+    let batch = source.get_directory().read_batches(start, end, 1).unwrap();
+    let result = follower.append_batches(&batch, SEGMENT_SIZE);
+    sleep(SETTLING_TIME).await;
+    result.map(|tip| assert!(tip.is_some(), "the batch at {start:?} does not continue the follower"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_segment_is_not_created_again_after_a_failed_directory_sync() {
+    // Each allocation syncs the directory after the segment's creation and after the manifest's rename.
+    for skip_count in [1, 3, 0, 2] {
+        let (source, disk) = create_source_and_old_copy().await;
+        let mut follower = open_follower(&disk).unwrap();
+        disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(IoKind::SyncDirectory, "") });
+        while disk.take_injected_faults().is_empty() {
+            append_next_batch(&source, &mut follower).await.unwrap();
+        }
+        // A second creation would leave the file empty, although the renamed manifest lists it.
+        disk.schedule_fault(Fault {
+            effect: FaultEffect::Crash,
+            ..Fault::fail_next(IoKind::Allocate, "head")
+        });
+        let error = loop {
+            if let Err(error) = append_next_batch(&source, &mut follower).await {
+                break error;
+            }
+        };
+        disk.cancel_faults();
+        disk.crash_process();
+
+        let reopened = open_follower(&disk).unwrap();
+        assert_eq!(reopened.get_tip(), follower.get_tip());
+        for (segment, listed_length) in &reopened.get_directory().get_manifest().segments {
+            let file_length = reopened.get_directory().open_reader(*segment).unwrap().get_file_length();
+            assert_eq!(file_length, *listed_length as usize, "the length of {segment}");
+        }
+        assert!(matches!(error, LogError::Io { action: "sync", .. }), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_segment_is_created_again_after_the_volume_was_full() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    disk.take_free_space();
+    let error = loop {
+        if let Err(error) = append_next_batch(&source, &mut follower).await {
+            break error;
+        }
+    };
+    assert!(error.is_storage_full(), "{error}");
+
+    disk.set_capacity(1 << 30);
+    while follower.get_tip() != Some(source.get_tip()) {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+}

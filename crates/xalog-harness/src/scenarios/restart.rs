@@ -26,6 +26,9 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 const BASELINE_TIME: Duration = Duration::from_secs(3);
 /// The node is crashed when the log that it would replay reaches this share of the cycle's peak.
 const PEAK_SHARE: f64 = 0.97;
+/// A restart that replays less than this share of the peak is repeated, at most [`MAX_MISS_COUNT`] times in a row.
+const MIN_REPLAYED_SHARE: f64 = 0.25;
+const MAX_MISS_COUNT: usize = 8;
 const SMALL_SEGMENT_BYTES: u64 = 16 << 10;
 /// What is left of a small segment after framing and padding.
 pub const ROW_BYTES_PER_SMALL_SEGMENT: u64 = 10_000;
@@ -122,9 +125,21 @@ pub(super) async fn crash_repeatedly(
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
         let (mut restarts, mut peak_tail_bytes) = (Vec::new(), 0.0);
         control.sleep_until(warm_up + BASELINE_TIME).await;
-        for _ in 0..crash_count {
+        let mut miss_count = 0;
+        while restarts.len() < crash_count {
             wait_for_longest_tail(fixture, control, &mut peak_tail_bytes).await?;
-            restarts.push(crash_and_restart(fixture, control).await?);
+            let restart = crash_and_restart(fixture, control).await?;
+            // A checkpoint may be published between the last poll and the crash, which is then the easiest case.
+            if (restart.replayed_bytes as f64) < peak_tail_bytes * MIN_REPLAYED_SHARE
+                && miss_count < MAX_MISS_COUNT
+            {
+                eprintln!("  a checkpoint preceded the crash; repeating it");
+                miss_count += 1;
+            } else {
+                restarts.push(restart);
+                miss_count = 0;
+            }
+
             tokio::time::sleep(observation_time).await;
         }
         Ok(restarts)

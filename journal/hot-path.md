@@ -106,6 +106,15 @@ unlike ones (`811cf44`) gave 237,200, 235,398 and 253,008 branches/s against 225
 
 The last two rows alternated on one machine. The columns of the others come from separate machines of one kind.
 
+[Thread priorities and the balance of connections](threading.md#which-thread-runs-first) came later. With 7 coordinators and 1,100 clients, three runs alternately:
+
+| | Branches/s | p99, ms |
+|---|---|---|
+| `311fc1d` | 170,230, 177,259, 171,121 | 19.7, 13.0, 13.2 |
+| `e882140`, with every change in between | 177,539, 179,991, 192,744 | 10.5, 10.9, 10.2 |
+
+Over 60 s, the rate near p99 of 10 ms rose from 135,000 to 177,000, on separate machines of one kind. The peak did not rise: 216,000 to 239,000 with 3,072 clients.
+
 ### Tried without gain
 
 | Idea | Result |

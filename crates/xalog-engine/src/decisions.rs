@@ -65,9 +65,15 @@ impl Node {
         let Appended { sequence, location } = self.append_record(shard, record);
         let payload = location.advance_by(record.get_payload_offset());
         self.state.apply_writes(shard, writes, payload, sequence);
+        if !writes.is_empty() {
+            shard.usage_changes.add_commit(location, 0);
+        }
         if let Some(decision) = decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
+                if decision.outcome == Outcome::Committed {
+                    shard.usage_changes.add_commit(branch.location, sequence - branch.sequence);
+                }
                 self.release_prepared_locks(&branch, decision.outcome, sequence);
             }
         }

@@ -18,6 +18,7 @@ mod error;
 mod execute;
 mod keys;
 mod lazy_order_map;
+mod liveness;
 mod lock_recovery;
 mod locks;
 pub mod mirroring;

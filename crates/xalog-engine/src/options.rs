@@ -1,5 +1,8 @@
 use std::time::Duration;
 
+/// Segment histories may take this much memory beside the cache. More is taken from the cache.
+const BASE_HISTORY_BYTES: usize = 16 << 20;
+
 /// Limits on new work. None applies at restart or to the decision of a prepared branch.
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -90,10 +93,15 @@ impl Default for EngineOptions {
 impl EngineOptions {
     pub(crate) fn to_index_options(&self) -> xalog_index::IndexOptions {
         xalog_index::IndexOptions {
-            cache_size: self.cache_size,
+            cache_size: self.cache_size - self.get_history_bytes().saturating_sub(BASE_HISTORY_BYTES),
             table_size: self.index_table_size,
             ..Default::default()
         }
+    }
+
+    /// The memory limit of [`crate::liveness::Histories`].
+    pub(crate) fn get_history_bytes(&self) -> usize {
+        (self.cache_size / 16).min(BASE_HISTORY_BYTES).max(self.cache_size / 64)
     }
 
     /// Outcomes from before this time, in Unix seconds, have expired.

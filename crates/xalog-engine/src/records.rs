@@ -68,7 +68,7 @@ pub enum Access {
 pub struct ReplacedValue {
     pub segment: SegmentId,
     pub length: u32,
-    /// Not logged. It spares the cleaner one lookup, unless the node restarts first.
+    /// Not logged. The cleaner relies on every write of a row to name it; see [`crate::liveness`].
     #[serde(skip)]
     pub offset: Option<NonZeroU32>,
 }

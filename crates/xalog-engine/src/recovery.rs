@@ -156,6 +156,7 @@ fn assemble_node(
         }
         None => rebuild_state(environment, &index_directory, options, &mut log, progress),
     })?;
+    state.segments.lock().histories.max_bytes = options.get_history_bytes();
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system

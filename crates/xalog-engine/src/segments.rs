@@ -3,19 +3,20 @@
 use std::{
     collections::{BTreeMap, HashMap},
     mem,
+    num::NonZeroU32,
 };
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use xalog_log::SegmentId;
+use xalog_log::{Location, SegmentId};
 
 use crate::{
     branches::AllShards,
+    liveness::{Commit, Histories, SegmentHistory},
     records::{ReplacedValue, SegmentSummary},
 };
 
 const MAX_FORWARDING_COUNT: usize = 8192;
-const MAX_DEAD_OFFSET_COUNT: usize = 4 << 20;
 
 #[derive(Default)]
 struct UsageChange {
@@ -33,8 +34,13 @@ pub fn extend_bounds(bounds: &mut Option<(u64, u64)>, sequence: u64) {
 #[derive(Default)]
 pub struct UsageChanges {
     segments: HashMap<SegmentId, UsageChange, FixedState>,
-    /// With their sizes. They are spread over many segments, so a list is cheaper to extend than a map.
-    dead_values: Vec<(ReplacedValue, i64)>,
+    /// They are spread over many segments, so a list is cheaper to extend than a map.
+    events: Vec<(SegmentId, Event)>,
+}
+
+enum Event {
+    Commit(Commit),
+    DeadValue { offset: Option<NonZeroU32>, byte_count: u32 },
 }
 
 impl UsageChanges {
@@ -47,7 +53,17 @@ impl UsageChanges {
     }
 
     pub fn add_dead_value(&mut self, value: ReplacedValue, byte_count: i64) {
-        self.dead_values.push((value, byte_count));
+        self.events
+            .push((value.segment, Event::DeadValue { offset: value.offset, byte_count: byte_count as u32 }));
+    }
+
+    /// The writes of the record at `location` were committed `sequence_distance` records after it. A replay
+    /// must not call this, because the log lacks the offsets of the values that it overwrites.
+    pub fn add_commit(&mut self, location: Location, sequence_distance: u64) {
+        if let Ok(sequence_distance) = sequence_distance.try_into() {
+            let commit = Commit { record_offset: location.offset, sequence_distance };
+            self.events.push((location.segment, Event::Commit(commit)));
+        }
     }
 }
 
@@ -68,6 +84,9 @@ pub struct SegmentUsage {
     pub summary: SegmentSummary,
     #[serde(skip)]
     pub availability: Availability,
+    /// A pass may have moved some of its values, so their overwrites no longer name this segment.
+    #[serde(skip)]
+    was_copied: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -79,11 +98,8 @@ pub struct SegmentTable {
     /// Maps recent victims to their outputs. A branch that read a value before it was relocated
     /// still names the victim when it commits.
     forwarding: BTreeMap<SegmentId, SegmentId>,
-    /// Some of the values that commits have replaced. A location that is dead stays dead.
     #[serde(skip)]
-    dead_offsets: BTreeMap<SegmentId, Vec<u32>>,
-    #[serde(skip)]
-    dead_offset_count: usize,
+    pub histories: Histories,
 }
 
 impl SegmentTable {
@@ -123,31 +139,34 @@ impl SegmentTable {
                 self.add_head_record(*head, last);
             }
         }
-        for UsageChanges { segments, dead_values } in changes {
-            segments
-                .into_iter()
-                .for_each(|(segment, change)| self.add_live_bytes(segment, change.live_bytes));
-            dead_values.into_iter().for_each(|(value, byte_count)| self.add_dead_value(value, byte_count));
+        let mut totals: HashMap<SegmentId, (i64, SegmentHistory), FixedState> = HashMap::default();
+        for UsageChanges { segments, events } in changes {
+            for (segment, change) in segments {
+                totals.entry(segment).or_default().0 += change.live_bytes;
+            }
+            for (segment, event) in events {
+                let (live_bytes, history) = totals.entry(segment).or_default();
+                match event {
+                    Event::Commit(commit) => history.commits.push(commit),
+                    Event::DeadValue { offset, byte_count } => {
+                        *live_bytes -= i64::from(byte_count);
+                        history.dead_offsets.extend(offset.map(NonZeroU32::get));
+                    }
+                }
+            }
         }
-        while self.dead_offset_count > MAX_DEAD_OFFSET_COUNT {
-            let oldest_segment = *self.dead_offsets.keys().next().expect("the count is not zero");
-            self.take_dead_offsets(oldest_segment);
+        for (segment, (live_bytes, events)) in totals {
+            self.add_live_bytes(segment, live_bytes);
+            if self.segments.get(&segment).is_some_and(|usage| !usage.was_copied) {
+                self.histories.add_events(segment, &events);
+            }
         }
     }
 
-    fn add_dead_value(&mut self, value: ReplacedValue, byte_count: i64) {
-        self.add_live_bytes(value.segment, -byte_count);
-        if let Some(offset) = value.offset.filter(|_| self.segments.contains_key(&value.segment)) {
-            self.dead_offsets.entry(value.segment).or_default().push(offset.get());
-            self.dead_offset_count += 1;
-        }
-    }
-
-    /// Returns offsets, in any order, of values in `segment` that are known to be dead.
-    pub fn take_dead_offsets(&mut self, segment: SegmentId) -> Vec<u32> {
-        let offsets = self.dead_offsets.remove(&segment).unwrap_or_default();
-        self.dead_offset_count -= offsets.len();
-        offsets
+    /// Returns the history of `victim` as of the latest [`Self::collect_changes`], and ends it.
+    pub fn start_copy(&mut self, victim: SegmentId) -> SegmentHistory {
+        self.segments.entry(victim).and_modify(|usage| usage.was_copied = true);
+        self.histories.take_history(victim)
     }
 
     /// The part that a checkpoint stores.
@@ -162,7 +181,7 @@ impl SegmentTable {
 
     pub fn retire_segment(&mut self, victim: SegmentId, output: Option<SegmentId>) {
         self.segments.remove(&victim);
-        self.take_dead_offsets(victim);
+        self.histories.take_history(victim);
         self.retired.push(victim);
         self.forwarding.extend(output.map(|output| (victim, output)));
         if self.forwarding.len() > MAX_FORWARDING_COUNT {

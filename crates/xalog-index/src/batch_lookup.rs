@@ -4,21 +4,22 @@ use xalog_log::file_system::ReadMode;
 use xalog_log::prefetch::prefetch_for_write;
 
 use crate::{
-    Entry, Index, IndexError,
+    Entry, Generation, Index, IndexError,
     key::{compare_keys, get_key_space, hash_key},
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
     table::{FoundPartition, Table},
+    tree::Snapshot,
 };
 
 /// The filter lines of this many keys stay in the first-level cache until they are tested.
-const GROUP_SIZE: usize = 256;
+pub(crate) const GROUP_SIZE: usize = 256;
 
 #[derive(Clone, Copy)]
-struct Lookup<'a> {
-    key: &'a [u8],
-    hash: u64,
-    result_index: usize,
+pub(crate) struct Lookup<'a> {
+    pub key: &'a [u8],
+    pub hash: u64,
+    pub result_index: usize,
 }
 
 type LookupResult = Result<Option<Entry>, IndexError>;
@@ -33,7 +34,8 @@ impl Index {
             let lookups: Vec<Lookup> = keys.iter().copied().enumerate().map(create_lookup).collect();
             // The shards come first: an entry that has left one is in every later snapshot.
             let lookups = self.search_shards(&lookups, results);
-            self.search_snapshot_for_all(lookups, results, mode);
+            let on_found = |index: usize, found: Result<Entry, _>| results[index] = found.map(Some);
+            self.search_snapshot_for_all(&self.snapshot.load(), lookups, Generation(0), mode, on_found);
         }
         results
     }
@@ -56,29 +58,34 @@ impl Index {
         remaining
     }
 
-    fn search_snapshot_for_all(
+    /// Calls `on_found` with the `result_index` of each lookup that finds an entry or fails. Skips what
+    /// [`Self::get_since`] skips.
+    pub(crate) fn search_snapshot_for_all(
         &self,
+        snapshot: &Snapshot,
         mut lookups: Vec<Lookup>,
-        results: &mut [LookupResult],
+        Generation(since): Generation,
         mode: ReadMode,
+        mut on_found: impl FnMut(usize, Result<Entry, IndexError>),
     ) {
         let mut is_unresolved = |lookup: &Lookup, result: LookupResult| {
-            results[lookup.result_index] = result;
-            matches!(results[lookup.result_index], Ok(None))
+            result.transpose().map(|found| on_found(lookup.result_index, found)).is_none()
         };
-        let snapshot = self.snapshot.load();
-        for memtable in &snapshot.frozen_memtables {
+        for memtable in snapshot.frozen_memtables.iter().take_while(|memtable| memtable.generation >= since) {
             let get_shard = |lookup: &Lookup| &memtable.shards[get_shard_index(lookup.hash)];
             lookups.iter().for_each(|lookup| get_shard(lookup).prefetch_bucket(lookup.hash, false));
             lookups
                 .retain(|lookup| is_unresolved(lookup, Ok(get_shard(lookup).get(lookup.key, lookup.hash))));
         }
-        // Neighbouring keys share partitions and blocks.
-        lookups.sort_by(|left, right| compare_keys(left.key, right.key));
         for (key_space, tree) in &snapshot.trees {
             let mut lookups: Vec<Lookup> =
                 lookups.extract_if(.., |lookup| get_key_space(lookup.key) == *key_space).collect();
-            for run in &tree.runs {
+            let mut runs = tree.runs.iter().take_while(|run| run.generation >= since).peekable();
+            if runs.peek().is_some() {
+                // Neighbouring keys share partitions and blocks.
+                lookups.sort_unstable_by(|left, right| compare_keys(left.key, right.key));
+            }
+            for run in runs {
                 let guard = crossbeam_epoch::pin();
                 let mut previous: Option<(&Table, FoundPartition)> = None;
                 let find_partition = |Lookup { key, hash, .. }: &Lookup| {

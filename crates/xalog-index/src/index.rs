@@ -22,7 +22,7 @@ use crate::{
     key_order::KeyOrder,
     memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
     row_cache::RowCache,
-    shard::{ActiveShard, to_label},
+    shard::ActiveShard,
     storage::Storage,
     table::{Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
@@ -30,7 +30,7 @@ use crate::{
 
 /// A point in the sequence of inserts, at the granularity of memtables. Valid for one open [`Index`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Generation(u64);
+pub struct Generation(pub(crate) u64);
 
 #[derive(Clone, Debug, Default)]
 pub struct IndexStatistics {
@@ -137,7 +137,7 @@ impl Index {
         self.insert_into_shard(&mut self.lock_shard(hash), &key, hash, entry);
     }
 
-    fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
+    pub(crate) fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
         shard.caches.rows.update(key, hash, &entry);
         let previous_bytes = shard.memtable.get_memory_bytes();
         if shard.memtable.insert(key, hash, entry) {
@@ -227,48 +227,6 @@ impl Index {
             }
         }
         Ok(None)
-    }
-
-    /// Atomically inserts `new` if the current entry is `expected`, and returns whether it did.
-    /// If both are locations, they must hold the same bytes.
-    /// [`Self::get`] must have returned `expected` after `observed` was taken. May wait for reads.
-    pub fn replace_if_equal(
-        &self,
-        key: &[u8],
-        expected: Entry,
-        new: Entry,
-        mut observed: Generation,
-    ) -> Result<bool, IndexError> {
-        let hash = hash_key(key);
-        loop {
-            let generation = self.get_generation();
-            let snapshot = self.snapshot.load();
-            // If a later insert may have been dropped, its absence from the newer runs proves nothing.
-            let is_complete = snapshot
-                .trees
-                .get(&get_key_space(key))
-                .is_none_or(|tree| tree.filtered_generation < observed.0);
-            let since = if is_complete { observed } else { Generation(0) };
-            let older_entry = self
-                .search_snapshot(&snapshot, key, hash, since, ReadMode::Blocking)?
-                .or(is_complete.then_some(expected));
-
-            let mut shard = self.lock_shard(hash);
-            if self.get_generation() == generation {
-                let is_equal = shard.memtable.get(key, hash).or(older_entry) == Some(expected);
-                if is_equal {
-                    self.insert_into_shard(&mut shard, key, hash, new);
-                    if let Some((old_label, new_label)) = to_label(expected.value).zip(to_label(new.value)) {
-                        shard.caches.values.relabel(hash, old_label, new_label);
-                    }
-                }
-                return Ok(is_equal);
-            }
-            // A freeze intervened. The retry needs to search only what it added.
-            if older_entry == Some(expected) {
-                observed = generation;
-            }
-        }
     }
 
     /// Makes the active memtable immutable and starts a new one. Performs no I/O.

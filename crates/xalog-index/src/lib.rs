@@ -13,7 +13,7 @@ mod index;
 mod key;
 mod key_order;
 mod memtable;
-
+mod relocation;
 mod row_cache;
 mod scan;
 mod shard;
@@ -30,6 +30,7 @@ pub use builder::IndexBuilder;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;
+pub use relocation::Replacement;
 pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};

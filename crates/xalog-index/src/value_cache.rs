@@ -123,6 +123,13 @@ impl ValueCache {
     }
 
     #[inline]
+    pub fn prefetch_label(&mut self, hash: u64) {
+        if let Some((_, record)) = self.find_record(hash) {
+            prefetch_for_write(&record[0]);
+        }
+    }
+
+    #[inline]
     pub fn get(&mut self, hash: u64, label: Label) -> Option<&[u8]> {
         let (_, record) = self.find_record(hash)?;
         (record[..12] == label.0).then(|| &record[HEADER_SIZE..][..read_field(record, 14)])

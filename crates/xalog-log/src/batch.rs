@@ -102,8 +102,14 @@ impl BatchBuilder {
     }
 
     pub fn push_record(&mut self, record: &RecordBuffer, sequence: u64) -> Location {
+        self.push_with_payload(record, sequence, &[])
+    }
+
+    /// Pushes `record` as if its payload had been extended by `payload`.
+    #[inline]
+    pub fn push_with_payload(&mut self, record: &RecordBuffer, sequence: u64, payload: &[u8]) -> Location {
         let location = self.start.advance_by(self.bytes.len() as u32);
-        record.write_to(&mut self.bytes, sequence);
+        record.write_with_payload(&mut self.bytes, sequence, payload);
         location
     }
 

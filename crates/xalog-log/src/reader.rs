@@ -14,6 +14,8 @@ use crate::{
 };
 
 const READ_SIZE: usize = 1 << 20;
+/// A batch this long is read with the next header and no more, so that little moves within the buffer.
+const MIN_EXACT_READ_SIZE: usize = 64 << 10;
 /// The device reads this far ahead while the caller parses; see `journal/restart.md`.
 const PREFETCH_DISTANCE: usize = 4 << 20;
 /// The kernel truncates a hint to the device's largest request, so each hint is small.
@@ -123,7 +125,9 @@ impl SegmentReader {
                 kept_length = buffered_end - offset;
                 self.buffer.copy_within(offset - self.buffer_offset..self.buffered_length, 0);
             }
-            let new_length = length.max(kept_length + read_size).min(self.file_length - offset);
+            let is_long = length >= MIN_EXACT_READ_SIZE;
+            let new_length = if is_long { length + BLOCK_SIZE } else { length.max(kept_length + read_size) };
+            let new_length = new_length.min(self.file_length - offset);
             self.buffer.resize(new_length.max(self.buffer.len()), 0);
             (self.buffer_offset, self.buffered_length) = (offset, 0);
             if read_size == READ_SIZE {

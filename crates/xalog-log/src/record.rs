@@ -52,10 +52,6 @@ impl RecordBuffer {
         RECORD_HEADER_SIZE + self.bytes.len()
     }
 
-    pub(crate) fn write_to(&self, output: &mut Vec<u8>, sequence: u64) {
-        self.write_with_payload(output, sequence, &[]);
-    }
-
     /// Writes the record as if its payload had been extended by `extra_payload`.
     #[inline]
     pub(crate) fn write_with_payload(&self, output: &mut Vec<u8>, sequence: u64, extra_payload: &[u8]) {

@@ -61,6 +61,16 @@ impl SealedWriter {
         self.write_full_batch().map(|()| location)
     }
 
+    /// Appends `record`, without a sequence number, as if its payload had been extended by `payload`.
+    pub fn append_with_payload(
+        &mut self,
+        record: &RecordBuffer,
+        payload: &[u8],
+    ) -> Result<Location, LogError> {
+        let location = self.batch.push_with_payload(record, 0, payload);
+        self.write_full_batch().map(|()| location)
+    }
+
     /// Appends a record of another segment, with its sequence number.
     pub fn append_copy(&mut self, record: &Record<'_>) -> Result<Location, LogError> {
         let location = self.batch.push_copy(record);

@@ -11,7 +11,8 @@ use super::{output::Output, policy::Plan};
 use crate::{
     engine::Node,
     error::StoreError,
-    keys::KeyRange,
+    keys::{KeyRange, ROW_SPACE},
+    liveness::HistoryCursor,
     records::{
         Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
         list_row_entries, list_writes, unpack_decisions,
@@ -70,8 +71,8 @@ pub struct Copier<'a> {
     min_horizon: u64,
     /// When the bytes read so far are due at the plan's rate.
     due_time: Instant,
-    /// Sorted offsets of values in the current victim that need no lookup.
-    dead_offsets: Vec<u32>,
+    /// Of the current victim.
+    history: HistoryCursor,
     released_ranges: BTreeSet<KeyRange>,
 }
 
@@ -85,7 +86,7 @@ impl<'a> Copier<'a> {
             copied_count: 0,
             min_horizon: 0,
             due_time: Instant::now(),
-            dead_offsets: Vec::new(),
+            history: HistoryCursor::default(),
             released_ranges: BTreeSet::new(),
         }
     }
@@ -94,8 +95,8 @@ impl<'a> Copier<'a> {
     pub async fn copy_victim(&mut self, victim: SegmentId) -> Result<(), CopyError> {
         self.copied_count += 1;
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
-        self.dead_offsets = self.node.state.segments.lock().take_dead_offsets(victim);
-        self.dead_offsets.sort_unstable();
+        let history = self.node.state.segments.lock().start_copy(victim);
+        self.history = HistoryCursor::new(history);
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;
@@ -138,7 +139,11 @@ impl<'a> Copier<'a> {
         let mut rows = Vec::new();
         for record in batch.parse_records() {
             let record = record.map_err(damaged)?;
+            let commit_version = self.history.find_version(&record);
             match decode_record(&record).map_err(damaged)? {
+                LogRecord::Prepare(vote) if commit_version.is_some() => {
+                    self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1, commit_version)?
+                }
                 LogRecord::Prepare(vote) => {
                     let in_doubt_location = {
                         let shard = self.node.state.branches.lock_shard(&vote.id);
@@ -156,11 +161,13 @@ impl<'a> Copier<'a> {
                         Some(_) => {}
                         // The outcome may be released, so it is not known when or whether a delete
                         // took effect. If the key is absent now, a tombstone dated now is right.
-                        None => self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1),
+                        None => {
+                            self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1, None)?
+                        }
                     }
                 }
                 LogRecord::Update { decision, writes } => {
-                    self.add_writes(&mut rows, &record, &writes, record.sequence);
+                    self.add_writes(&mut rows, &record, &writes, record.sequence, commit_version)?;
                     decision.map_or(Ok(()), |decision| self.copy_decision(record.sequence, decision))?;
                 }
                 LogRecord::Release(range) => {
@@ -175,7 +182,7 @@ impl<'a> Copier<'a> {
                 }
                 LogRecord::Rows(relocated) => {
                     for (key, entry) in list_row_entries(&relocated, get_payload_location(&record)) {
-                        self.add_row(&mut rows, &record, key, entry);
+                        self.add_row(&mut rows, &record, key, entry, None)?;
                     }
                 }
                 LogRecord::Decisions(packed) => {
@@ -207,23 +214,59 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
-    fn add_writes<'b>(&self, rows: &mut Vec<Row<'b>>, record: &Record<'b>, keys: &[LockedKey], version: u64) {
-        for write in list_writes(keys, get_payload_location(record)) {
-            self.add_row(rows, record, write.key, Entry { version, value: write.value });
-        }
+    /// `version` is the one that a copy of a tombstone gets.
+    fn add_writes<'b>(
+        &mut self,
+        rows: &mut Vec<Row<'b>>,
+        record: &Record<'b>,
+        keys: &[LockedKey],
+        version: u64,
+        commit_version: Option<u64>,
+    ) -> Result<(), LogError> {
+        list_writes(keys, get_payload_location(record)).try_for_each(|write| {
+            self.add_row(rows, record, write.key, Entry { version, value: write.value }, commit_version)
+        })
     }
 
-    fn add_row<'b>(&self, rows: &mut Vec<Row<'b>>, record: &Record<'b>, key: &Key, entry: Entry) {
+    /// Drops the row, copies it, or adds it to the `rows` that need a lookup. `commit_version` is set if
+    /// the history lists the commit of `record`.
+    fn add_row<'b>(
+        &mut self,
+        rows: &mut Vec<Row<'b>>,
+        record: &Record<'b>,
+        key: &Key,
+        entry: Entry,
+        commit_version: Option<u64>,
+    ) -> Result<(), LogError> {
         let stored = match entry.value {
-            Value::Location { offset, .. } if self.dead_offsets.binary_search(&offset).is_ok() => return,
+            Value::Location { offset, .. } if self.history.is_dead(offset) => return Ok(()),
             Value::Location { offset, length, .. } => {
-                &record.payload[(offset - get_payload_location(record).offset) as usize..]
-                    [..(length + VALUE_CHECKSUM_SIZE) as usize]
+                let stored = &record.payload[(offset - get_payload_location(record).offset) as usize..]
+                    [..(length + VALUE_CHECKSUM_SIZE) as usize];
+                // `Forget` does not name the heuristic row that it deletes.
+                if let Some(version) = commit_version.filter(|_| key[0] == ROW_SPACE) {
+                    debug_assert!(self.is_index_consistent(key, Entry { version, ..entry }), "{key:?}");
+                    let source = Location { offset, ..record.location };
+                    return self.output.add_value(key.clone(), version, stored, source);
+                }
+                stored
             }
-            _ if entry.version < self.min_horizon => return,
+            _ if entry.version < self.min_horizon => return Ok(()),
             _ => &[],
         };
         rows.push(Row { key: key.clone(), entry, stored });
+        Ok(())
+    }
+
+    /// False if the index shows that `entry` was not current when the pass started.
+    fn is_index_consistent(&self, key: &[u8], entry: Entry) -> bool {
+        match self.node.state.index.peek_all(&[key], ReadMode::CachedOnly)[0] {
+            Ok(Some(current)) => {
+                current == entry || current.version >= self.plan.horizon.max(entry.version + 1)
+            }
+            // The read would block, or a later tombstone has been dropped.
+            _ => true,
+        }
     }
 
     fn copy_decision(&mut self, sequence: u64, mut decision: Decision) -> Result<(), LogError> {

@@ -150,7 +150,6 @@ impl Node {
     }
 
     async fn clean_victims(self: &Arc<Self>, plan: &Plan) -> Result<(), CopyError> {
-        let generation = self.state.index.get_generation();
         let mut copier = Copier::new(self, plan);
         for victim in &plan.victims {
             copier.copy_victim(*victim).await.map_err(CopyError::separate_exhaustion)?;
@@ -174,7 +173,7 @@ impl Node {
             (usage.summary, usage.availability) = (output.summary.clone(), Availability::Busy);
         }
         self.environment.yield_at("cleaner.after_publish").await;
-        let superseded_bytes = self.swap_locations(&output.relocations, generation).await?;
+        let superseded_bytes = self.swap_locations(&output.relocations, plan.generation).await?;
         self.environment.yield_at("cleaner.after_swap").await;
         self.retire_victims(
             &victims,

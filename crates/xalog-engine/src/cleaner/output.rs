@@ -145,11 +145,11 @@ impl<'a> Output<'a> {
             postcard::to_allocvec(&LogRecord::Rows(rows)).expect("encoding into memory cannot fail");
         // Kept until the swap, so without spare capacity. Tombstones alone leave nothing to swap.
         let kept_metadata = (!sources.is_empty()).then(|| metadata.clone());
-        let mut record = RecordBuffer::from_metadata(metadata);
-        record.extend_payload(&payload);
+        let record = RecordBuffer::from_metadata(metadata);
+        let location = self.open_writer()?.append_with_payload(&record, &payload)?;
         payload.clear();
         self.pending_rows.payload = payload;
-        let payload = self.append_record(&record)?.advance_by(record.get_payload_offset());
+        let payload = location.advance_by(record.get_payload_offset());
         self.relocations.extend(kept_metadata.map(|metadata| Relocation::Rows {
             metadata,
             payload,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::atomic::Ordering};
 
+use xalog_index::Generation;
 use xalog_log::{Manifest, SegmentId};
 
 use super::full_volume::VolumeState;
@@ -51,6 +52,8 @@ pub struct Plan {
     pub read_rate: f64,
     /// Every record before this one was applied when the pass started.
     pub horizon: u64,
+    /// Taken before the pass learns that anything is live.
+    pub generation: Generation,
     pub filter: OutcomeFilter,
     /// The lowest horizon among the segments that are not victims.
     other_horizon: u64,
@@ -291,6 +294,7 @@ impl Node {
         }
 
         let horizon = self.log.get_end_position().sequence + 1;
+        let generation = self.state.index.get_generation();
         let filter = self.create_outcome_filter(self.state.read_released().clone());
         table.collect_changes(shards);
 
@@ -386,6 +390,7 @@ impl Node {
             output_size,
             read_rate,
             horizon,
+            generation,
             filter,
             other_horizon: others.map(|(_, usage)| usage.summary.horizon).fold(horizon, u64::min),
             victim_horizons: victims.iter().map(|victim| table.segments[victim].summary.horizon).collect(),

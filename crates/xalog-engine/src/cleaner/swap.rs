@@ -1,7 +1,7 @@
 //! Points the index and the in-doubt branches at a published output, unless they have moved on.
 
 use tokio::time::sleep;
-use xalog_index::{Entry, Generation, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
+use xalog_index::{Entry, Generation, Replacement, Value};
 use xalog_log::{Location, LogError, file_system::ReadMode};
 
 use super::output::Relocation;
@@ -12,21 +12,38 @@ use crate::{
     records::{LogRecord, Vote, get_row_size, list_row_entries, list_writes},
 };
 
+/// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.
+const ROWS_PER_SWAP: usize = 4096;
+
+/// Splits off one prepare record, or consecutive records of rows.
+fn split_off_group<'a>(relocations: &mut &'a [Relocation]) -> Option<&'a [Relocation]> {
+    let mut row_count = 0;
+    let is_in_group = |relocation: &&Relocation| match relocation {
+        Relocation::Rows { sources, .. } if row_count < ROWS_PER_SWAP => {
+            row_count += sources.len();
+            true
+        }
+        _ => false,
+    };
+    let length = relocations.iter().take_while(is_in_group).count();
+    relocations.split_off(..length.max(1))
+}
+
 impl Node {
-    /// `generation` was taken before the copy's lookups. Returns the bytes that died since then.
+    /// `generation` was taken before the copy. Returns the bytes that died since then.
     pub(super) async fn swap_locations(
         &self,
-        relocations: &[Relocation],
+        mut relocations: &[Relocation],
         generation: Generation,
     ) -> Result<i64, StoreError> {
         let mut superseded_bytes = 0;
-        for relocation in relocations {
+        while let Some(group) = split_off_group(&mut relocations) {
             self.environment.yield_at("cleaner.before_swap").await;
             superseded_bytes += loop {
                 if self.is_stopped() {
                     return Err(LogError::Closed.into());
                 }
-                match self.swap_relocation(relocation, generation) {
+                match self.swap_group(group, generation) {
                     // The output is listed, so the pass must end. Rows that the failed attempt swapped
                     // count as superseded, which affects only the choice of victims.
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
@@ -40,11 +57,9 @@ impl Node {
         Ok(superseded_bytes)
     }
 
-    fn swap_relocation(&self, relocation: &Relocation, generation: Generation) -> Result<i64, StoreError> {
-        match relocation {
-            Relocation::Rows { metadata, payload, sources } => {
-                self.swap_rows(metadata, *payload, sources, generation)
-            }
+    fn swap_group(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
+        match &group[0] {
+            Relocation::Rows { .. } => self.swap_rows(group, generation),
             Relocation::Prepare { vote, source, destination, .. }
                 if self.move_in_doubt_branch(vote, *source, *destination) =>
             {
@@ -61,37 +76,36 @@ impl Node {
         }
     }
 
-    fn swap_rows(
-        &self,
-        metadata: &[u8],
-        payload: Location,
-        sources: &[Location],
-        generation: Generation,
-    ) -> Result<i64, StoreError> {
-        let Ok(LogRecord::Rows(rows)) = postcard::from_bytes(metadata) else {
-            unreachable!("the cleaner encoded these rows")
-        };
-        let values = list_row_entries(&rows, payload).filter_map(|(key, entry)| match entry.value {
-            Value::Location { length, .. } => Some((key, entry, length)),
-            _ => None,
-        });
-        let mut superseded_bytes = 0;
-        let values: Vec<_> = values.collect();
-        for (index, (&(key, entry, length), source)) in values.iter().zip(sources).enumerate() {
-            if index % MAX_PREFETCHED_KEY_COUNT == 0 {
-                self.state
-                    .index
-                    .prefetch_keys(values[index..].iter().map(|(key, ..)| (key, KeyUse::Relocate)));
-            }
-            let expected = Entry {
-                value: Value::Location { segment: source.segment.0, offset: source.offset, length },
-                ..entry
+    fn swap_rows(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
+        let decode_rows = |relocation| {
+            let &Relocation::Rows { ref metadata, payload, ref sources } = relocation else { return None };
+            let Ok(LogRecord::Rows(rows)) = postcard::from_bytes(metadata) else {
+                unreachable!("the cleaner encoded these rows")
             };
-            if !self.state.index.replace_if_equal(key, expected, entry, generation)? {
-                superseded_bytes += get_row_size(key, length);
+            Some((rows, payload, sources))
+        };
+        let records: Vec<_> = group.iter().filter_map(decode_rows).collect();
+        let row_count = records.iter().map(|(.., sources)| sources.len()).sum();
+        let (mut replacements, mut row_sizes) =
+            (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
+        for (rows, payload, sources) in &records {
+            let values = list_row_entries(rows, *payload).filter_map(|(key, entry)| match entry.value {
+                Value::Location { length, .. } => Some((key, entry, length)),
+                _ => None,
+            });
+            for ((key, new, length), source) in values.zip(*sources) {
+                let value = Value::Location { segment: source.segment.0, offset: source.offset, length };
+                replacements.push(Replacement { key, expected: Entry { value, ..new }, new });
+                row_sizes.push(get_row_size(key, length));
             }
         }
-        Ok(superseded_bytes)
+        let is_replaced = self.state.index.replace_all_if_equal(&replacements, generation)?;
+        Ok(row_sizes
+            .into_iter()
+            .zip(is_replaced)
+            .filter(|(_, is_replaced)| !is_replaced)
+            .map(|(size, _)| size)
+            .sum())
     }
 
     /// Returns false if the branch was decided during the pass.

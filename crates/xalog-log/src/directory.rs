@@ -238,6 +238,18 @@ impl LogDirectory {
         }
     }
 
+    /// Gives the file of `old_segment`, which is removed, to `segment`, which is not listed yet. After an
+    /// error the file may have either name, so both are discarded.
+    pub(crate) fn recycle_file(&self, old_segment: SegmentId, segment: SegmentId) -> Result<(), LogError> {
+        let old_path = self.get_segment_path(old_segment);
+        let result = self.environment.file_system.rename_file(&old_path, &self.get_segment_path(segment));
+        if result.is_err() {
+            self.discard_file(old_segment);
+            self.discard_file(segment);
+        }
+        result.with_path("recycle", &old_path)
+    }
+
     pub(crate) fn allocate_sealed_id(&self) -> SegmentId {
         SegmentId::from_sealed_number(self.next_sealed_number.fetch_add(1, Ordering::Relaxed))
     }

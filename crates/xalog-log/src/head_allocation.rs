@@ -108,8 +108,7 @@ impl LogDirectory {
         let add_segment = async move {
             match self.take_recyclable_file(length)? {
                 Some((old_segment, old_length)) => {
-                    let old_path = self.get_segment_path(old_segment);
-                    file_system.rename_file(&old_path, &path).with_path("rename", &old_path)?;
+                    self.recycle_file(old_segment, segment)?;
                     length = old_length;
                 }
                 None => self.create_zero_filled_file(&path, length as usize, pace_fill).await?,

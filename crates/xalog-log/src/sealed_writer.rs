@@ -30,20 +30,12 @@ impl SealedWriter {
         let surplus_file = directory.recyclable_files.lock().take_surplus_file();
         let file = match surplus_file {
             Some((old_segment, _)) => {
-                let old_path = directory.get_segment_path(old_segment);
-                let reuse_file = || {
-                    let file = file_system.open_for_writing(&old_path)?;
-                    file_system.rename_file(&old_path, &path).map(|()| file)
-                };
-                let result = reuse_file();
-                if result.is_err() {
-                    directory.discard_file(old_segment);
-                    directory.discard_file(segment);
-                }
-                result.with_path("recycle", &old_path)?
+                directory.recycle_file(old_segment, segment)?;
+                file_system.open_for_writing(&path).with_path("open", &path)
             }
-            None => file_system.create_file(&path).with_path("create", &path)?,
+            None => file_system.create_file(&path).with_path("create", &path),
         };
+        let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
         Ok(Self { directory: directory.clone(), file, path, batch, may_be_listed: false })
     }

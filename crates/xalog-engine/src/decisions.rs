@@ -72,7 +72,7 @@ impl Node {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
                 if decision.outcome == Outcome::Committed {
-                    shard.usage_changes.add_commit(branch.location, sequence - branch.sequence);
+                    shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
                 }
                 self.release_prepared_locks(&branch, decision.outcome, sequence);
             }

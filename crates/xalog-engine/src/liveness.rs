@@ -94,7 +94,7 @@ impl HistoryCursor {
         let (commits, offset) = (&mut self.remaining.commits, record.location.offset);
         while commits.pop_if(|commit| commit.record_offset < offset).is_some() {}
         let commit = commits.last().filter(|commit| commit.record_offset == offset)?;
-        Some(record.sequence + u64::from(commit.sequence_distance))
+        Some(record.sequence.wrapping_add(commit.sequence_distance.into()))
     }
 
     pub fn is_dead(&mut self, value_offset: u32) -> bool {

@@ -195,3 +195,24 @@ impl SegmentTable {
         self.segments.entry(segment).and_modify(|usage| usage.availability = availability);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::branches::BranchTable;
+
+    #[test]
+    fn a_history_takes_no_commit_after_a_pass_has_started() {
+        let (mut table, branches) = (SegmentTable::default(), BranchTable::default());
+        table.histories.max_bytes = 1 << 20;
+        let location = Location { segment: SegmentId(0), offset: 40 };
+        let commit_counts = [1, 2].map(|sequence| {
+            let mut shards = branches.lock_all_shards();
+            shards[0].usage_changes.add_record(location.segment, sequence);
+            shards[0].usage_changes.add_commit(location, 0);
+            table.collect_changes(shards);
+            table.start_copy(location.segment).commits.len()
+        });
+        assert_eq!(commit_counts, [1, 0]);
+    }
+}

@@ -222,7 +222,7 @@ impl<'a> Copier<'a> {
         keys: &[LockedKey],
         version: u64,
         commit_version: Option<u64>,
-    ) -> Result<(), LogError> {
+    ) -> Result<(), StoreError> {
         list_writes(keys, get_payload_location(record)).try_for_each(|write| {
             self.add_row(rows, record, write.key, Entry { version, value: write.value }, commit_version)
         })
@@ -237,7 +237,7 @@ impl<'a> Copier<'a> {
         key: &Key,
         entry: Entry,
         commit_version: Option<u64>,
-    ) -> Result<(), LogError> {
+    ) -> Result<(), StoreError> {
         let stored = match entry.value {
             Value::Location { offset, .. } if self.history.is_dead(offset) => return Ok(()),
             Value::Location { offset, length, .. } => {
@@ -245,9 +245,11 @@ impl<'a> Copier<'a> {
                     [..(length + VALUE_CHECKSUM_SIZE) as usize];
                 // `Forget` does not name the heuristic row that it deletes.
                 if let Some(version) = commit_version.filter(|_| key[0] == ROW_SPACE) {
-                    debug_assert!(self.is_index_consistent(key, Entry { version, ..entry }), "{key:?}");
+                    if cfg!(debug_assertions) {
+                        self.check_against_index(key, Entry { version, ..entry })?;
+                    }
                     let source = Location { offset, ..record.location };
-                    return self.output.add_value(key.clone(), version, stored, source);
+                    return Ok(self.output.add_value(key.clone(), version, stored, source)?);
                 }
                 stored
             }
@@ -258,14 +260,17 @@ impl<'a> Copier<'a> {
         Ok(())
     }
 
-    /// False if the index shows that `entry` was not current when the pass started.
-    fn is_index_consistent(&self, key: &[u8], entry: Entry) -> bool {
+    /// Fails if the index shows that `entry` was dead when the pass started, or has another version.
+    fn check_against_index(&self, key: &Key, entry: Entry) -> Result<(), StoreError> {
+        let min_later_version = self.plan.horizon.max(entry.version.saturating_add(1));
         match self.node.state.index.peek_all(&[key], ReadMode::CachedOnly)[0] {
-            Ok(Some(current)) => {
-                current == entry || current.version >= self.plan.horizon.max(entry.version + 1)
+            Ok(Some(current)) if current != entry && current.version < min_later_version => {
+                Err(StoreError::IndexDamaged(format!(
+                    "key {key:?} has {current:?}, but its history has {entry:?}"
+                )))
             }
-            // The read would block, or a later tombstone has been dropped.
-            _ => true,
+            // Otherwise they agree, the read would block, or a later tombstone has been dropped.
+            _ => Ok(()),
         }
     }
 

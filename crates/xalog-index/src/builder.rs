@@ -6,9 +6,10 @@ use xalog_log::file_system::FileSystem;
 
 use crate::{
     Entry, IndexError, IndexOptions, IndexState, Key,
-    cursor::{Access, MergeCursor, Precedence},
     key::hash_key,
-    memtable::{self, Shard},
+    memtable::Shard,
+    merge::{Merge, Precedence},
+    sort::write_sorted_entries,
     storage::Storage,
     table::{Table, writer::RunWriter},
     tree::{Role, split_by_key_space},
@@ -61,9 +62,7 @@ impl IndexBuilder {
 
     fn spill_buffer(&mut self) -> Result<(), IndexError> {
         let mut writer = RunWriter::new(&self.storage);
-        for (key, entry) in memtable::sort_entries(slice::from_ref(&self.buffer), |_, _| true) {
-            writer.add(key, &entry)?;
-        }
+        write_sorted_entries(slice::from_ref(&self.buffer), |_, _| true, &mut writer)?;
         self.runs.push(writer.finish()?);
         self.buffer = Shard::default();
         Ok(())
@@ -79,14 +78,17 @@ impl IndexBuilder {
         input_tables.sort_by_key(|table| &table.last_key);
         let mut input_tables = input_tables.into_iter().peekable();
         let runs = runs.iter().map(Vec::as_slice);
-        let mut cursor =
-            MergeCursor::seek(&self.storage, runs, &[], Access::Sequential, Precedence::HighestVersion)?;
+        let mut merge = Merge::new(&self.storage, runs, Precedence::HighestVersion)?;
         let mut writer = RunWriter::new(&self.storage);
-        while let Some((key, entry)) = cursor.read_next()? {
-            if keep(key, &entry) {
-                writer.add(key, &entry)?;
+        while let Some((key, entry)) = merge.get_current() {
+            if keep(key, &merge.decode_entry()?) {
+                writer.add_encoded(key, entry)?;
             }
-            while let Some(table) = input_tables.next_if(|table| &*table.last_key == key) {
+            merge.advance()?;
+            let next_key = merge.get_current().map(|(key, _)| &**key);
+            while let Some(table) =
+                input_tables.next_if(|table| next_key.is_none_or(|key| &*table.last_key < key))
+            {
                 self.storage.remove_table(table.file.metadata.number)?;
             }
         }

@@ -7,9 +7,9 @@ use std::{
 
 use crate::{
     Index, IndexError, Key, ObsoleteFilter,
-    cursor::{Access, MergeCursor, Precedence},
     index::Catalog,
-    key::hash_key,
+    key::{are_keys_equal, hash_key},
+    merge::{Merge, Precedence},
     table::{Table, writer::RunWriter},
     tree::{Role, Run, Snapshot, Tree},
 };
@@ -176,29 +176,30 @@ impl Step<'_> {
         let storage = &self.index.storage;
         let limit = self.find_rewrite_limit(is_obsolete)?;
         let runs = self.inputs.iter().map(|run| &*run.tables);
-        let mut cursor = MergeCursor::seek(storage, runs, &[], Access::Sequential, Precedence::FirstRun)?;
+        let mut merge = Merge::new(storage, runs, Precedence::FirstRun)?;
         let mut writer = RunWriter::new(storage);
         let mut dropped_count = 0;
-        while let Some((key, entry)) = cursor.read_next()? {
+        while let Some((key, entry)) = merge.get_current() {
             if self.index.is_stopped.load(Ordering::Relaxed) {
                 return Ok(None);
             }
-            if (entry.is_outcome() && is_obsolete(key, &entry))
+            if (entry.is_outcome() && is_obsolete(key, &merge.decode_entry()?))
                 || (entry.is_tombstone() && !self.is_tombstone_needed(key))
             {
                 dropped_count += 1;
             } else {
-                writer.add(key, &entry)?;
+                writer.add_encoded(key, entry)?;
             }
+            merge.advance()?;
             // A table holds fewer than `table_size / 8` entries, so dropping is bounded like writing.
             if writer.is_table_full()
                 || dropped_count > storage.options.table_size / 8
-                || limit.is_some_and(|limit| cursor.peek_key() == Some(limit))
+                || limit.zip(merge.get_current()).is_some_and(|(limit, (key, _))| are_keys_equal(limit, key))
             {
                 break;
             }
         }
-        let position = cursor.peek_key().map(Key::from);
+        let position = merge.get_current().map(|(key, _)| Key::from(&**key));
         let tables = writer.finish()?;
         self.index.warm_tables(&tables);
         self.trim_inputs(position.as_deref());

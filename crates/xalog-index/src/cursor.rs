@@ -1,4 +1,4 @@
-//! Ordered iteration over one run and over the merge of several.
+//! Ordered iteration, through the block cache, over one run and over the merge of several.
 
 use std::sync::Arc;
 
@@ -11,21 +11,11 @@ use crate::{
     table::{Partition, Root, Table, block::Block},
 };
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Access {
-    /// Reads single blocks through the cache.
-    Cached(ReadMode),
-    /// Reads all data blocks of a partition at once, and caches none.
-    Sequential,
-}
-
 /// A position in one table file.
 struct TablePosition {
     root: Arc<Root>,
     partition_index: usize,
     partition: Arc<Partition>,
-    /// The partition's data blocks, in sequential access.
-    partition_bytes: Vec<u8>,
     block_index: usize,
     block: Arc<Block>,
     record_offset: usize,
@@ -35,59 +25,29 @@ struct TablePosition {
 struct TableReader<'a> {
     storage: &'a Storage,
     table: &'a Table,
-    access: Access,
+    mode: ReadMode,
 }
 
 impl TableReader<'_> {
-    fn load_partition(&self, root: &Root, index: usize) -> Result<(Arc<Partition>, Vec<u8>), IndexError> {
-        let (storage, file, extent) = (self.storage, &self.table.file, root.fences.extents[index]);
-        if let Access::Cached(mode) = self.access {
-            let load = || file.read_partition(storage, extent, mode);
-            return Ok((storage.cache.get_or_load_shared(&root.partitions, index, load)?, Vec::new()));
-        }
-        let partition = file.read_partition(storage, extent, ReadMode::Blocking)?;
-        let start = partition.fences.extents[0].offset;
-        let bytes =
-            file.read_bytes(storage, start, extent.offset.saturating_sub(start), ReadMode::Blocking)?;
-        Ok((Arc::new(partition), bytes))
+    fn load_partition(&self, root: &Root, index: usize) -> Result<Arc<Partition>, IndexError> {
+        let load = || self.table.file.read_partition(self.storage, root.fences.extents[index], self.mode);
+        self.storage.cache.get_or_load_shared(&root.partitions, index, load)
     }
 
-    fn load_block(
-        &self,
-        partition: &Partition,
-        partition_bytes: &[u8],
-        index: usize,
-    ) -> Result<Arc<Block>, IndexError> {
-        let (storage, file, extent) = (self.storage, &self.table.file, partition.fences.extents[index]);
-        if let Access::Cached(mode) = self.access {
-            return storage
-                .cache
-                .get_or_load_shared(&partition.blocks, index, || file.read_block(storage, extent, mode));
-        }
-        let start = extent.offset.wrapping_sub(partition.fences.extents[0].offset) as usize;
-        let bytes = partition_bytes.get(start..).and_then(|rest| rest.get(..extent.length as usize));
-        let bytes = bytes.ok_or_else(|| file.report_malformed_block(storage, extent))?;
-        file.decode_block(storage, extent, bytes.to_vec(), Block::decode).map(Arc::new)
+    fn load_block(&self, partition: &Partition, index: usize) -> Result<Arc<Block>, IndexError> {
+        let load = || self.table.file.read_block(self.storage, partition.fences.extents[index], self.mode);
+        self.storage.cache.get_or_load_shared(&partition.blocks, index, load)
     }
 
     /// Returns a position at most one restart interval before `key`.
     fn seek(&self, key: &[u8]) -> Result<TablePosition, IndexError> {
-        let mode = if let Access::Cached(mode) = self.access { mode } else { ReadMode::Blocking };
-        let root = self.table.file.get_root(self.storage, mode)?;
+        let root = self.table.file.get_root(self.storage, self.mode)?;
         let partition_index = root.fences.find_child(key);
-        let (partition, partition_bytes) = self.load_partition(&root, partition_index)?;
+        let partition = self.load_partition(&root, partition_index)?;
         let block_index = partition.fences.find_child(key);
-        let block = self.load_block(&partition, &partition_bytes, block_index)?;
+        let block = self.load_block(&partition, block_index)?;
         let record_offset = block.find_restart(key);
-        Ok(TablePosition {
-            root,
-            partition_index,
-            partition,
-            partition_bytes,
-            block_index,
-            block,
-            record_offset,
-        })
+        Ok(TablePosition { root, partition_index, partition, block_index, block, record_offset })
     }
 
     /// Returns false at the end of the table.
@@ -99,12 +59,10 @@ impl TableReader<'_> {
             if position.partition_index == position.root.fences.extents.len() {
                 return Ok(false);
             }
-            (position.partition, position.partition_bytes) =
-                self.load_partition(&position.root, position.partition_index)?;
+            position.partition = self.load_partition(&position.root, position.partition_index)?;
             position.block_index = 0;
         }
-        position.block =
-            self.load_block(&position.partition, &position.partition_bytes, position.block_index)?;
+        position.block = self.load_block(&position.partition, position.block_index)?;
         position.record_offset = 0;
         Ok(true)
     }
@@ -144,11 +102,11 @@ impl<'a> RunCursor<'a> {
         storage: &'a Storage,
         tables: &'a [Table],
         start: &[u8],
-        access: Access,
+        mode: ReadMode,
     ) -> Result<Option<Self>, IndexError> {
         let mut later_tables = &tables[tables.partition_point(|table| &*table.last_key < start)..];
         while let Some(table) = later_tables.split_off_first() {
-            let reader = TableReader { storage, table, access };
+            let reader = TableReader { storage, table, mode };
             let start = start.max(&table.first_key);
             let mut position = reader.seek(start)?;
             let mut key = Vec::new();
@@ -168,23 +126,16 @@ impl<'a> RunCursor<'a> {
             self.entry = entry;
             return Ok(true);
         }
-        let next = Self::seek(self.reader.storage, self.later_tables, &[], self.reader.access)?;
+        let next = Self::seek(self.reader.storage, self.later_tables, &[], self.reader.mode)?;
         Ok(next.map(|cursor| *self = cursor).is_some())
     }
 }
 
-/// Which of the entries with equal keys a merge yields.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Precedence {
-    FirstRun,
-    HighestVersion,
-}
-
+/// Of the entries with equal keys, it yields that of the first run.
 pub(crate) struct MergeCursor<'a> {
     cursors: Vec<RunCursor<'a>>,
     /// Indexes of the unfinished cursors, as a binary min-heap on key and then index.
     heap: Vec<usize>,
-    precedence: Precedence,
     key: Vec<u8>,
 }
 
@@ -193,16 +144,15 @@ impl<'a> MergeCursor<'a> {
         storage: &'a Storage,
         runs: impl IntoIterator<Item = &'a [Table]>,
         start: &[u8],
-        access: Access,
-        precedence: Precedence,
+        mode: ReadMode,
     ) -> Result<Self, IndexError> {
         let mut cursors = Vec::new();
         for tables in runs {
-            cursors.extend(RunCursor::seek(storage, tables, start, access)?);
+            cursors.extend(RunCursor::seek(storage, tables, start, mode)?);
         }
         let mut heap: Vec<usize> = (0..cursors.len()).collect();
         heap.sort_by_key(|index| &cursors[*index].key);
-        Ok(Self { cursors, heap, precedence, key: Vec::new() })
+        Ok(Self { cursors, heap, key: Vec::new() })
     }
 
     /// Returns the key that `read_next` will yield.
@@ -215,16 +165,12 @@ impl<'a> MergeCursor<'a> {
     pub fn read_next(&mut self) -> Result<Option<(&[u8], Entry)>, IndexError> {
         let Some(index) = self.heap.first() else { return Ok(None) };
         self.key.clone_from(&self.cursors[*index].key);
-        let mut winner = self.cursors[*index].entry;
+        let winner = self.cursors[*index].entry;
         let mut previous_index = *index;
         self.advance_minimum()?;
         // A run has no duplicates, so the comparison is needed only when another run comes first.
         while self.heap.first() != Some(&previous_index) && self.peek_key() == Some(&self.key) {
             previous_index = self.heap[0];
-            let entry = self.cursors[self.heap[0]].entry;
-            if self.precedence == Precedence::HighestVersion && entry.version > winner.version {
-                winner = entry;
-            }
             self.advance_minimum()?;
         }
         Ok(Some((&self.key, winner)))

@@ -21,8 +21,30 @@ const OUTCOME_TAG: u8 = 2;
 const TAG_SHIFT: u32 = 6;
 const LENGTH_MASK: u8 = (1 << TAG_SHIFT) - 1;
 
+/// The result of [`Entry::encode`].
+#[derive(Clone, Copy)]
+pub(crate) struct EncodedEntry<'a>(pub &'a [u8]);
+
+impl EncodedEntry<'_> {
+    #[inline]
+    pub fn is_tombstone(self) -> bool {
+        self.0[0] >> TAG_SHIFT == TOMBSTONE_TAG
+    }
+
+    #[inline]
+    pub fn is_outcome(self) -> bool {
+        self.0[0] >> TAG_SHIFT == OUTCOME_TAG
+    }
+
+    #[inline]
+    pub fn decode(self) -> Option<Entry> {
+        Entry::decode(self.0)
+    }
+}
+
 impl Entry {
     pub(crate) const FIXED_SIZE: usize = 25;
+    pub(crate) const MAX_ENCODED_SIZE: usize = 30;
 
     pub(crate) fn is_tombstone(&self) -> bool {
         self.value == Value::Tombstone
@@ -32,26 +54,27 @@ impl Entry {
         matches!(self.value, Value::Outcome { .. })
     }
 
-    /// Appends the variable-length encoding that tables use.
-    pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        let start = output.len();
-        output.push(0);
-        write_varint(output, self.version);
+    /// Returns the variable-length encoding that tables use.
+    #[inline]
+    pub(crate) fn encode<'a>(&self, buffer: &'a mut [u8; Self::MAX_ENCODED_SIZE]) -> EncodedEntry<'a> {
+        let mut length = write_varint(buffer, 1, self.version);
         let tag = match self.value {
             Value::Tombstone => TOMBSTONE_TAG,
-            Value::Location { segment, offset, length } => {
-                write_varint(output, segment);
-                output.extend_from_slice(&offset.to_le_bytes());
-                write_varint(output, length.into());
+            Value::Location { segment, offset, length: value_length } => {
+                length = write_varint(buffer, length, segment);
+                buffer[length..][..4].copy_from_slice(&offset.to_le_bytes());
+                length = write_varint(buffer, length + 4, value_length.into());
                 LOCATION_TAG
             }
             Value::Outcome { kind, time } => {
-                output.push(kind);
-                output.extend_from_slice(&time.to_le_bytes());
+                buffer[length] = kind;
+                buffer[length + 1..][..4].copy_from_slice(&time.to_le_bytes());
+                length += 5;
                 OUTCOME_TAG
             }
         };
-        output[start] = tag << TAG_SHIFT | (output.len() - start - 1) as u8;
+        buffer[0] = tag << TAG_SHIFT | (length - 1) as u8;
+        EncodedEntry(&buffer[..length])
     }
 
     /// Removes one encoded entry from the front of `input` without decoding it.
@@ -109,14 +132,15 @@ impl Entry {
     }
 }
 
-/// Appends `value` as LEB128.
+/// Writes `value` as LEB128 at `offset`, and returns the offset after it.
 #[inline]
-pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+pub(crate) fn write_varint(output: &mut [u8], mut offset: usize, mut value: u64) -> usize {
     while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
+        output[offset] = value as u8 | 0x80;
+        (offset, value) = (offset + 1, value >> 7);
     }
-    output.push(value as u8);
+    output[offset] = value as u8;
+    offset + 1
 }
 
 #[inline]

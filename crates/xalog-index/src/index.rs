@@ -20,9 +20,10 @@ use crate::{
     deleted_ranges::DeletedRanges,
     key::{get_key_space, hash_key},
     key_order::KeyOrder,
-    memtable::{self, FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
+    memtable::{FrozenMemtable, SHARD_COUNT, Shard, get_shard_index},
     row_cache::RowCache,
     shard::ActiveShard,
+    sort::write_sorted_entries,
     storage::Storage,
     table::{Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
@@ -279,9 +280,7 @@ impl Index {
                 filtered_spaces[usize::from(get_key_space(key))] |= is_dropped;
                 !is_dropped
             };
-            for (key, entry) in memtable::sort_entries(&memtable.shards, keep) {
-                writer.add(key, &entry)?;
-            }
+            write_sorted_entries(&memtable.shards, keep, &mut writer)?;
             let tables = writer.finish()?;
             self.warm_tables(&tables);
 

@@ -4,11 +4,7 @@ use std::sync::Arc;
 
 use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
-use crate::{
-    Entry,
-    key::{abbreviate_key, are_keys_equal, get_common_prefix_length},
-    key_order::KeyOrder,
-};
+use crate::{Entry, key::are_keys_equal, key_order::KeyOrder};
 
 pub(crate) const SHARD_COUNT: usize = 32;
 const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
@@ -16,8 +12,6 @@ const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 const CHUNK_BITS: u32 = 15;
 const MIN_CHUNK_SIZE: usize = 128;
 const MAX_EXPECTED_KEY_COUNT: usize = 14_000;
-/// A sort or a flush loads the record that it will need this many steps later.
-const PREFETCH_DISTANCE: usize = 12;
 
 pub(crate) fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
@@ -35,7 +29,7 @@ fn get_tag(hash: u64) -> u32 {
 }
 
 /// The part of a record that is worth a prefetch, which cannot wait to learn its length.
-fn get_typical_record<T>(bytes: &[T]) -> &[T] {
+pub(crate) fn get_typical_record<T>(bytes: &[T]) -> &[T] {
     &bytes[..bytes.len().min(HEADER_SIZE + 32)]
 }
 
@@ -70,18 +64,26 @@ impl Shard {
 
     /// Returns the rest of the chunk from `offset` on.
     #[inline]
-    fn get_record(&self, offset: usize) -> &[u8] {
+    pub fn get_record(&self, offset: usize) -> &[u8] {
         &self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..]
     }
 
     #[inline]
     pub fn get_key(&self, offset: usize) -> &[u8] {
-        let (length, rest) =
-            self.get_record(offset)[Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
-        &rest[..u32::from_le_bytes(*length) as usize]
+        let (bytes, length) = self.get_bytes_from_key(offset);
+        &bytes[..length]
     }
 
-    fn get_entry(&self, offset: usize) -> Entry {
+    /// Returns the rest of the chunk from the record's key on, and the key's length.
+    #[inline]
+    pub fn get_bytes_from_key(&self, offset: usize) -> (&[u8], usize) {
+        let (length, rest) =
+            self.get_record(offset)[Entry::FIXED_SIZE..].split_first_chunk().expect("a record has a header");
+        (rest, u32::from_le_bytes(*length) as usize)
+    }
+
+    #[inline]
+    pub fn get_entry(&self, offset: usize) -> Entry {
         Entry::decode_fixed(self.get_record(offset).first_chunk().expect("a record has a header"))
     }
 
@@ -194,72 +196,4 @@ pub(crate) struct FrozenMemtable {
     pub generation: u64,
     pub shards: Vec<Shard>,
     pub key_order: Arc<KeyOrder>,
-}
-
-#[derive(Clone, Copy)]
-struct SortItem {
-    digit: u64,
-    shard_index: u32,
-    offset: u32,
-}
-
-/// Returns the entries of `shards` for which `keep` is true, in key order. Keys must be distinct.
-pub(crate) fn sort_entries(
-    shards: &[Shard],
-    mut keep: impl FnMut(&[u8], &Entry) -> bool,
-) -> impl Iterator<Item = (&[u8], Entry)> {
-    let mut items = Vec::with_capacity(shards.iter().map(|shard| shard.key_count).sum());
-    for (shard_index, shard) in shards.iter().enumerate() {
-        let offsets =
-            shard.list_offsets(None).filter(|offset| keep(shard.get_key(*offset), &shard.get_entry(*offset)));
-        items.extend(offsets.map(|offset| SortItem {
-            digit: 0,
-            shard_index: shard_index as u32,
-            offset: offset as u32,
-        }));
-    }
-    let get_key = |item: &SortItem| shards[item.shard_index as usize].get_key(item.offset as usize);
-    let prefetch_later_item = move |items: &[SortItem], index: usize| {
-        if let Some(item) = items.get(index + PREFETCH_DISTANCE) {
-            prefetch_for_read(get_typical_record(
-                shards[item.shard_index as usize].get_record(item.offset as usize),
-            ));
-        }
-    };
-
-    // A most-significant-digit sort with 7-byte digits, so that comparisons read no key.
-    let mut groups = vec![(0..items.len(), 0)];
-    while let Some((range, depth)) = groups.pop() {
-        let mut start = range.start;
-        let group = &mut items[range];
-        let Some(first_item) = group.first() else { continue };
-        let mut prefix = &get_key(first_item)[depth..];
-        for (index, item) in group.iter().enumerate() {
-            prefetch_later_item(group, index);
-            prefix = &prefix[..get_common_prefix_length(prefix, &get_key(item)[depth..])];
-            if prefix.is_empty() {
-                break;
-            }
-        }
-        let depth = depth + prefix.len();
-        for index in 0..group.len() {
-            prefetch_later_item(group, index);
-            let item = &mut group[index];
-            let suffix = &get_key(item)[depth..];
-            // The length orders a key before its zero-padded extensions.
-            item.digit = abbreviate_key(suffix) & !0xff | suffix.len().min(8) as u64;
-        }
-        group.sort_unstable_by_key(|item| item.digit);
-        for ties in group.chunk_by(|left, right| left.digit == right.digit) {
-            if ties.len() > 1 {
-                groups.push((start..start + ties.len(), depth + 7));
-            }
-            start += ties.len();
-        }
-    }
-    (0..items.len()).map(move |index| {
-        prefetch_later_item(&items, index);
-        let item = items[index];
-        (get_key(&item), shards[item.shard_index as usize].get_entry(item.offset as usize))
-    })
 }

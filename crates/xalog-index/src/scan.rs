@@ -7,7 +7,7 @@ use xalog_log::file_system::ReadMode;
 
 use crate::{
     Entry, Generation, Index, IndexError, Key,
-    cursor::{Access, MergeCursor, Precedence},
+    cursor::MergeCursor,
     deleted_ranges::{Gap, RangeList},
     key::hash_key,
     memtable::{FrozenMemtable, Shard, get_shard_index},
@@ -118,13 +118,7 @@ impl<'a> Scan<'a> {
         let runs = snapshot
             .list_runs()
             .map(|run| &run.tables[..run.tables.partition_point(|table| table.first_key < end)]);
-        let mut cursor = MergeCursor::seek(
-            &self.index.storage,
-            runs,
-            start,
-            Access::Cached(self.mode),
-            Precedence::FirstRun,
-        )?;
+        let mut cursor = MergeCursor::seek(&self.index.storage, runs, start, self.mode)?;
         let mut memtable_keys = memtable_keys.iter().peekable();
         while !self.is_complete() {
             let table_key = cursor.peek_key().filter(|key| *key < &*end);

@@ -1,16 +1,21 @@
 //! Data blocks: prefix-compressed records, then the offsets of the restart records, then their count.
 
+use std::ops::Range;
+
 use xalog_log::prefetch::prefetch_for_read;
 
 use crate::{
     Entry,
     cache::Cacheable,
-    entry::{read_varint, write_varint},
+    entry::{EncodedEntry, read_varint, write_varint},
     key::{compare_keys, find_partition_point, get_common_prefix_length},
+    padded_key::PaddedKey,
 };
 
 /// Every this many records, a key is stored whole.
 const RESTART_INTERVAL: usize = 16;
+/// Of the two varints that start a record.
+const MAX_LENGTHS_SIZE: usize = 16;
 const MAX_PREFETCHED_SIZE: usize = 2560;
 
 #[derive(Debug)]
@@ -36,7 +41,7 @@ impl BlockBuilder {
 
     /// `shared_length` is the length of the longest common prefix of `key` and its predecessor.
     #[inline]
-    pub fn add(&mut self, key: &[u8], mut shared_length: usize, entry: &Entry) {
+    pub fn add(&mut self, key: &[u8], mut shared_length: usize, entry: EncodedEntry<'_>) {
         if self.record_count.is_multiple_of(RESTART_INTERVAL) {
             if self.is_empty() {
                 self.first_key_length = key.len();
@@ -45,10 +50,14 @@ impl BlockBuilder {
             shared_length = 0;
         }
         self.record_count += 1;
-        write_varint(&mut self.bytes, shared_length as u64);
-        write_varint(&mut self.bytes, (key.len() - shared_length) as u64);
+        // A copy of a constant length needs no call.
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(&[0; MAX_LENGTHS_SIZE]);
+        let end = write_varint(&mut self.bytes, start, shared_length as u64);
+        let end = write_varint(&mut self.bytes, end, (key.len() - shared_length) as u64);
+        self.bytes.truncate(end);
         self.bytes.extend_from_slice(&key[shared_length..]);
-        entry.encode(&mut self.bytes);
+        self.bytes.extend_from_slice(entry.0);
     }
 
     /// Appends the block to `output` and resets the builder.
@@ -75,6 +84,28 @@ fn read_record<'a>(input: &mut &'a [u8]) -> Option<Record<'a>> {
     Some(Record { shared_length, suffix, encoded_entry: Entry::split_encoded(input)? })
 }
 
+/// Reads the record that starts `bytes[records]`. `key` holds the previous key and receives this one.
+/// Returns the range of the encoded entry, which ends the record.
+#[inline]
+pub(crate) fn read_padded_record(
+    bytes: &[u8],
+    records: Range<usize>,
+    key: &mut PaddedKey,
+) -> Option<Range<usize>> {
+    let mut input = &bytes[records.clone()];
+    let record = read_record(&mut input).filter(|record| record.shared_length <= key.len())?;
+    let end = records.end - input.len();
+    let entry_start = end - record.encoded_entry.len();
+    key.replace_suffix(record.shared_length, bytes, entry_start - record.suffix.len(), record.suffix.len());
+    Some(entry_start..end)
+}
+
+/// Returns the length of a block without its trailer.
+pub(crate) fn get_records_length(bytes: &[u8]) -> Option<usize> {
+    let (rest, restart_count) = bytes.split_last_chunk()?;
+    rest.len().checked_sub(u32::from_le_bytes(*restart_count) as usize * 4)
+}
+
 pub(crate) struct Block {
     bytes: Box<[u8]>,
     records_length: usize,
@@ -92,9 +123,7 @@ impl Cacheable for Block {
 
 impl Block {
     pub fn decode(bytes: Vec<u8>) -> Option<Self> {
-        let (rest, restart_count) = bytes.split_last_chunk()?;
-        let records_length = rest.len().checked_sub(u32::from_le_bytes(*restart_count) as usize * 4)?;
-        Some(Self { bytes: bytes.into(), records_length })
+        Some(Self { records_length: get_records_length(&bytes)?, bytes: bytes.into() })
     }
 
     /// Returns the offset of the last restart record whose key is at most `key`, or 0.

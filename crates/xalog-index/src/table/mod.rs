@@ -162,6 +162,15 @@ impl TableFile {
         storage.read_bytes(self.metadata.number, offset, length as usize, mode)
     }
 
+    pub fn verify_checksum(&self, storage: &Storage, extent: Extent, bytes: &[u8]) -> Result<(), IndexError> {
+        let checksum = crc32c::crc32c(bytes);
+        if checksum != extent.checksum {
+            let reason = format!("checksum is {checksum:08x}, expected {:08x}", extent.checksum);
+            return Err(storage.report_damage(self.metadata.number, extent.offset, reason));
+        }
+        Ok(())
+    }
+
     pub fn decode_block<T>(
         &self,
         storage: &Storage,
@@ -169,11 +178,7 @@ impl TableFile {
         bytes: Vec<u8>,
         decode: fn(Vec<u8>) -> Option<T>,
     ) -> Result<T, IndexError> {
-        let checksum = crc32c::crc32c(&bytes);
-        if checksum != extent.checksum {
-            let reason = format!("checksum is {checksum:08x}, expected {:08x}", extent.checksum);
-            return Err(storage.report_damage(self.metadata.number, extent.offset, reason));
-        }
+        self.verify_checksum(storage, extent, &bytes)?;
         decode(bytes).ok_or_else(|| self.report_malformed_block(storage, extent))
     }
 

@@ -6,10 +6,12 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_log::simulated_disk::SimulatedDisk;
 
 use super::{writer::RunWriter, *};
-use crate::{IndexOptions, Value};
+use crate::{IndexOptions, Value, padded_key::PaddedKey};
 
-fn create_key(number: u64) -> Vec<u8> {
-    format!("key/{number:05}").into_bytes()
+fn create_key(number: u64) -> PaddedKey {
+    let (mut key, bytes) = (PaddedKey::default(), format!("key/{number:05}").into_bytes());
+    key.set_bytes(&bytes, bytes.len());
+    key
 }
 
 fn write_table() -> (Storage, Table, Vec<u8>) {
@@ -62,6 +64,11 @@ fn decoders_accept_or_reject_mutated_blocks_without_a_panic() {
             partition.filter.may_contain(random.random());
             assert!(partition.fences.find_child(&key) < partition.fences.extents.len());
             accepted_counts[1] += 1;
+        }
+        let (mut records, mut padded_key) =
+            (0..block::get_records_length(&bytes).unwrap_or(0), PaddedKey::default());
+        while let Some(entry) = block::read_padded_record(&bytes, records.clone(), &mut padded_key) {
+            records.start = entry.end;
         }
         if let Some(block) = Block::decode(bytes) {
             let _ = block.get(&key);

@@ -14,8 +14,10 @@ use super::{
     filter::Filter,
 };
 use crate::{
-    Entry, IndexError, Key, Value,
-    key::{get_common_prefix_length, get_key_space, hash_key},
+    Entry, IndexError, Key,
+    entry::EncodedEntry,
+    key::{get_key_space, hash_key},
+    padded_key::PaddedKey,
     storage::Storage,
 };
 
@@ -33,7 +35,7 @@ struct TableWriter {
     written_length: u64,
     synced_length: u64,
     first_key: Key,
-    last_key: Vec<u8>,
+    last_key: PaddedKey,
     block: BlockBuilder,
     block_fence: Key,
     blocks: Vec<(Key, Extent)>,
@@ -48,7 +50,7 @@ struct TableWriter {
 }
 
 impl TableWriter {
-    fn create(storage: &Storage, number: u64, first_key: &[u8]) -> Result<Self, IndexError> {
+    fn create(storage: &Storage, number: u64, first_key: &PaddedKey) -> Result<Self, IndexError> {
         let file = storage.file_system.create_file(&storage.get_path(number));
         Ok(Self {
             number,
@@ -56,8 +58,8 @@ impl TableWriter {
             buffer: Vec::new(),
             written_length: 0,
             synced_length: 0,
-            first_key: first_key.into(),
-            last_key: first_key.into(),
+            first_key: first_key[..].into(),
+            last_key: first_key.clone(),
             block: BlockBuilder::default(),
             block_fence: Key::default(),
             blocks: Vec::new(),
@@ -77,8 +79,8 @@ impl TableWriter {
     }
 
     #[inline]
-    fn add(&mut self, storage: &Storage, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
-        let shared_length = get_common_prefix_length(&self.last_key, key);
+    fn add(&mut self, storage: &Storage, key: &PaddedKey, entry: EncodedEntry<'_>) -> Result<(), IndexError> {
+        let shared_length = key.get_shared_length(&self.last_key);
         assert!(
             self.entry_count == 0 || key.get(shared_length) > self.last_key.get(shared_length),
             "table keys must ascend"
@@ -88,14 +90,12 @@ impl TableWriter {
             self.block_fence = key[..key.len().min(shared_length + 1)].into();
         }
         self.block.add(key, shared_length, entry);
-        self.last_key.truncate(shared_length);
-        self.last_key.extend_from_slice(&key[shared_length..]);
+        self.last_key.set_key(key);
         self.hashes.push(hash_key(key));
         self.entry_count += 1;
-        match entry.value {
-            Value::Tombstone => self.tombstone_count += 1,
-            Value::Outcome { .. } => self.sample_outcome(key, entry),
-            Value::Location { .. } => {}
+        self.tombstone_count += u32::from(entry.is_tombstone());
+        if entry.is_outcome() {
+            self.sample_outcome(key, entry);
         }
         if self.block.get_size() >= storage.options.block_size {
             self.finish_block();
@@ -112,13 +112,13 @@ impl TableWriter {
         Ok(())
     }
 
-    fn sample_outcome(&mut self, key: &[u8], entry: &Entry) {
+    fn sample_outcome(&mut self, key: &[u8], entry: EncodedEntry<'_>) {
         if self.outcome_count & (self.sample_interval - 1) == 0 {
             if self.samples.len() == MAX_SAMPLE_COUNT {
                 self.samples = mem::take(&mut self.samples).into_iter().step_by(2).collect();
                 self.sample_interval *= 2;
             }
-            self.samples.push((key.into(), entry.encode_fixed()));
+            self.samples.extend(entry.decode().map(|entry| (key.into(), entry.encode_fixed())));
         }
         self.outcome_count += 1;
     }
@@ -189,7 +189,7 @@ impl TableWriter {
         Ok(Table {
             file: TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count }),
             first_key: self.first_key,
-            last_key: self.last_key.as_slice().into(),
+            last_key: self.last_key[..].into(),
             is_trimmed: false,
         })
     }
@@ -216,7 +216,13 @@ impl<'a> RunWriter<'a> {
 
     /// Keys must ascend.
     #[inline]
-    pub fn add(&mut self, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
+    pub fn add(&mut self, key: &PaddedKey, entry: &Entry) -> Result<(), IndexError> {
+        self.add_encoded(key, entry.encode(&mut [0; Entry::MAX_ENCODED_SIZE]))
+    }
+
+    /// Keys must ascend.
+    #[inline]
+    pub fn add_encoded(&mut self, key: &PaddedKey, entry: EncodedEntry<'_>) -> Result<(), IndexError> {
         match &mut self.current {
             Some(table)
                 if !table.is_full(self.storage) && get_key_space(key) == get_key_space(&table.last_key) =>
@@ -228,7 +234,7 @@ impl<'a> RunWriter<'a> {
     }
 
     #[cold]
-    fn start_table(&mut self, key: &[u8], entry: &Entry) -> Result<(), IndexError> {
+    fn start_table(&mut self, key: &PaddedKey, entry: EncodedEntry<'_>) -> Result<(), IndexError> {
         self.finish_table()?;
         let number = self.storage.next_table_number.fetch_add(1, Ordering::Relaxed);
         self.created_numbers.push(number);

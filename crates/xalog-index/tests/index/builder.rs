@@ -46,6 +46,32 @@ fn highest_version_wins_in_any_order_and_with_any_memory_limit() {
     }
 }
 
+/// Sorts and merges pad keys with zeros to multiples of 32 bytes, and end a run with a key of ones.
+#[test]
+fn keys_that_differ_late_or_only_in_padding_keep_their_order() {
+    for (seed, memory_limit) in [20_000, 200_000, 1 << 30].into_iter().enumerate() {
+        let mut random = SmallRng::seed_from_u64(seed as u64);
+        let disk = SimulatedDisk::new(1);
+        let (mut builder, mut expected) = (create_builder(&disk, memory_limit), Model::new());
+        for version in 0..10_000 {
+            let mut bytes = vec![[0, 0xff][random.random_range(0..2)]; random.random_range(0..100)];
+            for _ in 0..random.random_range(0..3).min(bytes.len()) {
+                let index = random.random_range(0..bytes.len());
+                bytes[index] = random.random_range(0..3);
+            }
+            builder.add(bytes[..].into(), create_location(version)).unwrap();
+            expected.insert(bytes[..].into(), create_location(version));
+        }
+        let mut actual = Vec::new();
+        let mut add_entry = |key: &[u8], entry: &_| {
+            actual.push((Key::from(key), *entry));
+            true
+        };
+        builder.finish(&mut add_entry).unwrap();
+        assert!(actual.into_iter().eq(expected), "memory_limit {memory_limit}");
+    }
+}
+
 #[test]
 fn builder_deletes_old_tables_and_no_other_file() {
     let (disk, index) = create_index(&get_small_options());

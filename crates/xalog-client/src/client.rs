@@ -9,8 +9,10 @@ use tokio::time::{Instant, sleep};
 use xalog_proto::*;
 
 use crate::{
-    ClientError, ClientOptions,
+    ClientError, ClientOptions, ResponseSet,
     connection::{Connection, Phase},
+    request_table::PendingRequest,
+    response_codec::create_malformed_response_error,
     send_queue::MAX_REQUEST_ID_SIZE,
 };
 
@@ -107,7 +109,7 @@ impl Client {
     pub fn get_progress(&self) -> StreamProgress {
         let state = self.owner.0.state.lock();
         StreamProgress {
-            last_request_number: state.requests.last_request_id,
+            last_request_number: state.requests.get_last_request_id(),
             last_finished_number: state.requests.last_finished_id,
             pending_count: state.requests.get_pending_count(),
             response_count: state.response_count,
@@ -203,70 +205,50 @@ impl Client {
         Ok(self.read(request).await?.results.pop().and_then(|result| result.value))
     }
 
-    fn enqueue_request<T>(&self, request: Request, extract: fn(Response) -> Option<T>) -> ResponseFuture<T> {
+    /// Like [`Self::send_request`], but `responses` returns the response, with `tag`.
+    pub fn send_tagged_request(&self, request: &Request, tag: u32, responses: &mut ResponseSet) {
+        let lock_timeout_ms = match request {
+            Request::Execute(request) => request.lock_timeout_ms(),
+            Request::Read(request) => request.lock_timeout_ms(),
+            _ => 0,
+        };
+        let deadline = Instant::now()
+            + self.request_timeout.min(MAX_REQUEST_TIMEOUT)
+            + Duration::from_millis(lock_timeout_ms.into());
+        let pending = PendingRequest { inbox: responses.add_request(), tag, deadline };
         // The node ends a stream that carries an oversized message, which would fail the others.
         let request_size = request.encoded_len();
         let message_size = request_size + MAX_REQUEST_ID_SIZE;
-        let slot_index = if message_size > MAX_REQUEST_SIZE {
+        if message_size > MAX_REQUEST_SIZE {
             let message =
                 format!("request size {message_size} exceeds the limit of {MAX_REQUEST_SIZE} bytes");
-            Err(ClientError::InvalidArgument(message))
-        } else {
-            let lock_timeout_ms = match &request {
-                Request::Execute(request) => request.lock_timeout_ms(),
-                Request::Read(request) => request.lock_timeout_ms(),
-                _ => 0,
-            };
-            let deadline = Instant::now()
-                + self.request_timeout.min(MAX_REQUEST_TIMEOUT)
-                + Duration::from_millis(lock_timeout_ms.into());
-            self.owner.0.enqueue_request(&request, request_size, deadline, self.wait_for_ready)
-        };
-        let state = match slot_index {
-            Ok(slot_index) => FutureState::Enqueued { connection: self.owner.0.clone(), slot_index },
-            Err(error) => FutureState::Refused(Box::new(error)),
-        };
-        ResponseFuture { state, extract }
+            return pending.fail_request(ClientError::InvalidArgument(message));
+        }
+        self.owner.0.enqueue_request(request, request_size, pending, self.wait_for_ready);
     }
-}
 
-enum FutureState {
-    Enqueued { connection: Arc<Connection>, slot_index: usize },
-    Refused(Box<ClientError>),
-    Completed,
+    fn enqueue_request<T>(&self, request: Request, extract: fn(Response) -> Option<T>) -> ResponseFuture<T> {
+        let mut responses = ResponseSet::default();
+        self.send_tagged_request(&request, 0, &mut responses);
+        ResponseFuture { responses, extract }
+    }
 }
 
 /// The response to a request that is already enqueued.
 #[must_use = "the request is sent anyway, but its result is lost"]
 pub struct ResponseFuture<T> {
-    state: FutureState,
+    responses: ResponseSet,
     extract: fn(Response) -> Option<T>,
-}
-
-impl<T> Drop for ResponseFuture<T> {
-    fn drop(&mut self) {
-        if let FutureState::Enqueued { connection, slot_index } = &self.state {
-            let _waker = connection.state.lock().requests.abandon_slot(*slot_index);
-        }
-    }
 }
 
 impl<T> Future for ResponseFuture<T> {
     type Output = Result<T, ClientError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let result = match &self.state {
-            FutureState::Enqueued { connection, slot_index } => {
-                let (poll, _waker) = connection.state.lock().requests.poll_slot(*slot_index, context.waker());
-                ready!(poll).into()
-            }
-            FutureState::Refused(error) => Err(ClientError::clone(error)),
-            FutureState::Completed => panic!("a ResponseFuture is polled after it has completed"),
-        };
-        self.state = FutureState::Completed;
-        Poll::Ready((self.extract)(result?).ok_or_else(|| ClientError::Unanswered {
-            endpoint: "at the other end".into(),
-            reason: "the response's type does not match the request's".into(),
+        let (_, result) = ready!(self.responses.poll_response(context))
+            .expect("a ResponseFuture is polled after it has completed");
+        Poll::Ready((self.extract)(result?).ok_or_else(|| {
+            create_malformed_response_error("the response's type does not match the request's")
         }))
     }
 }

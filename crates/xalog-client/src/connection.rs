@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    future::poll_fn,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -23,19 +24,18 @@ use tokio::{
 use tonic::{
     Code, Status, Streaming,
     body::Body,
+    client::Grpc,
     codegen::http,
     transport::{Channel, Endpoint},
 };
 use tower::ServiceExt;
-use xalog_proto::{
-    ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, MultiplexResponse, Request, Response,
-    resource_manager_client::ResourceManagerClient,
-};
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, Request, Response};
 
 use crate::{
     ClientError, ClientOptions,
     error::describe_status,
-    request_table::{HANDSHAKE_REQUEST_ID, RequestTable},
+    request_table::{HANDSHAKE_REQUEST_ID, PendingRequest, RequestTable},
+    response_codec::{ReceivedMessage, ResponseCodec},
     send_pacer::SendPacer,
     send_queue::encode_message,
 };
@@ -45,6 +45,9 @@ const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(5);
 const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
 /// Longer than the time for which a recovering node holds a request.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
+/// Responses that have arrived together are delivered in groups of this size, whose cache misses overlap.
+const MAX_RESPONSE_GROUP_SIZE: usize = 64;
 
 pub(crate) enum Phase {
     /// No background task runs.
@@ -130,22 +133,21 @@ impl Connection {
         })
     }
 
-    /// Returns the request's slot index.
     pub fn enqueue_request(
         self: &Arc<Self>,
         request: &Request,
         request_size: usize,
-        deadline: Instant,
+        pending: PendingRequest,
         wait_for_ready: bool,
-    ) -> Result<usize, ClientError> {
+    ) {
         let mut state = self.state.lock();
         let is_idle = matches!(state.phase, Phase::Idle);
         match &state.phase {
-            Phase::Down(error) if !wait_for_ready => return Err(error.clone()),
+            Phase::Down(error) if !wait_for_ready => return pending.fail_request(error.clone()),
             Phase::Idle => state.phase = Phase::Connecting,
             _ => {}
         }
-        let (slot_index, is_earliest) = state.requests.insert_request(request, request_size, deadline);
+        let is_earliest = state.requests.insert_request(request, request_size, pending);
         let should_wake = !state.is_stream_paced || state.requests.unsent.has_full_chunk();
         let waker = state.stream_waker.take_if(|_| should_wake);
         drop(state);
@@ -158,7 +160,6 @@ impl Connection {
         if is_idle {
             tokio::spawn(BackgroundTask(self.clone()).run());
         }
-        Ok(slot_index)
     }
 
     fn create_not_sent_error(&self, reason: &str) -> ClientError {
@@ -199,7 +200,7 @@ impl Connection {
     }
 
     /// No request follows the handshake until the node has accepted the store ID and history point.
-    async fn open_stream(self: &Arc<Self>) -> Result<Streaming<MultiplexResponse>, ClientError> {
+    async fn open_stream(self: &Arc<Self>) -> Result<Streaming<ReceivedMessage>, ClientError> {
         let convert_status = |status: Status| self.create_not_sent_error(&describe_status(&status));
         let inherited_channel = self.state.lock().channel.clone();
         let channel = match inherited_channel {
@@ -233,9 +234,12 @@ impl Connection {
             let frames = chunks.map(|chunk| Ok::<_, Infallible>(Frame::data(Bytes::from(chunk))));
             call.map(|_| Body::new(StreamBody::new(frames)))
         };
-        let mut responses = ResourceManagerClient::new(channel.clone().map_request(replace_body))
-            .max_decoding_message_size(usize::MAX)
-            .multiplex(stream::empty())
+        let mut service =
+            Grpc::new(channel.clone().map_request(replace_body)).max_decoding_message_size(usize::MAX);
+        service.ready().await.map_err(|error| convert_status(Status::from_error(error.into())))?;
+        let path = http::uri::PathAndQuery::from_static(MULTIPLEX_PATH);
+        let mut responses = service
+            .streaming(tonic::Request::new(stream::empty()), path, ResponseCodec)
             .await
             .map_err(|status| match status.code() {
                 // A TLS server closes a plaintext connection without a reason that HTTP/2 could carry.
@@ -245,8 +249,8 @@ impl Connection {
                 _ => convert_status(status),
             })?
             .into_inner();
-        match responses.message().await.map_err(convert_status)?.and_then(|message| message.response) {
-            Some(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) })) => {
+        match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
+            Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }))) => {
                 let mut state = self.state.lock();
                 state.history_point = Some(point);
                 state.phase = Phase::Connected;
@@ -255,38 +259,49 @@ impl Connection {
                 state.wake_stream();
                 Ok(responses)
             }
-            Some(Response::Error(error)) if error.code() == ErrorCode::Unavailable => {
+            Some(Err(ClientError::Node(error))) if error.code() == ErrorCode::Unavailable => {
                 Err(self.create_not_sent_error(&error.message))
             }
-            Some(Response::Error(error)) => Err(ClientError::Node(error.into())),
+            Some(Err(error @ ClientError::Node(_))) => Err(error),
             _ => Err(self.create_not_sent_error("the handshake got no GetStoreInfo response")),
         }
     }
 
     /// Returns the reason why the stream ended.
-    async fn read_responses(&self, mut responses: Streaming<MultiplexResponse>) -> String {
+    async fn read_responses(&self, mut responses: Streaming<ReceivedMessage>) -> String {
+        let (mut messages, mut completed_inboxes) = (Vec::new(), Vec::new());
         loop {
-            let message = match responses.message().await {
-                Ok(Some(message)) => message,
-                Ok(None) => return "the node closed the stream".into(),
-                Err(status) => return describe_status(&status),
-            };
-            let result = match message.response {
-                Some(Response::Error(error)) => Err(ClientError::Node(error.into())),
-                Some(response) => Ok(response),
-                None => return format!("the response to request_id {} is empty", message.request_id),
-            };
+            let end_reason = poll_fn(|context| {
+                while messages.len() < MAX_RESPONSE_GROUP_SIZE {
+                    match responses.poll_next_unpin(context) {
+                        Poll::Ready(Some(Ok(message))) => messages.push(message),
+                        Poll::Ready(Some(Err(status))) => return Poll::Ready(Some(describe_status(&status))),
+                        Poll::Ready(None) => return Poll::Ready(Some("the node closed the stream".into())),
+                        Poll::Pending if messages.is_empty() => return Poll::Pending,
+                        Poll::Pending => break,
+                    }
+                }
+                Poll::Ready(None)
+            })
+            .await;
             let mut state = self.state.lock();
-            // The point advances before the caller sees the response that it covers.
-            if let Some(point) = &mut state.history_point {
-                point.synced_position = point.synced_position.max(message.synced_position);
+            for message in &messages {
+                // The point advances before the caller sees the response that it covers.
+                if let Some(point) = &mut state.history_point {
+                    point.synced_position = point.synced_position.max(message.synced_position);
+                }
+                state.pacer.record_response(message.request_id, Instant::now);
             }
-            state.response_count += 1;
-            state.pacer.record_response(message.request_id, Instant::now);
-            state.requests.finish_request(message.request_id, result);
-            if std::mem::take(&mut state.has_progress_waiter) {
-                drop(state);
+            state.response_count += messages.len() as u64;
+            state.requests.finish_requests(&mut messages, &mut completed_inboxes);
+            let has_progress_waiter = std::mem::take(&mut state.has_progress_waiter);
+            drop(state);
+            completed_inboxes.drain(..).for_each(|inbox| inbox.wake_owner());
+            if has_progress_waiter {
                 self.progress_signal.notify_waiters();
+            }
+            if let Some(reason) = end_reason {
+                return reason;
             }
         }
     }

@@ -19,7 +19,10 @@ mod connection;
 mod error;
 pub mod operation;
 mod options;
+mod pending_map;
 mod request_table;
+mod response_codec;
+mod response_set;
 mod send_pacer;
 mod send_queue;
 
@@ -28,4 +31,5 @@ pub use branch::Branch;
 pub use client::{Client, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
 pub use options::{ClientOptions, HandshakeHook, TlsOptions};
+pub use response_set::ResponseSet;
 pub use xalog_proto as proto;

@@ -1,9 +1,10 @@
 //! Phase one: runs a transaction's branches on their nodes and collects the votes.
 
-use std::{future::poll_fn, pin::Pin, task::Poll, time::Duration};
+use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
-use xalog_client::{ClientError, ResponseFuture};
+use xalog_client::{ClientError, ResponseSet};
+use xalog_prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
     Response,
@@ -67,12 +68,18 @@ pub(crate) struct BranchHandle {
     token: Vec<u8>,
 }
 
+impl BranchHandle {
+    fn get_store<'a>(&self, coordinator: &'a Coordinator) -> &'a Store {
+        let node = &coordinator.get_shared().nodes[self.node_index];
+        node.store.get().expect("a handle is created only for a node whose store is known")
+    }
+}
+
 struct PendingRequest {
     handle_index: usize,
     /// Where the operations' results go.
     result_index: Option<usize>,
     key_order: KeyOrder,
-    response: ResponseFuture<Response>,
 }
 
 type PendingRequests = SmallVec<[PendingRequest; 4]>;
@@ -86,6 +93,8 @@ pub(crate) struct BranchSet {
     pub keeps_entry: bool,
     pub schedule: Schedule,
     pub silence_policy: SilencePolicy,
+    /// Tagged with their handle indexes. Every round trip reuses it.
+    pub responses: ResponseSet,
 }
 
 impl Drop for BranchSet {
@@ -97,7 +106,7 @@ impl Drop for BranchSet {
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.
         if !shared.is_closed() && tokio::runtime::Handle::try_current().is_ok() {
-            drop(self.send_decision(Decision::Rollback));
+            self.send_decision(Decision::Rollback);
         }
         let shared = self.coordinator.get_shared();
         self.schedule.finish(shared);
@@ -111,8 +120,7 @@ fn convert_to_milliseconds(duration: Duration) -> u32 {
 
 impl BranchSet {
     pub fn get_store(&self, handle_index: usize) -> &Store {
-        let node = &self.coordinator.get_shared().nodes[self.handles[handle_index].node_index];
-        node.store.get().expect("a handle is created only for a node whose store is known")
+        self.handles[handle_index].get_store(&self.coordinator)
     }
 
     /// Whether `run_with_retries` runs the transaction. Only then may scheduling risk a lock conflict
@@ -125,18 +133,38 @@ impl BranchSet {
         self.get_store(handle_index).get_stream(self.id)
     }
 
-    /// Sends `decision` to every open branch. Returns each one's handle index and response.
-    pub fn send_decision(&mut self, decision: Decision) -> SmallVec<[(usize, ResponseFuture<Response>); 4]> {
-        let open_indexes =
-            (0..self.handles.len()).filter(|&index| self.handles[index].status == BranchStatus::Open);
-        let send_request = |index| {
-            let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
-            (index, self.get_stream(index).decision_client.send_request(request))
-        };
-        let responses = open_indexes.map(send_request).collect();
+    fn send_request(&mut self, handle_index: usize, request: &Request) {
+        let store = self.handles[handle_index].get_store(&self.coordinator);
+        let Stream { client, decision_client, .. } = store.get_stream(self.id);
+        let is_decision = matches!(request, Request::Commit(_) | Request::Rollback(_));
+        let client = if is_decision { decision_client } else { client };
+        client.send_tagged_request(request, handle_index as u32, &mut self.responses);
+    }
+
+    /// Returns a handle index and its response, or `None` after the last.
+    pub fn receive_response(
+        &mut self,
+    ) -> impl Future<Output = Option<(usize, Result<Response, ClientError>)>> {
+        poll_fn(|context| {
+            prefetch_for_write(self);
+            self.responses
+                .poll_response(context)
+                .map(|next| next.map(|(tag, response)| (tag as usize, response)))
+        })
+    }
+
+    /// Sends `decision` to every open branch. From now on, only those requests' responses are received.
+    pub fn send_decision(&mut self, decision: Decision) {
+        self.schedule.prefetch_keys(self.coordinator.get_shared());
+        self.responses.discard_responses();
+        let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
+        for handle_index in 0..self.handles.len() {
+            if self.handles[handle_index].status == BranchStatus::Open {
+                self.send_request(handle_index, &request);
+            }
+        }
         // The next transaction's requests follow the decision, so they need not wait for its response.
         self.schedule.finish(self.coordinator.get_shared());
-        responses
     }
 
     /// Returns the handle index for each branch.
@@ -267,8 +295,8 @@ impl BranchSet {
                     },
                 };
                 this.handles[handle_index].status = BranchStatus::Open;
-                let response = this.get_stream(handle_index).client.send_request(Request::Execute(request));
-                PendingRequest { handle_index, result_index, key_order, response }
+                this.send_request(handle_index, &Request::Execute(request));
+                PendingRequest { handle_index, result_index, key_order }
             };
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
@@ -300,16 +328,17 @@ impl BranchSet {
     }
 
     pub async fn prepare_branches(&mut self) -> Result<(), TransactionError> {
+        let handle_count = self.handles.len();
         let send_prepare = |handle_index: usize| {
             let request = PrepareRequest {
                 xid: Some(self.coordinator.get_id().encode_xid(self.id)),
                 branch_token: self.handles[handle_index].token.clone(),
                 coordinator_context: self.build_context(),
             };
-            let response = self.get_stream(handle_index).client.send_request(Request::Prepare(request));
-            PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default(), response }
+            self.send_request(handle_index, &Request::Prepare(request));
+            PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default() }
         };
-        let requests = (0..self.handles.len()).map(send_prepare).collect();
+        let requests = (0..handle_count).map(send_prepare).collect();
         self.schedule.release_shared_keys(self.coordinator.get_shared());
         self.collect_responses(requests, &mut []).await
     }
@@ -322,11 +351,10 @@ impl BranchSet {
     ) -> Result<(), TransactionError> {
         let checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
         while !requests.is_empty() {
-            let (request_index, response) = poll_fn(|context| {
-                for (request_index, request) in requests.iter_mut().enumerate() {
-                    if let Poll::Ready(response) = Pin::new(&mut request.response).poll(context) {
-                        return Poll::Ready(Ok((request_index, response)));
-                    }
+            let (tag, response) = poll_fn(|context| {
+                prefetch_for_write(self);
+                if let Poll::Ready(response) = self.responses.poll_response(context) {
+                    return Poll::Ready(Ok(response.expect("each of requests has a response")));
                 }
                 // `run_stream_checks` wakes the requests of a stream that becomes silent.
                 if checks_silence {
@@ -335,7 +363,8 @@ impl BranchSet {
                 Poll::<Result<_, TransactionError>>::Pending
             })
             .await?;
-            let request = requests.swap_remove(request_index);
+            let request_index = requests.iter().position(|request| request.handle_index == tag as usize);
+            let request = requests.swap_remove(request_index.expect("the tag is that of a request"));
             let handle = &mut self.handles[request.handle_index];
             match response {
                 Ok(Response::Execute(response)) => {

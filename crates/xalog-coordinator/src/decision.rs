@@ -7,6 +7,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use xalog_client::ClientError;
+use xalog_prefetch::prefetch_for_write;
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, Request, Response, RollbackRequest, Xid};
 
 use crate::{
@@ -71,14 +72,15 @@ pub(crate) async fn roll_back_branches(mut branch_set: Box<BranchSet>) -> Result
     if branch_set.coordinator.get_shared().is_closed() {
         return Ok(Delivery::Pending);
     }
-    let responses = branch_set.send_decision(Decision::Rollback);
+    branch_set.send_decision(Decision::Rollback);
     branch_set.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+    let mut responses = std::mem::take(&mut branch_set.responses);
     let shared = branch_set.coordinator.get_shared();
     let (mut delivery, mut has_conflict) = (Delivery::Complete, false);
     let mut stores_to_scan = Vec::new();
-    for (handle_index, response) in responses {
-        let store = branch_set.get_store(handle_index);
-        match Acknowledgement::from_response(response.await) {
+    while let Some((tag, response)) = responses.receive_response().await {
+        let store = branch_set.get_store(tag as usize);
+        match Acknowledgement::from_response(response) {
             Ok(Acknowledgement::Plain) => continue,
             Ok(Acknowledgement::Heuristic) => {}
             Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
@@ -168,6 +170,7 @@ impl PreparedTransaction {
         } else {
             shared.durable.wait_for(log_sequence).await
         };
+        prefetch_for_write(&*decided.branch_set);
         if let Err(error) = result {
             shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
@@ -243,8 +246,9 @@ impl DecidedTransaction {
         }
         let start_time = Instant::now();
         let mut is_complete = true;
-        for (handle_index, response) in self.branch_set.send_decision(Decision::Commit) {
-            match Acknowledgement::from_response(response.await) {
+        self.branch_set.send_decision(Decision::Commit);
+        while let Some((handle_index, response)) = self.branch_set.receive_response().await {
+            match Acknowledgement::from_response(response) {
                 Ok(Acknowledgement::Plain) => {
                     self.branch_set.handles[handle_index].status = BranchStatus::Finished
                 }

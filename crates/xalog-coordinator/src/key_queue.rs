@@ -10,7 +10,10 @@
 use std::{
     fmt,
     hash::BuildHasher,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -33,6 +36,7 @@ const MAX_OPERATION_COUNT: usize = 4096;
 const MAX_YIELDING_WAIT_COUNT: u32 = 16;
 /// Or this long after the end of its first wait. With long holds, it would time out before that count.
 const MAX_YIELDING_TIME: Duration = Duration::from_millis(250);
+const WAITER_COUNTER_COUNT: usize = 1024;
 
 /// A hash of (store, key) whose lowest bit is set for shared access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,6 +74,8 @@ pub struct KeyQueues {
     start_time: Instant,
     hasher: RandomState,
     shards: ShardTable,
+    /// Each sums the waiters of many keys. They stay in the CPU's cache, which the shards do not.
+    waiter_counts: [AtomicU32; WAITER_COUNTER_COUNT],
 }
 
 /// The progress of a transaction that had to wait. Its mutex is taken before a shard's.
@@ -110,7 +116,12 @@ pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
 
 impl Default for KeyQueues {
     fn default() -> Self {
-        Self { start_time: Instant::now(), hasher: RandomState::default(), shards: ShardTable::default() }
+        Self {
+            start_time: Instant::now(),
+            hasher: RandomState::default(),
+            shards: ShardTable::default(),
+            waiter_counts: [const { AtomicU32::new(0) }; WAITER_COUNTER_COUNT],
+        }
     }
 }
 
@@ -124,6 +135,10 @@ impl KeyQueues {
     /// The current time as a priority. Lower is older, and goes first.
     pub(crate) fn create_priority(&self) -> u64 {
         self.start_time.elapsed().as_nanos() as u64
+    }
+
+    fn get_waiter_count(&self, key_id: u64) -> &AtomicU32 {
+        &self.waiter_counts[key_id as usize % WAITER_COUNTER_COUNT]
     }
 
     /// `stores` has the store of each branch.
@@ -145,7 +160,13 @@ impl KeyQueues {
         // An exclusive use sorts before a shared one of the same key, and so remains.
         key_uses.sort_unstable();
         key_uses.dedup_by_key(|key_use| key_use.get_key_id());
+        self.prefetch_keys(&key_uses);
         key_uses
+    }
+
+    /// Otherwise each shard's lock would wait for the cache miss of the previous one.
+    pub(crate) fn prefetch_keys(&self, key_uses: &[KeyUse]) {
+        key_uses.iter().for_each(|key_use| self.shards.prefetch_shard(key_use.get_key_id()));
     }
 
     /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
@@ -165,18 +186,17 @@ impl KeyQueues {
                 state.holder_count += 1;
                 state.is_shared = key_use.is_shared();
             } else if let Some((claims, is_retried)) = claims {
+                self.get_waiter_count(key_use.get_key_id()).fetch_add(1, Relaxed);
                 let waiters = state.get_or_create_waiters();
                 let index = waiters.partition_point(|waiter| waiter.priority < priority);
                 waiters.insert(index, Waiter { priority, key_use, is_retried, claims: claims.clone() });
             }
             is_granted
         };
-        self.shards.prefetch_shards(key_uses);
         key_uses.iter().take_while(claim_key).count()
     }
 
     fn unclaim_keys(&self, key_uses: &[KeyUse], freed_keys: &mut FreedKeys) {
-        self.shards.prefetch_shards(key_uses);
         for key_id in key_uses.iter().map(|key_use| key_use.get_key_id()) {
             let mut shard = self.shards.lock_shard(key_id);
             let state = shard.find_key(key_id).expect("the key is held");
@@ -218,7 +238,7 @@ impl KeyQueues {
             state.get_first_waiter().is_some_and(|waiter| state.is_compatible(waiter.key_use));
         let waiter = state.get_or_create_waiters().pop_front_if(|_| is_compatible);
         shard.remove_key_if_unused(key_id);
-        waiter
+        waiter.inspect(|_| _ = self.get_waiter_count(key_id).fetch_sub(1, Relaxed))
     }
 
     fn serve_waiters(&self, mut freed_keys: FreedKeys) {
@@ -266,6 +286,9 @@ impl KeyQueues {
     pub(crate) fn release_keys_to_writers(&self, key_claims: &mut KeyClaims) {
         self.release_selected_keys(key_claims, |key_use| {
             let key_id = key_use.get_key_id();
+            if self.get_waiter_count(key_id).load(Relaxed) == 0 {
+                return false;
+            }
             let mut shard = self.shards.lock_shard(key_id);
             shard
                 .find_key(key_id)
@@ -276,20 +299,21 @@ impl KeyQueues {
 
     /// For a transaction that is not waiting.
     fn release_selected_keys(&self, key_claims: &mut KeyClaims, is_selected: impl Fn(&KeyUse) -> bool) {
-        let mut key_uses = match std::mem::take(key_claims) {
-            KeyClaims::None => return,
-            KeyClaims::Immediate(key_uses) => key_uses,
-            KeyClaims::Queued(claims) => std::mem::take(&mut claims.lock().key_uses),
-        };
-        self.shards.prefetch_shards(&key_uses);
+        if let KeyClaims::Queued(claims) = key_claims {
+            let key_uses = std::mem::take(&mut claims.lock().key_uses);
+            *key_claims = KeyClaims::Immediate(key_uses);
+        }
+        let KeyClaims::Immediate(key_uses) = key_claims else { return };
         let mut selected = KeyUses::new();
         key_uses.retain(|key_use| {
             let is_selected = is_selected(key_use);
             selected.extend(is_selected.then_some(*key_use));
             !is_selected
         });
-        *key_claims = KeyClaims::Immediate(key_uses);
-        self.release_keys(&mut KeyClaims::Immediate(selected));
+        if !selected.is_empty() {
+            self.prefetch_keys(&selected);
+            self.release_keys(&mut KeyClaims::Immediate(selected));
+        }
     }
 
     /// Also ends a wait. May be repeated.
@@ -320,6 +344,7 @@ impl KeyQueues {
         let mut candidates = waiters.range(start..).take_while(|waiter| waiter.priority == claims.priority);
         if let Some(offset) = candidates.position(|waiter| Arc::ptr_eq(&waiter.claims, shared_claims)) {
             waiters.remove(start + offset);
+            self.get_waiter_count(claims.awaited_key_id).fetch_sub(1, Relaxed);
         }
     }
 }

@@ -75,6 +75,13 @@ impl Schedule {
         shared.key_queues.release_keys_to_writers(&mut self.key_claims);
     }
 
+    /// Call it a little before [`Self::finish`].
+    pub fn prefetch_keys(&self, shared: &Shared) {
+        if let KeyClaims::Immediate(key_uses) = &self.key_claims {
+            shared.key_queues.prefetch_keys(key_uses);
+        }
+    }
+
     /// Lets other transactions start. May be repeated.
     pub fn finish(&mut self, shared: &Shared) {
         shared.key_queues.release_keys(&mut self.key_claims);

@@ -38,6 +38,7 @@ impl Transaction {
             keeps_entry: false,
             schedule: Default::default(),
             silence_policy,
+            responses: Default::default(),
         };
         Self {
             owner: coordinator.get_id(),

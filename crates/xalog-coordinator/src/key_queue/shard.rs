@@ -1,9 +1,10 @@
 //! The keys that have a holder or a waiter, in a hash table with one lock for each cache line.
 
-use std::{collections::VecDeque, hint::black_box};
+use std::collections::VecDeque;
 
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
+use xalog_prefetch::prefetch_for_write;
 
 use super::{KeyUse, Waiter};
 
@@ -80,10 +81,8 @@ impl ShardTable {
         self.0[key_id as usize % SHARD_COUNT].0.lock()
     }
 
-    /// Plain loads miss the cache in parallel, whereas each lock would wait for the previous miss.
-    pub fn prefetch_shards(&self, key_uses: &[KeyUse]) {
-        let is_locked = |key_use: &&KeyUse| self.0[key_use.get_key_id() as usize % SHARD_COUNT].0.is_locked();
-        black_box(key_uses.iter().filter(is_locked).count());
+    pub fn prefetch_shard(&self, key_id: u64) {
+        prefetch_for_write(&self.0[key_id as usize % SHARD_COUNT]);
     }
 
     #[cfg(test)]

@@ -132,4 +132,5 @@ fn claims_exclude_each_other_and_cancelled_waits_leak_nothing() {
     };
     std::thread::scope(|scope| (0..12).for_each(|seed| drop(scope.spawn(move || run_transactions(seed)))));
     assert!(queues.shards.is_empty());
+    assert!(queues.waiter_counts.iter().all(|count| count.load(Relaxed) == 0));
 }

@@ -2,7 +2,11 @@
 //!
 //! A hint neither faults nor changes any value, so every address is safe.
 
-use std::ptr;
+use std::{
+    pin::Pin,
+    ptr,
+    task::{Context, Poll, Waker},
+};
 
 pub const CACHE_LINE_SIZE: usize = 64;
 
@@ -40,4 +44,24 @@ pub fn prefetch_for_read<T: ?Sized>(value: &T) {
 #[inline(always)]
 pub fn prefetch_for_write<T: ?Sized>(value: &T) {
     prefetch_lines::<true, T>(value);
+}
+
+/// Loads the task's header, which waking it writes.
+#[inline(always)]
+pub fn prefetch_waker(waker: &Waker) {
+    prefetch_line::<true>(waker.data().addr());
+}
+
+/// A future that loads all of its state before each poll. Among thousands of tasks that state has left the
+/// cache, and each nested future would otherwise wait for its own miss.
+pub struct PrefetchedFuture<F>(pub F);
+
+impl<F: Future> Future for PrefetchedFuture<F> {
+    type Output = F::Output;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
+        prefetch_for_write(&*self);
+        // SAFETY: the type has no `Drop` or `Unpin` of its own, so its field is pinned whenever it is.
+        unsafe { self.map_unchecked_mut(|future| &mut future.0) }.poll(context)
+    }
 }

@@ -102,6 +102,7 @@ pub(crate) fn recover_node(
             segment_size: options.segment_size,
             syncs_inline: options.syncs_inline,
             sync_interval: options.sync_interval,
+            sync_poll_interval: options.sync_poll_interval,
         };
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
         check_standalone(&environment, log.get_directory().get_path(), &options)?;

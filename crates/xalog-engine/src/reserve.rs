@@ -6,11 +6,13 @@
 use std::{
     any::Any,
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
@@ -261,6 +263,10 @@ impl File for ReservedFile {
     /// Never repeated: after a failure, the pages may count as clean.
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
+    }
+
+    fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
+        self.file.write_back_range(range, poll_interval)
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {

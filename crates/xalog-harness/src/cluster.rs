@@ -21,6 +21,9 @@ use crate::{
     process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread},
 };
 
+/// Fewer nodes do not saturate the CPU that takes the disk's interrupts.
+const MIN_POLLING_NODE_COUNT: usize = 16;
+const SYNC_POLL_INTERVAL: &str = "150us";
 const REPORTED_LOG_LINE_COUNT: usize = 10;
 
 #[derive(Clone, Debug)]
@@ -150,6 +153,7 @@ pub struct LocalNode {
     cpu_list: Option<CpuList>,
     /// Where nodes share the machine: this one's share of half the cores. Clients need the rest.
     thread_count: Option<usize>,
+    polls_syncs: bool,
     memory_limit: Option<MemoryLimit>,
     child: Option<Child>,
     /// Bound but never listening: it keeps the kernel from assigning the port while the node is down.
@@ -198,6 +202,7 @@ impl LocalNode {
             address: net::getsockname(&socket)?.try_into()?,
             cpu_list: options.cpu_list,
             thread_count: (node_count > 1).then(|| (core_count / (2 * node_count)).max(1)),
+            polls_syncs: node_count >= MIN_POLLING_NODE_COUNT,
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
             should_avoid_fork: false,
             child: None,
@@ -225,8 +230,9 @@ impl LocalNode {
         let log = File::options().create(true).append(true).open(&self.log_path)?;
         let mut command = self.build_command(self.subcommand);
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
-        // A variable, so that a `--threads` among the arguments overrides it.
+        // Variables, so that a flag among the arguments overrides them.
         command.envs(self.thread_count.map(|count| ("XALOG_THREADS", count.to_string())));
+        command.envs(self.polls_syncs.then_some(("XALOG_SYNC_POLL_INTERVAL", SYNC_POLL_INTERVAL)));
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         // Ctrl-C then reaches only this process, which can still use its nodes while it shuts down.
         command.process_group(0);

@@ -4,9 +4,11 @@ use std::{
     any::Any,
     fs::{self, OpenOptions},
     io::{self, IoSliceMut},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
@@ -20,6 +22,7 @@ use crate::{
     descriptor_wait::open_with_retries,
     page_loader,
     random_access_file::{self, RandomAccessFile},
+    writeback,
 };
 
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
@@ -43,6 +46,10 @@ pub trait File: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// `fdatasync`. After a failure, cached pages may differ from the device.
     fn sync(&self) -> io::Result<()>;
+    /// Starts to write `range` to the device and polls for the end, which shortens the next [`File::sync`].
+    fn write_back_range(&self, _range: Range<u64>, _poll_interval: Duration) -> io::Result<()> {
+        Ok(())
+    }
     /// Extends the file to at least `length` bytes and reserves their space.
     fn allocate(&self, length: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
@@ -123,6 +130,10 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
+        writeback::write_back_range(self, range, poll_interval)
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {

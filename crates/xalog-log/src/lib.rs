@@ -31,6 +31,7 @@ pub mod simulated_scheduler;
 mod statistics;
 pub mod thread_priority;
 mod watermark;
+mod writeback;
 mod writer;
 
 pub use directory::{LogDirectory, ReadError, create_log};

@@ -202,6 +202,10 @@ pub(crate) async fn write_batch(
     yield_at("log.before_write").await;
     let start_time = Instant::now();
     head.file.write_at(&bytes, offset.into()).with_path("write", &head.path)?;
+    if is_inline && shared.should_poll_sync() {
+        let range = offset.into()..end_offset;
+        head.file.write_back_range(range, shared.sync_poll_interval).with_path("sync", &head.path)?;
+    }
     yield_at("log.before_sync").await;
     head.file.sync().with_path("sync", &head.path)?;
     let latency = start_time.elapsed();

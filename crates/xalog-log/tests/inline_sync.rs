@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use xalog_log::{
-    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+    Environment, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };
@@ -60,4 +60,31 @@ fn sync_interval_spaces_syncs_but_lets_two_start_at_once_after_a_pause() {
         }
         assert_eq!(sync_times_ms, [0, 0, 3, 6, 9]);
     });
+}
+
+#[tokio::test]
+async fn records_of_polled_syncs_are_replayed() {
+    let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::from_os());
+    create_log(&environment, directory.path()).unwrap();
+    // Every sync takes more than four of these intervals, so every inline one polls.
+    let options = LogOptions {
+        syncs_inline: true,
+        sync_poll_interval: Duration::from_nanos(1),
+        ..LogOptions::default()
+    };
+    for expected_count in [0, 20, 40] {
+        let mut log = RecoveringLog::open(&environment, directory.path(), options.clone()).unwrap();
+        let mut record_count = 0;
+        let replayed = log.replay(None, |_| {
+            record_count += 1;
+            Ok::<_, LogError>(())
+        });
+        replayed.unwrap();
+        assert_eq!(record_count, expected_count);
+        let log = log.start().unwrap();
+        for _ in 0..20 {
+            log.wait_until_durable(append_record(&log)).await.unwrap();
+        }
+        log.close().await;
+    }
 }

@@ -1,6 +1,8 @@
 //! Keys and values. A value is an 8-byte update counter followed by a payload that depends only on
 //! the seed, the node and the key, so any row can be verified without remembering it.
 
+use std::iter;
+
 use anyhow::{Context, Result, ensure};
 
 use super::{Bounds, Workload};
@@ -73,10 +75,9 @@ impl RowCodec {
     /// The row's value with a counter of zero.
     pub fn build_value(&self, kind: RowKind, id: u64) -> Vec<u8> {
         let (length, words) = self.generate_payload(kind, id);
-        let mut value = vec![0; length.next_multiple_of(8)];
-        for (chunk, word) in value[COUNTER_BYTES..].as_chunks_mut().0.iter_mut().zip(words) {
-            *chunk = word;
-        }
+        let word_count = length.div_ceil(COUNTER_BYTES);
+        let words: Vec<_> = iter::once([0; COUNTER_BYTES]).chain(words.take(word_count - 1)).collect();
+        let mut value = words.into_flattened();
         value.truncate(length);
         value
     }

@@ -5,7 +5,7 @@ use std::{
     fs::{self, OpenOptions},
     io::{self, IoSliceMut},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::Arc,
     time::Duration,
@@ -28,6 +28,9 @@ use crate::{
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
 /// block in it walks the whole folio.
 const MAX_WRITE_SIZE: usize = 64 << 10;
+/// A file system may discard the blocks that it frees, and log syncs wait for each discard; see
+/// `journal/background-cpu.md`.
+const MAX_FREED_SIZE: u64 = 2 << 20;
 /// Segments and index tables each take one in this many file descriptors. Connections take half.
 const FILE_DESCRIPTOR_DIVISOR: u64 = 8;
 
@@ -67,6 +70,7 @@ pub trait FileSystem: Send + Sync {
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file for reading and writing.
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// Handles that are still open may no longer read the contents.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Shortens a file to `length` bytes. Its space is reused only once that is durable.
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()>;
@@ -154,6 +158,12 @@ impl File for fs::File {
     }
 }
 
+fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
+    let intermediate_lengths = (length..file.metadata()?.len()).step_by(MAX_FREED_SIZE as usize).skip(1);
+    let lengths: Vec<u64> = [length].into_iter().chain(intermediate_lengths).collect();
+    lengths.into_iter().rev().try_for_each(|length| file.set_len(length))
+}
+
 impl FileSystem for OsFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(open_with_retries(
@@ -173,11 +183,20 @@ impl FileSystem for OsFileSystem {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        let is_large = fs::symlink_metadata(path)?.len() > MAX_FREED_SIZE;
+        let file = is_large.then(|| OpenOptions::new().write(true).open(path).ok()).flatten();
+        fs::remove_file(path)?;
+        // Another name may keep the contents.
+        if let Some(file) = file.filter(|file| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)) {
+            // Without the sync, a power loss could restore the name of a shortened file. After an
+            // error, closing the file frees the rest at once.
+            let _ = self.sync_directory(&path.with_file_name(".")).and_then(|()| shorten_gradually(&file, 0));
+        }
+        Ok(())
     }
 
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
-        open_with_retries(OpenOptions::new().write(true), path)?.set_len(length)
+        shorten_gradually(&open_with_retries(OpenOptions::new().write(true), path)?, length)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -229,6 +248,21 @@ impl FileSystem for OsFileSystem {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_file_is_emptied_only_by_the_removal_of_its_last_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["file", "link"].map(|name| directory.path().join(name));
+        let file = OsFileSystem.create_file(&path).unwrap();
+        file.write_at(b"end", 5 * MAX_FREED_SIZE).unwrap();
+        OsFileSystem.truncate_file(&path, 2 * MAX_FREED_SIZE + 7).unwrap();
+        fs::hard_link(&path, &link).unwrap();
+        OsFileSystem.remove_file(&path).unwrap();
+        assert_eq!((path.exists(), file.get_length().unwrap()), (false, 2 * MAX_FREED_SIZE + 7));
+        OsFileSystem.remove_file(&link).unwrap();
+        assert_eq!((link.exists(), file.get_length().unwrap()), (false, 0));
+        assert_eq!(OsFileSystem.remove_file(&link).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
 
     #[test]
     fn a_dropped_lock_is_free_although_its_descriptor_has_a_copy() {

@@ -12,6 +12,9 @@ use crate::{
     table::{Root, Table, block, fences::Extent},
 };
 
+/// A run that supplies this many consecutive keys probably holds a range of ascending keys alone.
+const MIN_STREAK_LENGTH: usize = 16;
+
 /// Which of the entries with equal keys a merge yields.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Precedence {
@@ -119,6 +122,10 @@ pub(crate) struct Merge<'a> {
     /// A tree of losers, as indexes of readers. Node 0 is the winner, and reader `i` is leaf `len + i`.
     nodes: Vec<usize>,
     precedence: Precedence,
+    /// How often in a row the winner has won again.
+    streak_length: usize,
+    /// During a long streak: the reader with the next lowest window. The tree stays valid below its key.
+    runner_up: Option<usize>,
 }
 
 impl<'a> Merge<'a> {
@@ -132,7 +139,8 @@ impl<'a> Merge<'a> {
         readers.resize_with(readers.len().max(1), RunReader::default);
         readers.iter_mut().try_for_each(|reader| reader.advance(storage))?;
         let count = readers.len();
-        let mut merge = Self { storage, readers, nodes: vec![0; count], precedence };
+        let mut merge =
+            Self { storage, readers, nodes: vec![0; count], precedence, streak_length: 0, runner_up: None };
         let mut winners: Vec<usize> = (0..count).chain(0..count).collect();
         for node in (1..count).rev() {
             (winners[node], merge.nodes[node]) =
@@ -180,18 +188,38 @@ impl<'a> Merge<'a> {
         reader.get_entry().decode().ok_or_else(|| reader.report_malformed_block(self.storage))
     }
 
+    /// The best of the readers that lost to the winner.
+    #[cold]
+    fn find_runner_up(&self) -> Option<usize> {
+        let leaf = self.nodes.len() + self.nodes[0];
+        let losers = (1..=leaf.ilog2()).map(|height| self.nodes[leaf >> height]);
+        losers.min_by(|left, right| self.readers[*left].key.compare(&self.readers[*right].key))
+    }
+
     /// Moves to the next key.
     #[inline]
     pub fn advance(&mut self) -> Result<(), IndexError> {
         loop {
-            let mut winner = self.nodes[0];
-            self.readers[winner].advance(self.storage)?;
-            let mut node = (self.nodes.len() + winner) / 2;
+            let previous_winner = self.nodes[0];
+            self.readers[previous_winner].advance(self.storage)?;
+            if let Some(runner_up) = self.runner_up {
+                if self.readers[previous_winner].key.is_window_less(&self.readers[runner_up].key)
+                    == Some(true)
+                {
+                    return Ok(());
+                }
+                (self.streak_length, self.runner_up) = (0, None);
+            }
+            let (mut winner, mut node) = (previous_winner, (self.nodes.len() + previous_winner) / 2);
             while node > 0 {
                 (winner, self.nodes[node]) = self.order_readers(winner, self.nodes[node]);
                 node /= 2;
             }
             self.nodes[0] = winner;
+            self.streak_length = select_unpredictable(winner == previous_winner, self.streak_length + 1, 0);
+            if self.streak_length == MIN_STREAK_LENGTH {
+                self.runner_up = self.find_runner_up();
+            }
             if !self.readers[winner].is_shadowed {
                 return Ok(());
             }

@@ -30,7 +30,12 @@ impl Filter {
                 *word |= mask;
             }
         }
-        lines.iter().flat_map(|line| line.0).flat_map(u64::to_le_bytes).collect()
+        lines
+            .iter()
+            .map(|line| line.0.map(u64::to_le_bytes))
+            .collect::<Vec<_>>()
+            .into_flattened()
+            .into_flattened()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {

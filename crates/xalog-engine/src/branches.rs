@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xalog_index::Key;
-use xalog_log::Location;
+use xalog_log::{Location, spinning::lock_after_spinning};
 use xalog_proto::{BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     workspace::Workspace,
 };
 
-const SHARD_COUNT: usize = 64;
+const SHARD_COUNT: usize = 256;
 
 pub struct ActiveBranch {
     pub id: BranchId,
@@ -187,10 +187,8 @@ impl BranchTable {
     /// share a shard, which then stays in the cache of the core that serves its connection.
     pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
         let (transaction_key, qualifier) = id.as_key().split_at(id.get_transaction_key().len());
-        self.0[FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier))
-            as usize
-            % SHARD_COUNT]
-            .lock()
+        let hash = FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier));
+        lock_after_spinning(&self.0[hash as usize % SHARD_COUNT])
     }
 
     /// Locks each shard as the iterator reaches it.

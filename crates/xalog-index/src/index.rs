@@ -78,7 +78,7 @@ impl Catalog {
 
 /// An ordered map from [`Key`] to [`Entry`]. Lock order: `flush_lock`, `catalog`, shards by index.
 pub struct Index {
-    pub(crate) shards: [CachePadded<Mutex<ActiveShard>>; SHARD_COUNT],
+    pub(crate) shards: Box<[CachePadded<Mutex<ActiveShard>>]>,
     pub(crate) deleted_ranges: DeletedRanges,
     pub(crate) snapshot: ArcSwap<Snapshot>,
     /// The generation of the active memtable. It changes only while all shards are locked.
@@ -117,9 +117,9 @@ impl Index {
         storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
 
         Ok(Self {
-            shards: std::array::from_fn(|_| {
-                Mutex::new(ActiveShard::new(&storage.options, snapshot.key_order.clone())).into()
-            }),
+            shards: (0..SHARD_COUNT)
+                .map(|_| Mutex::new(ActiveShard::new(&storage.options, snapshot.key_order.clone())).into())
+                .collect(),
             deleted_ranges: DeletedRanges::default(),
             is_behind: compaction::is_behind(&snapshot).into(),
             generation: snapshot.active_generation.0.into(),
@@ -140,15 +140,14 @@ impl Index {
 
     pub(crate) fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
         shard.caches.rows.update(key, hash, &entry);
-        let previous_bytes = shard.memtable.get_memory_bytes();
-        if shard.memtable.insert(key, hash, entry) {
-            shard.key_order.mark_unsorted(get_shard_index(hash));
+        let added_bytes = shard.memtable.insert(key, hash, entry);
+        if added_bytes.is_some() {
+            shard.caches.key_order.mark_unsorted(get_shard_index(hash));
         }
         // After the mark, so that a scan which confirms a watch that this misses waits for this shard.
         self.deleted_ranges.exclude_key(key);
         // Memory is allocated in chunks, so the shared counter is rarely written.
-        let added_bytes = shard.memtable.get_memory_bytes() - previous_bytes;
-        if added_bytes > 0 {
+        if let Some(added_bytes @ 1..) = added_bytes {
             self.memtable_bytes.fetch_add(added_bytes, Ordering::Relaxed);
         }
     }
@@ -208,6 +207,9 @@ impl Index {
             }
         }
         let Some(tree) = snapshot.trees.get(&get_key_space(key)) else { return Ok(None) };
+        if tree.empty_ranges.contains(key) {
+            return Ok(None);
+        }
         let guard = crossbeam_epoch::pin();
         let runs = tree.runs.iter().take_while(|run| run.generation >= since);
         // The cached filters are located first, so that their cache misses overlap.
@@ -218,6 +220,7 @@ impl Index {
                 file.find_cached_partition(key, &guard).inspect(|partition| partition.prefetch_filter(hash)),
             ));
         }
+        let is_full_search = since == 0 && !candidates.is_empty();
         for (file, partition) in candidates {
             let partition = match partition {
                 Some(partition) => partition,
@@ -226,6 +229,9 @@ impl Index {
             if let Some(entry) = file.search_partition(&self.storage, partition, key, hash, mode, &guard)? {
                 return Ok(Some(entry));
             }
+        }
+        if is_full_search {
+            tree.empty_ranges.sample_absent_key(&self.storage, &tree.runs, key, hash);
         }
         Ok(None)
     }
@@ -240,11 +246,11 @@ impl Index {
         let generation = self.get_generation().0;
         let memtable = FrozenMemtable {
             generation,
-            key_order: shards[0].key_order.clone(),
+            key_order: shards[0].caches.key_order.clone(),
             shards: shards.iter_mut().map(|shard| shard.memtable.take_contents()).collect(),
         };
         let key_order = Arc::<KeyOrder>::default();
-        shards.iter_mut().for_each(|shard| shard.key_order = key_order.clone());
+        shards.iter_mut().for_each(|shard| shard.caches.key_order = key_order.clone());
         self.update_snapshot(&mut catalog, |_, snapshot| {
             snapshot.key_order = key_order;
             snapshot.active_generation = Generation(generation + 1);
@@ -295,7 +301,9 @@ impl Index {
                         role: Role::Idle,
                         tables: tables.into(),
                     };
-                    snapshot.trees.entry(key_space).or_default().runs.insert(0, run);
+                    let tree = snapshot.trees.entry(key_space).or_default();
+                    tree.runs.insert(0, run);
+                    tree.empty_ranges = Arc::default();
                 }
                 for key_space in (0..=u8::MAX).filter(|key_space| filtered_spaces[usize::from(*key_space)]) {
                     snapshot.trees.entry(key_space).or_default().filtered_generation = generation;

@@ -5,36 +5,57 @@
 use std::{
     collections::BTreeSet,
     ops::{Bound, Deref},
-    sync::atomic::{AtomicU32, AtomicUsize, Ordering},
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
 use parking_lot::{RwLock, RwLockWriteGuard};
+use xalog_log::spinning::spin_to_lock;
 
 use crate::{
     Key,
     key::compare_keys,
     memtable::{SHARD_COUNT, Shard},
-    shard::spin_to_lock,
 };
 
 /// A scan sorts at most this many new keys of each shard and filters the others, so that an
 /// occasional scan does not sort a whole memtable.
-const MAX_SORTED_COUNT_PER_SCAN: usize = 64;
+const MAX_SORTED_COUNT_PER_SCAN: usize = 2048 / SHARD_COUNT;
 /// One key's share of partly filled B-tree nodes.
 const KEY_OVERHEAD: usize = 2 * size_of::<Key>();
 
-#[derive(Default)]
 struct SortedKeys {
     keys: BTreeSet<Key>,
     /// For each shard, the last record whose key is in `keys`. So are those of all earlier ones.
     newest_offsets: [Option<usize>; SHARD_COUNT],
 }
 
+impl Default for SortedKeys {
+    fn default() -> Self {
+        Self { keys: BTreeSet::new(), newest_offsets: [None; SHARD_COUNT] }
+    }
+}
+
+/// One bit for each shard.
 #[derive(Default)]
 #[repr(align(64))]
-struct ShardMask(AtomicU32);
+struct ShardMask([AtomicU64; SHARD_COUNT / 64]);
 
-const _: () = assert!(SHARD_COUNT <= u32::BITS as usize);
+impl ShardMask {
+    #[inline]
+    fn locate_bit(&self, shard_index: usize) -> (&AtomicU64, u64) {
+        (&self.0[shard_index / 64], 1 << (shard_index % 64))
+    }
+
+    fn list_shard_indexes(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().enumerate().flat_map(|(word_index, word)| {
+            let nonzero = |bits: u64| (bits != 0).then_some(bits);
+            std::iter::successors(nonzero(word.load(Ordering::SeqCst)), move |bits| {
+                nonzero(bits & (bits - 1))
+            })
+            .map(move |bits| word_index * 64 + bits.trailing_zeros() as usize)
+        })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct KeyOrder {
@@ -74,8 +95,9 @@ impl KeyOrder {
     /// Must be called for every new key, while its shard is locked.
     #[inline]
     pub fn mark_unsorted(&self, shard_index: usize) {
-        if self.unsorted_shards.0.load(Ordering::Relaxed) & 1 << shard_index == 0 {
-            self.unsorted_shards.0.fetch_or(1 << shard_index, Ordering::SeqCst);
+        let (word, bit) = self.unsorted_shards.locate_bit(shard_index);
+        if word.load(Ordering::Relaxed) & bit == 0 {
+            word.fetch_or(bit, Ordering::SeqCst);
         }
     }
 
@@ -93,12 +115,11 @@ impl KeyOrder {
         limit: usize,
     ) -> Option<Vec<Key>> {
         let mut selection = Selection { start, end, limit, keys: Vec::new() };
-        let sorted = if self.unsorted_shards.0.load(Ordering::SeqCst) == 0 {
+        let sorted = if self.unsorted_shards.list_shard_indexes().next().is_none() {
             spin_to_lock(|| self.sorted.try_read()).unwrap_or_else(|| self.sorted.read())
         } else {
             let mut sorted = spin_to_lock(|| self.sorted.try_write()).unwrap_or_else(|| self.sorted.write());
-            let mask = self.unsorted_shards.0.load(Ordering::SeqCst);
-            for shard_index in (0..SHARD_COUNT).filter(|index| mask & 1 << index != 0) {
+            for shard_index in self.unsorted_shards.list_shard_indexes() {
                 self.sort_new_keys(&mut sorted, get_shard(shard_index)?, shard_index, &mut selection);
             }
             RwLockWriteGuard::downgrade(sorted)
@@ -131,7 +152,8 @@ impl KeyOrder {
             *newest_offset = Some(offset);
         }
         if offsets.peek().is_none() {
-            self.unsorted_shards.0.fetch_and(!(1 << shard_index), Ordering::SeqCst);
+            let (word, bit) = self.unsorted_shards.locate_bit(shard_index);
+            word.fetch_and(!bit, Ordering::SeqCst);
         }
         offsets.for_each(|offset| selection.add_key(shard.get_key(offset)));
         drop(shard);

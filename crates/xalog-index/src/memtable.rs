@@ -6,12 +6,13 @@ use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{Entry, key::are_keys_equal, key_order::KeyOrder};
 
-pub(crate) const SHARD_COUNT: usize = 32;
+/// So many that a prefetched shard is rarely locked by another processor before its request runs.
+pub(crate) const SHARD_COUNT: usize = 256;
 const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 /// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
-const CHUNK_BITS: u32 = 15;
+const CHUNK_BITS: u32 = 13;
 const MIN_CHUNK_SIZE: usize = 128;
-const MAX_EXPECTED_KEY_COUNT: usize = 14_000;
+const MAX_EXPECTED_KEY_COUNT: u32 = 450_000 / SHARD_COUNT as u32;
 
 pub(crate) fn get_shard_index(hash: u64) -> usize {
     (hash >> 32) as usize % SHARD_COUNT
@@ -38,13 +39,13 @@ pub(crate) struct Shard {
     /// Linear probing, at most five eighths full. Unlike a library's table, it exposes the one cache
     /// line that a lookup will need.
     buckets: Box<[Bucket]>,
-    key_count: usize,
+    key_count: u32,
     /// One record per key: fixed-length entry, key length, key.
     /// Chunks are never reallocated, because the copy would stall every thread on the shard's lock.
     chunks: Vec<Vec<u8>>,
-    chunk_bytes: usize,
+
     /// The capacity that the first insert allocates.
-    expected_key_count: usize,
+    expected_key_count: u32,
 }
 
 impl Shard {
@@ -59,7 +60,7 @@ impl Shard {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.chunk_bytes + size_of_val(&*self.buckets)
+        self.chunks.iter().map(Vec::capacity).sum::<usize>() + size_of_val(&*self.buckets)
     }
 
     /// Returns the rest of the chunk from `offset` on.
@@ -146,24 +147,28 @@ impl Shard {
         self.find_record(key, hash).map(|offset| self.get_entry(offset))
     }
 
-    /// Returns whether the key is new.
-    pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) -> bool {
+    /// If the key is new, returns the bytes that it added to [`Self::get_memory_bytes`].
+    pub fn insert(&mut self, key: &[u8], hash: u64, entry: Entry) -> Option<usize> {
         if let Some(offset) = self.find_record(key, hash) {
             self.chunks[offset >> CHUNK_BITS][offset % (1 << CHUNK_BITS)..][..Entry::FIXED_SIZE]
                 .copy_from_slice(&entry.encode_fixed());
-            return false;
+            return None;
         }
         self.key_count += 1;
-        if self.key_count * 8 > self.buckets.len() * 5 {
-            let bucket_count = (self.key_count * 4).max(self.expected_key_count * 2);
+        let (key_count, mut added_bytes) = (self.key_count as usize, 0);
+        if key_count * 8 > self.buckets.len() * 5 {
+            let bucket_count = (key_count * 4).max(self.expected_key_count as usize * 2);
+            added_bytes += (bucket_count - self.buckets.len()) * size_of::<Bucket>();
             let buckets = std::mem::replace(&mut self.buckets, vec![Bucket::default(); bucket_count].into());
             buckets.iter().filter(|bucket| bucket.tag != 0).for_each(|bucket| self.add_bucket(*bucket));
         }
         let record_size = HEADER_SIZE + key.len();
         if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_size) {
-            let chunk_size = self.chunk_bytes.clamp(MIN_CHUNK_SIZE, 1 << CHUNK_BITS).max(record_size);
+            let chunk_size = (2 * self.chunks.last().map_or(0, Vec::capacity))
+                .clamp(MIN_CHUNK_SIZE, 1 << CHUNK_BITS)
+                .max(record_size);
             self.chunks.push(Vec::with_capacity(chunk_size));
-            self.chunk_bytes += chunk_size;
+            added_bytes += chunk_size;
         }
         let chunk_index = self.chunks.len() - 1;
         let chunk = &mut self.chunks[chunk_index];
@@ -173,7 +178,7 @@ impl Shard {
         chunk.extend_from_slice(&(key.len() as u32).to_le_bytes());
         chunk.extend_from_slice(key);
         self.add_bucket(Bucket { offset, tag: get_tag(hash) });
-        true
+        Some(added_bytes)
     }
 
     /// Returns the offsets of the records that were added after the one at `previous_offset`.

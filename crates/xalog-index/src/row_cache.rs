@@ -5,7 +5,7 @@ use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{
     Entry, Value,
-    key::{are_keys_equal, hash_key},
+    key::{are_keys_equal, get_key_space, hash_key},
 };
 
 const WAY_COUNT: usize = 8;
@@ -26,6 +26,8 @@ struct Slot {
 #[derive(Default)]
 pub(crate) struct RowCache {
     max_set_count: usize,
+    /// One bit for each key space, modulo 64, that was ever cached. Keys of the others read no tag.
+    key_spaces: u64,
     /// 7 bits of each slot's hash, and `REFERENCED_BIT`. An absent key rarely reads more than these.
     tags: Vec<[u8; WAY_COUNT]>,
     slots: Vec<Slot>,
@@ -76,7 +78,15 @@ impl RowCache {
     }
 
     #[inline]
+    pub fn has_key_space(&self, key_space: u8) -> bool {
+        self.key_spaces >> (key_space % 64) & 1 != 0
+    }
+
+    #[inline]
     fn find_slot(&mut self, key: &[u8], hash: u64) -> Option<(&mut u8, &mut Slot)> {
+        if !self.has_key_space(get_key_space(key)) {
+            return None;
+        }
         let set_index = self.get_set_index(hash);
         let (tags, slots) = (self.tags.get_mut(set_index)?, &mut self.slots[set_index * WAY_COUNT..]);
         let way = list_matching_ways(*tags, hash).find(|way| are_keys_equal(slots[*way].get_key(), key))?;
@@ -122,6 +132,7 @@ impl RowCache {
         let mut slot =
             Slot { entry: entry.encode_fixed(), key_length: key.len() as u8, key: [0; MAX_KEY_LENGTH] };
         slot.key[..key.len()].copy_from_slice(key);
+        self.key_spaces |= 1 << (get_key_space(key) % 64);
 
         if self.fill_count >= self.growth_fill_count && self.tags.len() < self.max_set_count {
             // Each size is half of the next, so that the allocator can reuse two freed tables for a new one.

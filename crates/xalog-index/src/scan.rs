@@ -212,7 +212,7 @@ impl Index {
     /// Returns `None` if the memtable that `snapshot` knows as active has been frozen.
     fn lock_active_shard(&self, snapshot: &Snapshot, index: usize) -> Option<MappedMutexGuard<'_, Shard>> {
         let shard = self.lock_shard_at(index);
-        Arc::ptr_eq(&shard.key_order, &snapshot.key_order)
+        Arc::ptr_eq(&shard.caches.key_order, &snapshot.key_order)
             .then(|| MutexGuard::map(shard, |shard| &mut shard.memtable))
     }
 

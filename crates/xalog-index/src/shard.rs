@@ -1,47 +1,49 @@
 //! The mutable state of the keys whose hashes select one shard, and the operations on its caches.
 
-use std::{hint, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use xalog_log::prefetch::prefetch_for_write;
+use xalog_log::{prefetch::prefetch_for_write, spinning::lock_after_spinning};
 
 use crate::{
     Index, IndexOptions, Value,
-    key::hash_key,
+    key::{get_key_space, hash_key},
     key_order::KeyOrder,
     memtable::{self, SHARD_COUNT, get_shard_index},
     row_cache::RowCache,
     value_cache::{Label, ValueCache},
 };
 
-/// Some tens of microseconds.
-const MAX_SPIN_COUNT: usize = 1500;
 /// More keys than this would exceed the misses that a processor can have outstanding.
 pub const MAX_PREFETCHED_KEY_COUNT: usize = 8;
 
+/// The part of a shard that is seldom written, and so stays in the cache of every processor.
 pub(crate) struct Caches {
+    /// The same for all shards.
+    pub key_order: Arc<KeyOrder>,
     pub rows: RowCache,
     pub values: ValueCache,
 }
 
-/// With its mutex it fits the two cache lines that move to each processor that locks it.
+/// With its mutex it fits the one cache line that moves to each processor that locks it.
 pub(crate) struct ActiveShard {
     pub memtable: memtable::Shard,
-    /// The same for all shards.
-    pub key_order: Arc<KeyOrder>,
     pub caches: Box<Caches>,
 }
+
+const _: () = assert!(size_of::<parking_lot::Mutex<ActiveShard>>() == 64);
 
 impl ActiveShard {
     pub fn new(options: &IndexOptions, key_order: Arc<KeyOrder>) -> Self {
         let get_bytes = |percent: u8| options.cache_size / 100 * usize::from(percent) / SHARD_COUNT;
         let row_percent = options.row_cache_percent.min(100);
         let caches = Caches {
+            key_order,
             rows: RowCache::new(get_bytes(row_percent)),
             values: ValueCache::new(get_bytes(options.value_cache_percent.min(100 - row_percent))),
         };
-        Self { memtable: memtable::Shard::default(), key_order, caches: Box::new(caches) }
+        Self { memtable: memtable::Shard::default(), caches: Box::new(caches) }
     }
 }
 
@@ -56,21 +58,37 @@ pub enum KeyUse {
     Relocate,
 }
 
+#[derive(Clone, Copy)]
+struct PrefetchedKey {
+    hash: u64,
+    key_space: u8,
+    key_use: KeyUse,
+}
+
+/// Each key takes three dependent cache misses. The keys of a group take each of them together.
+pub struct PrefetchGroup<'a> {
+    index: &'a Index,
+    hashes: SmallVec<[PrefetchedKey; 64]>,
+}
+
+impl PrefetchGroup<'_> {
+    #[inline]
+    pub fn add_key(&mut self, key: &[u8], key_use: KeyUse) {
+        let hash = hash_key(key);
+        prefetch_for_write(&*self.index.shards[get_shard_index(hash)]);
+        self.hashes.push(PrefetchedKey { hash, key_space: get_key_space(key), key_use });
+    }
+
+    /// Waits for the first two misses of each key, and starts the third.
+    #[inline]
+    pub fn load_keys(&self) {
+        self.index.prefetch_hashes(&self.hashes);
+    }
+}
+
 pub(crate) fn to_label(value: Value) -> Option<Label> {
     let Value::Location { segment, offset, .. } = value else { return None };
     Some(Label::new(segment, offset))
-}
-
-/// Spins for longer than a lock does by itself. A hold of a few microseconds, such as a page fault,
-/// would otherwise park every thread that reaches the lock, and each wake-up costs far more.
-#[inline]
-pub(crate) fn spin_to_lock<G>(try_lock: impl Fn() -> Option<G>) -> Option<G> {
-    (0..MAX_SPIN_COUNT).find_map(|_| {
-        try_lock().or_else(|| {
-            hint::spin_loop();
-            None
-        })
-    })
 }
 
 impl Index {
@@ -81,8 +99,7 @@ impl Index {
 
     #[inline]
     pub(crate) fn lock_shard_at(&self, index: usize) -> MutexGuard<'_, ActiveShard> {
-        let shard = &self.shards[index];
-        spin_to_lock(|| shard.try_lock()).unwrap_or_else(|| shard.lock())
+        lock_after_spinning(&self.shards[index])
     }
 
     /// Runs `fill`, and counts the memory that it allocates against the cache size.
@@ -97,37 +114,38 @@ impl Index {
         }
     }
 
-    /// Starts to load the memory that the first [`MAX_PREFETCHED_KEY_COUNT`] of `keys` need. Each key
-    /// takes three dependent cache misses. Here the keys take each of them together.
+    /// Starts to load the memory that the first [`MAX_PREFETCHED_KEY_COUNT`] of `keys` need.
     #[inline]
     pub fn prefetch_keys(&self, keys: impl Iterator<Item = (impl AsRef<[u8]>, KeyUse)>) {
-        let mut hashes = SmallVec::<[(u64, KeyUse); MAX_PREFETCHED_KEY_COUNT]>::new();
+        let mut group = self.start_prefetch();
         for (key, key_use) in keys.take(MAX_PREFETCHED_KEY_COUNT) {
-            let hash = hash_key(key.as_ref());
-            prefetch_for_write(&*self.shards[get_shard_index(hash)]);
-            hashes.push((hash, key_use));
+            group.add_key(key.as_ref(), key_use);
         }
-        self.prefetch_hashes(&hashes);
+        group.load_keys();
     }
 
-    fn prefetch_hashes(&self, hashes: &[(u64, KeyUse)]) {
-        let lock_shards = || {
-            hashes.iter().filter_map(|(hash, key_use)| {
-                Some((self.shards[get_shard_index(*hash)].try_lock()?, *hash, *key_use))
-            })
-        };
+    #[inline]
+    pub fn start_prefetch(&self) -> PrefetchGroup<'_> {
+        PrefetchGroup { index: self, hashes: SmallVec::new() }
+    }
+
+    fn prefetch_hashes(&self, keys: &[PrefetchedKey]) {
+        let lock_shards =
+            || keys.iter().filter_map(|key| Some((self.shards[get_shard_index(key.hash)].try_lock()?, *key)));
         let is_insert = |key_use| matches!(key_use, KeyUse::Insert | KeyUse::Relocate);
-        for (shard, hash, key_use) in lock_shards() {
+        for (shard, PrefetchedKey { hash, key_space, key_use }) in lock_shards() {
             if key_use != KeyUse::GetCachedValue {
-                shard.caches.rows.prefetch_set(hash);
+                if shard.caches.rows.has_key_space(key_space) {
+                    shard.caches.rows.prefetch_set(hash);
+                }
                 shard.memtable.prefetch_bucket(hash, is_insert(key_use));
             }
             if !matches!(key_use, KeyUse::GetEntry | KeyUse::Insert) {
                 shard.caches.values.prefetch_set(hash);
             }
         }
-        for (mut shard, hash, key_use) in lock_shards() {
-            if key_use != KeyUse::GetCachedValue {
+        for (mut shard, PrefetchedKey { hash, key_space, key_use }) in lock_shards() {
+            if key_use != KeyUse::GetCachedValue && shard.caches.rows.has_key_space(key_space) {
                 shard.caches.rows.prefetch_slot(hash);
             }
             if matches!(key_use, KeyUse::GetValue | KeyUse::GetCachedValue) {

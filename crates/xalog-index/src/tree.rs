@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Generation,
+    empty_ranges::EmptyRanges,
     key::{compare_keys, get_key_space},
     key_order::KeyOrder,
     memtable::FrozenMemtable,
@@ -55,6 +56,8 @@ pub(crate) struct Tree {
     pub runs: Vec<Run>,
     /// The newest generation that may have lost an entry to a filter.
     pub filtered_generation: u64,
+    /// Must be replaced when `runs` gains a key.
+    pub empty_ranges: Arc<EmptyRanges>,
 }
 
 #[derive(Clone, Default)]

@@ -28,6 +28,7 @@ mod segment;
 pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
+pub mod spinning;
 mod statistics;
 pub mod thread_priority;
 mod watermark;

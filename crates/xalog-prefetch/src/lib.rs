@@ -26,10 +26,9 @@ fn prefetch_line<const IS_WRITE: bool>(address: usize) {
 }
 
 #[inline(always)]
-fn prefetch_lines<const IS_WRITE: bool, T: ?Sized>(value: &T) {
-    let start = ptr::from_ref(value).addr();
+fn prefetch_lines<const IS_WRITE: bool>(start: usize, length: usize) {
     let mut address = start - start % CACHE_LINE_SIZE;
-    while address < start + size_of_val(value) {
+    while address < start + length {
         prefetch_line::<IS_WRITE>(address);
         address += CACHE_LINE_SIZE;
     }
@@ -37,13 +36,19 @@ fn prefetch_lines<const IS_WRITE: bool, T: ?Sized>(value: &T) {
 
 #[inline(always)]
 pub fn prefetch_for_read<T: ?Sized>(value: &T) {
-    prefetch_lines::<false, T>(value);
+    prefetch_lines::<false>(ptr::from_ref(value).addr(), size_of_val(value));
 }
 
 /// Also takes the lines out of the other processors' caches.
 #[inline(always)]
 pub fn prefetch_for_write<T: ?Sized>(value: &T) {
-    prefetch_lines::<true, T>(value);
+    prefetch_address_for_write(ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// [`prefetch_for_write`] for memory that holds no value.
+#[inline(always)]
+pub fn prefetch_address_for_write(start: *const u8, length: usize) {
+    prefetch_lines::<true>(start.addr(), length);
 }
 
 /// Loads the task's header, which waking it writes.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use mimalloc::MiMalloc;
+use xalog_log::prefetch::prefetch_address_for_write;
 
 use crate::allocator::{Allocator, is_main_heap_size};
 
@@ -17,43 +18,53 @@ use crate::allocator::{Allocator, is_main_heap_size};
 const GRANULE_SIZE: usize = 16;
 const MAX_BLOCK_SIZE: usize = 2048;
 const CLASS_COUNT: usize = MAX_BLOCK_SIZE / GRANULE_SIZE + 1;
-/// Bounds a thread's cache at 1 MiB, of which a real load uses a few classes.
 const MAX_BYTES_PER_CLASS: usize = 8 << 10;
+/// Locks and votes are allocated and freed in bursts, a batch of requests at a time. Together the two
+/// limits bound a thread's cache at 1.4 MiB, of which a real load uses a few classes.
+const MAX_BYTES_PER_SMALL_CLASS: usize = 32 << 10;
+const MAX_SMALL_CLASS_SIZE: usize = 256;
 
-/// The start of a free block.
-#[derive(Clone, Copy)]
-struct Link {
-    next: *mut Link,
-    /// Of this block and all after it.
-    list_bytes: usize,
+struct FreeList {
+    /// Each free block starts with the address of the next.
+    head: Cell<*mut u8>,
+    byte_count: Cell<usize>,
 }
 
-struct FreeLists([Cell<*mut Link>; CLASS_COUNT]);
+struct FreeLists([FreeList; CLASS_COUNT]);
 
 thread_local! {
-    static FREE_LISTS: FreeLists = const { FreeLists([const { Cell::new(ptr::null_mut()) }; CLASS_COUNT]) };
+    static FREE_LISTS: FreeLists = const {
+        FreeLists([const { FreeList { head: Cell::new(ptr::null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
+    };
 }
 
 impl FreeLists {
     #[inline(always)]
     fn pop_block(&self, size: usize) -> Option<*mut u8> {
-        let head = &self.0[size / GRANULE_SIZE];
-        // SAFETY: the list owns its blocks, and each starts with a link.
-        let next = unsafe { head.get().as_ref() }?.next;
-        Some(head.replace(next).cast())
+        let list = &self.0[size / GRANULE_SIZE];
+        // SAFETY: the list owns its blocks, and each starts with an address.
+        let next = *unsafe { list.head.get().cast::<*mut u8>().as_ref() }?;
+        if !next.is_null() {
+            // A block that was freed in an earlier burst has left the processor's cache.
+            prefetch_address_for_write(next, size.min(MAX_SMALL_CLASS_SIZE));
+        }
+        list.byte_count.update(|count| count - size);
+        Some(list.head.replace(next))
     }
 
     /// Returns false if the list is full. Otherwise it owns `block`, which has `size` bytes.
     #[inline(always)]
     unsafe fn push_block(&self, block: *mut u8, size: usize) -> bool {
-        let head = &self.0[size / GRANULE_SIZE];
-        // SAFETY: as in `pop_block`.
-        let list_bytes = size + unsafe { head.get().as_ref() }.map_or(0, |link| link.list_bytes);
-        if list_bytes <= MAX_BYTES_PER_CLASS {
-            // SAFETY: a link fits one granule.
-            unsafe { block.cast::<Link>().write(Link { next: head.replace(block.cast()), list_bytes }) };
+        let list = &self.0[size / GRANULE_SIZE];
+        let max_bytes =
+            if size <= MAX_SMALL_CLASS_SIZE { MAX_BYTES_PER_SMALL_CLASS } else { MAX_BYTES_PER_CLASS };
+        let has_capacity = list.byte_count.get() + size <= max_bytes;
+        if has_capacity {
+            list.byte_count.update(|count| count + size);
+            // SAFETY: an address fits one granule.
+            unsafe { block.cast::<*mut u8>().write(list.head.replace(block)) };
         }
-        list_bytes <= MAX_BYTES_PER_CLASS
+        has_capacity
     }
 }
 

@@ -106,6 +106,7 @@ impl Node {
         decision: Decision,
         heuristic_reason: Option<String>,
     ) -> (u64, bool) {
+        self.prefetch_decision(&shard.prepared[&decision.id].vote);
         let Some(reason) = heuristic_reason else { return (self.log_decision(shard, decision), false) };
         let (id, outcome) = (decision.id.clone(), decision.outcome);
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");

@@ -218,12 +218,6 @@ impl Engine {
         &self.0.0
     }
 
-    /// Loads the memory that `requests` will need. It has no other effect, and makes [`Self::handle`]
-    /// faster, most of all for several requests that then run one after another on this thread.
-    pub fn prefetch_requests<'a>(&self, requests: impl IntoIterator<Item = &'a Request>) {
-        self.get_node().prefetch_requests(requests.into_iter());
-    }
-
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and throttling. Dropping the future of an `Execute` rolls its branch back.
     pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
@@ -245,7 +239,6 @@ impl Engine {
 
     /// [`Self::handle`], followed by the wait that makes its response safe to use.
     pub async fn handle_durably(&self, request: Request, client: &Arc<str>) -> Result<Response, Failure> {
-        self.prefetch_requests([&request]);
         let reply = self.handle(request, client).await;
         self.wait_until_durable(reply.durable_at).await.map(|()| reply.response)
     }

@@ -7,7 +7,6 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_log::prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, ExecuteResponse, PrepareRequest, PrepareResponse,
     ReadRequest, ReadResponse, Response, operation::Kind,
@@ -62,7 +61,7 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
-        prefetch_for_write(&*self.admission.usage);
+        self.prefetch_operations(Some(&id), &request.operations);
         let is_new_branch = request.branch_token.is_empty();
         let read_priority =
             if is_new_branch { ReadPriority::for_new_work(client) } else { ReadPriority::Admitted };
@@ -230,7 +229,6 @@ impl Node {
             workspace.memory.get_reserved_bytes(),
             self.options.limits.max_prepared_count,
         )?;
-
         let record = workspace.encode_record(&LogRecord::Prepare(vote.clone()));
         let appended = self.append_record(shard, &record);
         let payload = appended.location.advance_by(record.get_payload_offset());
@@ -316,7 +314,7 @@ impl Node {
                 Refusal::from_invalid_argument("Read accepts only Get and Scan").with_operation_index(index)
             );
         }
-
+        self.prefetch_operations(None, &request.operations);
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
         let workspace = Mutex::new(Workspace::default());
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));

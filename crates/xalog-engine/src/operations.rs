@@ -97,7 +97,7 @@ impl<'a> Runner<'a> {
         let mut operations = operations.into_iter();
         for index in 0..operations.len() {
             if index > 0 && index % MAX_PREFETCHED_KEY_COUNT == 0 {
-                self.node.prefetch_operations(operations.as_slice());
+                self.node.prefetch_operations(None, operations.as_slice());
             }
             let operation = operations.next().expect("the index is below the length");
             if index % YIELD_INTERVAL == YIELD_INTERVAL - 1 {

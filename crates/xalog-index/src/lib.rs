@@ -36,7 +36,7 @@ pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;
 pub use relocation::Replacement;
 pub use scan::{ScanPage, ScanWitness};
-pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT, PrefetchGroup};
+pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.

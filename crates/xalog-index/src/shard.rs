@@ -55,7 +55,6 @@ pub enum KeyUse {
     GetValue,
     GetCachedValue,
     Insert,
-    Relocate,
 }
 
 #[derive(Clone, Copy)]
@@ -63,27 +62,6 @@ struct PrefetchedKey {
     hash: u64,
     key_space: u8,
     key_use: KeyUse,
-}
-
-/// Each key takes three dependent cache misses. The keys of a group take each of them together.
-pub struct PrefetchGroup<'a> {
-    index: &'a Index,
-    hashes: SmallVec<[PrefetchedKey; 64]>,
-}
-
-impl PrefetchGroup<'_> {
-    #[inline]
-    pub fn add_key(&mut self, key: &[u8], key_use: KeyUse) {
-        let hash = hash_key(key);
-        prefetch_for_write(&*self.index.shards[get_shard_index(hash)]);
-        self.hashes.push(PrefetchedKey { hash, key_space: get_key_space(key), key_use });
-    }
-
-    /// Waits for the first two misses of each key, and starts the third.
-    #[inline]
-    pub fn load_keys(&self) {
-        self.index.prefetch_hashes(&self.hashes);
-    }
 }
 
 pub(crate) fn to_label(value: Value) -> Option<Label> {
@@ -114,33 +92,30 @@ impl Index {
         }
     }
 
-    /// Starts to load the memory that the first [`MAX_PREFETCHED_KEY_COUNT`] of `keys` need.
+    /// Starts to load the memory that the first [`MAX_PREFETCHED_KEY_COUNT`] of `keys` need. Each key
+    /// takes three dependent cache misses. Here the keys take each of them together.
     #[inline]
     pub fn prefetch_keys(&self, keys: impl Iterator<Item = (impl AsRef<[u8]>, KeyUse)>) {
-        let mut group = self.start_prefetch();
+        let mut hashes = SmallVec::<[PrefetchedKey; MAX_PREFETCHED_KEY_COUNT]>::new();
         for (key, key_use) in keys.take(MAX_PREFETCHED_KEY_COUNT) {
-            group.add_key(key.as_ref(), key_use);
+            let hash = hash_key(key.as_ref());
+            prefetch_for_write(&*self.shards[get_shard_index(hash)]);
+            hashes.push(PrefetchedKey { hash, key_space: get_key_space(key.as_ref()), key_use });
         }
-        group.load_keys();
-    }
-
-    #[inline]
-    pub fn start_prefetch(&self) -> PrefetchGroup<'_> {
-        PrefetchGroup { index: self, hashes: SmallVec::new() }
+        self.prefetch_hashes(&hashes);
     }
 
     fn prefetch_hashes(&self, keys: &[PrefetchedKey]) {
         let lock_shards =
             || keys.iter().filter_map(|key| Some((self.shards[get_shard_index(key.hash)].try_lock()?, *key)));
-        let is_insert = |key_use| matches!(key_use, KeyUse::Insert | KeyUse::Relocate);
         for (shard, PrefetchedKey { hash, key_space, key_use }) in lock_shards() {
             if key_use != KeyUse::GetCachedValue {
                 if shard.caches.rows.has_key_space(key_space) {
                     shard.caches.rows.prefetch_set(hash);
                 }
-                shard.memtable.prefetch_bucket(hash, is_insert(key_use));
+                shard.memtable.prefetch_bucket(hash, key_use == KeyUse::Insert);
             }
-            if !matches!(key_use, KeyUse::GetEntry | KeyUse::Insert) {
+            if matches!(key_use, KeyUse::GetValue | KeyUse::GetCachedValue) {
                 shard.caches.values.prefetch_set(hash);
             }
         }
@@ -150,7 +125,7 @@ impl Index {
             }
             if matches!(key_use, KeyUse::GetValue | KeyUse::GetCachedValue) {
                 shard.caches.values.prefetch_record(hash);
-            } else if is_insert(key_use) {
+            } else if key_use == KeyUse::Insert {
                 shard.memtable.prefetch_record(hash);
             }
         }

@@ -41,8 +41,6 @@ const MIN_LARGE_REQUEST_SIZE: usize = 64 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Responses that are ready together are sent in pieces of about this size.
 const SEND_BATCH_SIZE: usize = 32 << 10;
-/// The most requests that are decoded before the first of them runs.
-const MAX_GROUP_LENGTH: usize = 8;
 const INITIAL_SEND_CAPACITY: usize = 1 << 10;
 
 struct BodyReader {
@@ -101,17 +99,6 @@ impl BodyReader {
         }
     }
 
-    /// Decodes the next message if it is small, valid and wholly received. Otherwise consumes nothing.
-    fn take_received_message<T: Message + Default>(&mut self) -> Option<T> {
-        let (&[0, ref length @ ..], rest) = self.unread.split_first_chunk::<PREFIX_LENGTH>()? else {
-            return None;
-        };
-        let length = u32::from_be_bytes(*length) as usize;
-        let message = T::decode(rest.get(..length).filter(|_| length < MIN_LARGE_REQUEST_SIZE)?).ok()?;
-        self.unread.advance(PREFIX_LENGTH + length);
-        Some(message)
-    }
-
     async fn read_message<T: Message + Default>(mut self, length: usize) -> Result<(T, Self), Status> {
         let message = T::decode(self.read_bytes(length).await?);
         Ok((message.map_err(|error| Status::internal(error.to_string()))?, self))
@@ -123,14 +110,14 @@ fn put_prefix(bytes: &mut Vec<u8>, length: usize) {
     bytes.put_u32(length as u32);
 }
 
-/// The messages of a streaming call, in groups that arrived together. A large one waits for its share of `receive_permits`.
+/// The messages of a streaming call. A large one waits for its share of `receive_permits`.
 pub(crate) fn decode_stream<T: Message + Default + 'static>(
     body: Body,
     receive_permits: Arc<Semaphore>,
-) -> impl Stream<Item = Result<Vec<T>, Status>> {
+) -> impl Stream<Item = Result<T, Status>> {
     stream::try_unfold((BodyReader::new(body), receive_permits), async |(mut reader, permits)| {
         let Some(length) = reader.read_prefix().await? else { return Ok(None) };
-        let (message, mut reader) = if length < MIN_LARGE_REQUEST_SIZE {
+        let (message, reader) = if length < MIN_LARGE_REQUEST_SIZE {
             reader.read_message(length).await?
         } else {
             // A task, because a stream whose client stops reading is not polled and would keep its share.
@@ -141,10 +128,7 @@ pub(crate) fn decode_stream<T: Message + Default + 'static>(
             }));
             task.await.map_err(|_| convert_to_status(create_stopping_error()))??
         };
-        let mut group = Vec::with_capacity(MAX_GROUP_LENGTH);
-        group.push(message);
-        group.extend(std::iter::from_fn(|| reader.take_received_message()).take(MAX_GROUP_LENGTH - 1));
-        Ok(Some((group, (reader, permits))))
+        Ok(Some((message, (reader, permits))))
     })
 }
 
@@ -221,7 +205,6 @@ pub(crate) fn encode_stream<T: Message>(
 
 #[cfg(test)]
 mod tests {
-    use futures::TryStreamExt;
     use http_body_util::BodyExt;
     use tonic::Code;
 
@@ -232,7 +215,6 @@ mod tests {
             bytes.chunks(chunk_length).map(|chunk| Ok::<_, Infallible>(chunk.to_vec())).collect();
         let permits = Arc::new(Semaphore::new(RECEIVE_LIMIT));
         let messages = decode_stream(Body::from_stream(stream::iter(chunks)), permits.clone());
-        let messages = messages.map_ok(|group| stream::iter(group).map(Ok::<_, Status>)).try_flatten();
         let results = messages.map(|result| result.map_err(|status| status.code())).collect().await;
         assert_eq!(permits.available_permits(), RECEIVE_LIMIT);
         results
@@ -260,10 +242,8 @@ mod tests {
             (&[0, 0xff, 0xff, 0xff, 0xff], Code::OutOfRange),
         ];
         for (bytes, expected_code) in cases {
-            for chunk_length in [4, 100] {
-                let results = decode_in_chunks(&[&[0; PREFIX_LENGTH], bytes].concat(), chunk_length).await;
-                assert_eq!(results, [Ok(String::new()), Err(expected_code)]);
-            }
+            let results = decode_in_chunks(&[&[0; PREFIX_LENGTH], bytes].concat(), 4).await;
+            assert_eq!(results, [Ok(String::new()), Err(expected_code)]);
         }
     }
 }

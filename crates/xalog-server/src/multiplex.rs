@@ -16,11 +16,7 @@ use std::{
 };
 
 use axum::extract::State;
-use futures::{
-    FutureExt, Stream, StreamExt, TryStreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
@@ -96,14 +92,7 @@ pub(crate) async fn open_stream(
     let client = ConnectionInfo::from_extensions(&parts.extensions).client;
     match node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await {
         Ok(engine) => {
-            let prefetching_engine = engine.clone();
-            let prefetch_group = move |group: Vec<MultiplexRequest>| {
-                prefetching_engine
-                    .prefetch_requests(group.iter().filter_map(|message| message.request.as_ref()));
-                stream::iter(group).map(Ok)
-            };
-            let groups = decode_stream(body, node.pools.receive_permits.clone());
-            let requests = groups.map_ok(prefetch_group).try_flatten().boxed();
+            let requests = decode_stream(body, node.pools.receive_permits.clone()).boxed();
             encode_stream(MultiplexStream::new(&node, engine, client, requests))
         }
         Err(status) => status.into_http(),

@@ -32,7 +32,6 @@ impl ResourceManagerService {
         let mut request = call.into_inner();
         let call = Call::from(&request);
         let reservation = self.pending_budgets.admit_request(&mut request).reserve_memory();
-        engine.prefetch_requests([&request]);
         let run_request = async {
             let (read, handle_request) = (copy_read(&request), |request| engine.handle(request, &client));
             wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await

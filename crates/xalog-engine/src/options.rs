@@ -41,6 +41,8 @@ pub struct EngineOptions {
     pub segment_size: u64,
     /// Memory for the index and for small values. The operating system caches the rest.
     pub cache_size: usize,
+    /// See [`xalog_index::IndexOptions::has_fixed_shares`].
+    pub has_fixed_cache_shares: bool,
     /// Discards outcomes after this time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
     pub outcome_retention: Option<Duration>,
@@ -76,6 +78,7 @@ impl Default for EngineOptions {
         Self {
             segment_size: xalog_log::LogOptions::default().segment_size,
             cache_size: 256 << 20,
+            has_fixed_cache_shares: false,
             outcome_retention: None,
             limits: Limits::default(),
             checkpoint_log_bytes: 48 << 20,
@@ -98,6 +101,7 @@ impl EngineOptions {
         xalog_index::IndexOptions {
             cache_size: self.cache_size - self.get_history_bytes().saturating_sub(BASE_HISTORY_BYTES),
             table_size: self.index_table_size,
+            has_fixed_shares: self.has_fixed_cache_shares,
             ..Default::default()
         }
     }

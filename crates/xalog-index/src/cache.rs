@@ -25,7 +25,7 @@ const COLLECTION_INTERVAL: usize = 32;
 const STRIPE_WIDTH: usize = 1 << 20;
 const STRIPE_COUNT: usize = 64;
 /// Smaller reservations come too often to scan the queue for each.
-const MIN_STRIPED_RESERVATION: usize = 256 << 10;
+const MIN_STRIPED_RESERVATION: usize = 48 << 10;
 
 /// Allocators have four size classes for each doubling, so a block of 2,100 bytes takes 2,560.
 fn round_to_size_class(size: usize) -> usize {
@@ -121,6 +121,8 @@ struct Clock {
     /// Exactly one entry for each occupied slot. Children of an evicted block age out like any other.
     queue: VecDeque<QueueEntry>,
     size: usize,
+    /// The part of `size` that other caches take.
+    reserved_size: usize,
     eviction_count: usize,
     next_stripe: usize,
 }
@@ -144,12 +146,14 @@ impl Clock {
 
 pub(crate) struct Cache {
     capacity: usize,
+    /// For blocks alone.
+    block_limit: usize,
     clock: Mutex<Clock>,
 }
 
 impl Cache {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, clock: Mutex::default() }
+    pub fn new(capacity: usize, block_limit: usize) -> Self {
+        Self { capacity, block_limit, clock: Mutex::default() }
     }
 
     pub fn get_size(&self) -> usize {
@@ -163,6 +167,7 @@ impl Cache {
     pub fn reserve_bytes(&self, size: usize) {
         let (mut clock, guard) = (self.clock.lock(), crossbeam_epoch::pin());
         clock.size += size;
+        clock.reserved_size += size;
         for _ in 0..STRIPE_COUNT {
             if size < MIN_STRIPED_RESERVATION || clock.size <= self.capacity {
                 break;
@@ -241,7 +246,7 @@ impl Cache {
     }
 
     fn evict_blocks(&self, mut clock: MutexGuard<Clock>, guard: &Guard) {
-        while clock.size > self.capacity
+        while clock.size > self.capacity.min(self.block_limit + clock.reserved_size)
             && let Some(entry) = clock.queue.pop_front()
         {
             if entry.slots.try_evict(entry.index, guard) {
@@ -280,9 +285,23 @@ mod tests {
     }
 
     #[test]
+    fn blocks_stay_within_their_limit_and_a_reservation_beside_it_evicts_none() {
+        let block_limit = 100 * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
+        let (cache, slots, guard) =
+            (Cache::new(3 * block_limit, block_limit), Slots::new(300), crossbeam_epoch::pin());
+        for index in 0..300 {
+            cache.get_or_load(&slots, index, &guard, || Ok::<_, ()>(TestBlock(index))).unwrap();
+        }
+        assert_eq!(cache.get_size(), block_limit);
+        cache.reserve_bytes(2 * block_limit);
+        assert_eq!((0..300).filter(|index| slots.get(*index, &guard).is_some()).count(), 100);
+    }
+
+    #[test]
     fn a_large_reservation_frees_whole_address_ranges_and_blocks_count_at_their_size_class() {
         let capacity = BLOCK_COUNT * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
-        let (cache, slots, guard) = (Cache::new(capacity), Slots::new(BLOCK_COUNT), crossbeam_epoch::pin());
+        let (cache, slots, guard) =
+            (Cache::new(capacity, capacity), Slots::new(BLOCK_COUNT), crossbeam_epoch::pin());
         for index in (0..BLOCK_COUNT).map(|step| step * 101 % BLOCK_COUNT) {
             cache.get_or_load(&slots, index, &guard, || Ok::<_, ()>(TestBlock(index))).unwrap();
         }

@@ -5,7 +5,10 @@
 //! a concurrent insert. A scan that starts after the publication cannot miss one that the watch also
 //! misses, so it confirms the range.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use arc_swap::{ArcSwap, Guard};
 
@@ -51,20 +54,24 @@ pub(crate) struct Gap<'a> {
 }
 
 #[derive(Default)]
-pub(crate) struct DeletedRanges(ArcSwap<RangeList>);
+pub(crate) struct DeletedRanges {
+    list: ArcSwap<RangeList>,
+    /// Set before the first range is published. Until then an insert need not load `list`.
+    is_used: AtomicBool,
+}
 
 impl DeletedRanges {
     pub fn load_list(&self) -> Guard<Arc<RangeList>> {
-        self.0.load()
+        self.list.load()
     }
 
     /// Must be called for every insert, while the lock of its shard is held.
     #[inline]
     pub fn exclude_key(&self, key: &[u8]) {
-        if self.0.load().find_watching_index(key).is_none() {
+        if !self.is_used.load(Ordering::SeqCst) || self.list.load().find_watching_index(key).is_none() {
             return;
         }
-        self.0.rcu(|list| {
+        self.list.rcu(|list| {
             let mut ranges = list.0.clone();
             if let Some(index) = list.find_watching_index(key) {
                 let range = &*list.0[index];
@@ -79,8 +86,11 @@ impl DeletedRanges {
 
     /// `known_list` must have been loaded before the scan that found `gap` read anything.
     pub fn record_gap(&self, known_list: &RangeList, gap: &Gap) {
+        if !self.is_used.load(Ordering::SeqCst) {
+            self.is_used.store(true, Ordering::SeqCst);
+        }
         let known_range = known_list.find_watching_index(gap.first_key).map(|index| &known_list.0[index]);
-        self.0.rcu(|list| {
+        self.list.rcu(|list| {
             let mut range = DeletedRange {
                 start: gap.start.into(),
                 confirmed_end: gap.start.into(),

@@ -9,17 +9,11 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use arc_swap::ArcSwap;
 use xalog_log::file_system::ReadMode;
 
-use crate::{
-    Key,
-    cursor::MergeCursor,
-    key::compare_keys,
-    storage::Storage,
-    tree::Run,
-};
+use crate::{Key, cursor::MergeCursor, key::compare_keys, storage::Storage, tree::Run};
 
 /// A seek costs about ten lookups, and gains nothing if keys are random. So only one absent key in
-/// this many starts one.
-const SAMPLING_INTERVAL: u64 = if cfg!(test) { 1 } else { 32 };
+/// this many starts one. Tests have few keys, and must use the ranges too.
+const SAMPLING_INTERVAL: u64 = if cfg!(debug_assertions) { 2 } else { 32 };
 /// For each flush. It also bounds the length of the list.
 const MAX_SEEK_COUNT: u32 = 64;
 

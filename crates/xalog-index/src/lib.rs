@@ -63,6 +63,9 @@ pub struct IndexOptions {
     pub row_cache_percent: u8,
     /// The share of `cache_size` to which the value cache may grow.
     pub value_cache_percent: u8,
+    /// Keeps blocks out of those two shares even while they are unused. The block cache then never
+    /// shrinks, which would leave holes that a heap of huge pages cannot return.
+    pub has_fixed_shares: bool,
     /// Target bytes per table file, which also bounds one compaction step.
     pub table_size: u64,
     /// Target bytes per data block.
@@ -73,12 +76,28 @@ pub struct IndexOptions {
     pub max_open_files: usize,
 }
 
+impl IndexOptions {
+    /// The most bytes of the row cache, and of the value cache.
+    fn get_cache_shares(&self) -> (usize, usize) {
+        let get_bytes = |percent: u8| self.cache_size / 100 * usize::from(percent);
+        let row_percent = self.row_cache_percent.min(100);
+        (get_bytes(row_percent), get_bytes(self.value_cache_percent.min(100 - row_percent)))
+    }
+
+    /// The most bytes of cached blocks.
+    fn get_block_limit(&self) -> usize {
+        let (row_bytes, value_bytes) = self.get_cache_shares();
+        self.cache_size - if self.has_fixed_shares { row_bytes + value_bytes } else { 0 }
+    }
+}
+
 impl Default for IndexOptions {
     fn default() -> Self {
         Self {
             cache_size: 256 << 20,
             row_cache_percent: 40,
             value_cache_percent: 20,
+            has_fixed_shares: false,
             table_size: 64 << 20,
             // With its last record and its trailer, a block then fits an allocator's 2 KiB size class.
             block_size: 1950,

@@ -36,12 +36,11 @@ const _: () = assert!(size_of::<parking_lot::Mutex<ActiveShard>>() == 64);
 
 impl ActiveShard {
     pub fn new(options: &IndexOptions, key_order: Arc<KeyOrder>) -> Self {
-        let get_bytes = |percent: u8| options.cache_size / 100 * usize::from(percent) / SHARD_COUNT;
-        let row_percent = options.row_cache_percent.min(100);
+        let (row_bytes, value_bytes) = options.get_cache_shares();
         let caches = Caches {
             key_order,
-            rows: RowCache::new(get_bytes(row_percent)),
-            values: ValueCache::new(get_bytes(options.value_cache_percent.min(100 - row_percent))),
+            rows: RowCache::new(row_bytes / SHARD_COUNT),
+            values: ValueCache::new(value_bytes / SHARD_COUNT),
         };
         Self { memtable: memtable::Shard::default(), caches: Box::new(caches) }
     }

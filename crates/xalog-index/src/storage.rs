@@ -49,7 +49,7 @@ impl Storage {
         Self {
             file_system,
             directory: directory.to_owned(),
-            cache: Cache::new(options.cache_size),
+            cache: Cache::new(options.cache_size, options.get_block_limit()),
             options,
             next_table_number: 1.into(),
             written_bytes: 0.into(),

@@ -3,7 +3,7 @@
 //! mimalloc puts its whole heap on transparent huge pages, which makes each thread's barely used pages
 //! and every hole resident: 600 MiB for 290 MiB of live data. Only large blocks, which hold the caches
 //! and memtables, are dense and read at random. [`crate::shared_heap`] takes the rare medium ones.
-//! See `journal/memory.md`.
+//! A node with a large cache can afford that waste, and is faster for it. See `journal/memory.md`.
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
@@ -18,11 +18,18 @@ use mimalloc::{
     sys::{mi_option_allow_thp, mi_option_arena_reserve, mi_option_purge_delay},
 };
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use xalog_engine::EngineOptions;
 
-use crate::shared_heap::{MEDIUM_SIZES, admit_shared_block, is_shared_block, is_shared_heap_enabled};
+use crate::shared_heap::{
+    MEDIUM_SIZES, admit_shared_block, enable_shared_heap, is_shared_block, is_shared_heap_enabled,
+};
 
-/// The chunk size of memtables and of the value cache.
-const CHUNK_SIZE: usize = 32 << 10;
+/// The chunk sizes of memtables and of the value cache.
+const CHUNK_SIZES: [usize; 2] = [8 << 10, 32 << 10];
+/// From this cache size on, the whole heap stays on huge pages.
+const MIN_UNCONFINED_CACHE_SIZE: usize = 2 << 30;
+/// What that wastes. It is taken from the cache, so that the node's memory bound holds.
+const UNCONFINED_OVERHEAD: usize = 512 << 20;
 /// Below this, each thread would keep a mostly empty mimalloc page of 512 KiB for each size class.
 pub const MIN_LARGE_SIZE: usize = 96 << 10;
 /// mimalloc waits four times this long before it returns free memory. Its default is a second.
@@ -40,10 +47,25 @@ thread_local! {
 
 pub struct Allocator;
 
+/// Chooses which of a node's memory lies on huge pages, and adjusts its cache to that.
+pub fn configure_heap(options: &mut EngineOptions) -> Result<()> {
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+    if options.cache_size >= MIN_UNCONFINED_CACHE_SIZE {
+        options.cache_size -= UNCONFINED_OVERHEAD;
+        options.has_fixed_cache_shares = true;
+        return Ok(());
+    }
+    enable_shared_heap()?;
+    // A kernel without huge pages refuses the advice, and then they cost no memory either.
+    if let Err(error) = confine_huge_pages(options.cache_size) {
+        tracing::debug!(%error, "the node has no pool of huge pages");
+    }
+    Ok(())
+}
+
 /// From now on, large blocks come from a pool of huge pages while it has room. All other memory uses
 /// small pages, and returns to the operating system when it is freed.
-pub fn confine_huge_pages(cache_size: usize) -> Result<()> {
-    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+fn confine_huge_pages(cache_size: usize) -> Result<()> {
     mimalloc::option_set(mi_option_allow_thp, 0);
     // That option affects only later arenas. The heap is still small, so any block is near the start of the first.
     let (heap_block, alignment) = (Box::new(0u8), Arena::min_alignment());
@@ -73,7 +95,7 @@ pub fn confine_huge_pages(cache_size: usize) -> Result<()> {
 /// Returns `None` if a block of `size` bytes does not belong in the pool, or does not fit.
 #[inline(always)]
 fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Option<*mut u8> {
-    if size != CHUNK_SIZE && size < MIN_LARGE_SIZE {
+    if !CHUNK_SIZES.contains(&size) && size < MIN_LARGE_SIZE {
         return None;
     }
     let pool = POOL.get()?;

@@ -162,7 +162,7 @@ impl Simulation {
 
     fn check_peek_all(&mut self) {
         let keys: Vec<Key> = (0..self.random.random_range(0..300)).map(|_| self.generate_key()).collect();
-        self.index.prefetch_keys(keys.iter().map(|key| (key, KeyUse::Relocate)));
+        self.index.prefetch_keys(keys.iter().map(|key| (key, KeyUse::Insert)));
         let key_slices: Vec<&[u8]> = keys.iter().map(|key| &**key).collect();
         for mode in [ReadMode::CachedOnly, ReadMode::Blocking] {
             for (key, result) in keys.iter().zip(self.index.peek_all(&key_slices, mode)) {

@@ -28,14 +28,42 @@ fn open_reads_nothing_and_a_cold_lookup_reads_three_blocks() {
 #[test]
 fn filters_exclude_99_percent_of_absent_keys() {
     let (_, index) = create_index(&IndexOptions { cache_size: 0, ..IndexOptions::default() });
+    // Unlike `get`, a search from this generation on makes no seek for an empty range.
+    let generation = index.get_generation();
     insert_entries(&index, (0..20_000).map(|number| number * 2), create_location);
     flush_memtable(&index);
     let read_count = index.get_statistics().block_read_count;
     for number in 0..10_000 {
-        assert_eq!(index.get(&create_key(number * 2 + 1), Blocking).unwrap(), None);
+        assert_eq!(index.get_since(&create_key(number * 2 + 1), generation, Blocking).unwrap(), None);
     }
     // Without a cache, each lookup reads the root and a partition.
     assert!(index.get_statistics().block_read_count - read_count - 20_000 < 100);
+}
+
+#[test]
+fn ascending_absent_keys_need_no_read_until_a_flush_adds_one_of_them() {
+    let (_, index) = create_index(&IndexOptions { cache_size: 0, ..get_small_options() });
+    for numbers in [[0, 90_000], [1, 50_000]] {
+        insert_entries(&index, numbers.into_iter(), create_location);
+        flush_memtable(&index);
+    }
+    let count_reads = |numbers: std::ops::Range<u64>| {
+        let read_count = index.get_statistics().block_read_count;
+        numbers.for_each(|number| assert_eq!(index.get(&create_key(number), Blocking).unwrap(), None));
+        index.get_statistics().block_read_count - read_count
+    };
+    assert!(count_reads(1000..2000) > 0);
+    assert_eq!(count_reads(2000..50_000), 0);
+    for number in [1, 50_000] {
+        assert_eq!(index.get(&create_key(number), Blocking).unwrap(), Some(create_location(number)));
+    }
+
+    insert_entries(&index, 3000..3001, create_location);
+    for advance in [|_: &_| {}, xalog_index::Index::freeze, flush_memtable, flush_and_compact] {
+        advance(&index);
+        count_reads(2000..3000);
+        assert_eq!(index.get(&create_key(3000), Blocking).unwrap(), Some(create_location(3000)));
+    }
 }
 
 #[test]

@@ -12,9 +12,8 @@ use super::{
     mirror::parse_mirror_address,
 };
 use crate::{
-    allocator::confine_huge_pages,
+    allocator::configure_heap,
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size},
-    shared_heap::enable_shared_heap,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -115,12 +114,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_server_options(&arguments);
 
     arguments.daemon.run(async |announce, shutdown| {
-        let options = options?;
-        enable_shared_heap()?;
-        // A kernel without huge pages refuses the advice, and then they cost no memory either.
-        if let Err(error) = confine_huge_pages(options.engine.cache_size) {
-            tracing::debug!(%error, "the node has no pool of huge pages");
-        }
+        let mut options = options?;
+        configure_heap(&mut options.engine)?;
         Ok(run_server(options, announce, shutdown).await?)
     })
 }

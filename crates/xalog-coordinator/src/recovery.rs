@@ -5,7 +5,7 @@
 
 use std::{collections::hash_map, sync::atomic::Ordering, time::Duration};
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
 use xalog_proto::{
     BranchState, ErrorCode, ForgetRequest, GetBranchRequest, RecoverRequest, Request, Response, Xid,
@@ -25,6 +25,10 @@ use crate::{
 };
 
 const SCAN_PAGE_SIZE: u32 = 10_000;
+/// A periodic scan lists the in-doubt branches of every manager, and shares its threads with transactions,
+/// here and on the node. So it takes small pages, with a pause after each; see `journal/wide-workloads.md`.
+const PERIODIC_PAGE_SIZE: u32 = 250;
+const PERIODIC_PAGE_INTERVAL: Duration = Duration::from_millis(4);
 /// Longest wait after a failed round. A reconnection ends it at once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -35,12 +39,21 @@ pub(crate) struct RecoveryWorker<'a> {
     conflicting_ids: Vec<TransactionId>,
     released_ranges: ReleasedRanges,
     last_scan_time: Instant,
+    /// The scan count that the last expiry of `recovery_interval` requested.
+    periodic_scan_count: u64,
 }
 
 impl<'a> RecoveryWorker<'a> {
     pub fn new(shared: &'a Shared, store: &'a Store) -> Self {
         let (conflicting_ids, released_ranges) = Default::default();
-        Self { shared, store, conflicting_ids, released_ranges, last_scan_time: Instant::now() }
+        Self {
+            shared,
+            store,
+            conflicting_ids,
+            released_ranges,
+            last_scan_time: Instant::now(),
+            periodic_scan_count: 0,
+        }
     }
 
     pub async fn run(mut self) {
@@ -61,7 +74,7 @@ impl<'a> RecoveryWorker<'a> {
             if time_until_scan.is_zero()
                 || timeout(time_until_scan, store.work_signal.notified()).await.is_err()
             {
-                store.request_scan();
+                self.periodic_scan_count = store.request_scan();
             }
         }
     }
@@ -83,12 +96,19 @@ impl<'a> RecoveryWorker<'a> {
         self.shared.stores.enqueue_transaction(self.store.key, id);
     }
 
+    /// Whether nothing but `recovery_interval` has requested a scan since the last one.
+    fn is_scan_periodic(&self) -> bool {
+        self.store.get_unserved_scan_count() == Some(self.periodic_scan_count)
+            && self.store.served_scan_count.load(Ordering::SeqCst) + 1 == self.periodic_scan_count
+    }
+
     async fn scan_branches(&self) -> Result<(), ClientError> {
         let client = &self.store.get_streams()[0].client;
         let mut unadopted_xids = Vec::new();
         let mut page_token = Vec::new();
         loop {
-            let page = client.recover(RecoverRequest { page_size: SCAN_PAGE_SIZE, page_token }).await?;
+            let page_size = if self.is_scan_periodic() { PERIODIC_PAGE_SIZE } else { SCAN_PAGE_SIZE };
+            let page = client.recover(RecoverRequest { page_size, page_token }).await?;
             let prepared = page
                 .branches
                 .into_iter()
@@ -112,6 +132,9 @@ impl<'a> RecoveryWorker<'a> {
             if page_token.is_empty() {
                 self.shared.findings.set_unadopted_xids(self.store.key, unadopted_xids);
                 return Ok(());
+            }
+            if self.is_scan_periodic() {
+                sleep(PERIODIC_PAGE_INTERVAL).await;
             }
         }
     }

@@ -92,6 +92,19 @@ async fn periodic_scan_rolls_back_a_late_prepare() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn periodic_scan_reaches_a_late_prepare_behind_several_pages_of_running_transactions() {
+    let cluster = Cluster::start(1).await;
+    let options = CoordinatorOptions { recovery_interval: Duration::from_millis(20), ..build_options() };
+    let coordinator = cluster.open_with(options).await;
+    let prepare_put = async |index| prepare_puts(&coordinator, 0..1, &format!("k{index}")).await;
+    let prepared = join_all((0..600).map(prepare_put)).await;
+    let xid = coordinator.begin().get_xid();
+    cluster.nodes[0].prepare_put(&xid).await;
+    cluster.wait_for_states(&xid, &[RolledBack]).await;
+    assert_eq!(cluster.count_in_doubt().await, prepared.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn recovery_leaves_running_transactions_and_other_managers_alone() {
     let cluster = Cluster::start(2).await;
     let coordinator = cluster.open_coordinator().await;

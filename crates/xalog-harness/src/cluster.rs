@@ -18,7 +18,7 @@ use rustix::{
 
 use crate::{
     memory_limit::MemoryLimit,
-    process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread},
+    process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread, stop_child},
 };
 
 /// Fewer nodes do not saturate the CPU that takes the disk's interrupts.
@@ -288,8 +288,9 @@ impl LocalNode {
         self.start()
     }
 
+    /// Sends SIGSTOP and waits until every thread has stopped, or the process has exited.
     pub fn pause(&self) -> Result<()> {
-        self.send_signal(Signal::STOP)
+        stop_child(self.child.as_ref().with_context(|| format!("the node at {} is down", self.address))?)
     }
 
     pub fn resume(&self) -> Result<()> {

@@ -12,7 +12,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
-    process::{Signal, getpid, getppid, set_parent_process_death_signal},
+    io::retry_on_intr,
+    process::{
+        Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process, set_parent_process_death_signal,
+        waitid,
+    },
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
@@ -53,6 +57,15 @@ pub fn spawn_from_permanent_thread(command: Command) -> Result<Child> {
     let (reply, result) = mpsc::channel();
     SPAWNER.send((command, reply)).expect("the spawner thread never exits");
     result.recv()?.with_context(|| format!("cannot start {program:?}"))
+}
+
+/// Sends SIGSTOP and waits for its effect: until then, the child's other threads keep running.
+pub fn stop_child(child: &Child) -> Result<()> {
+    let process_id = Pid::from_child(child);
+    kill_process(process_id, Signal::STOP)?;
+    // `NOWAIT` leaves an exit to `Child::wait`, and a stop to a repeated call.
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    Ok(retry_on_intr(|| waitid(WaitId::Pid(process_id), options)).map(drop)?)
 }
 
 /// Runs `command` to its end and returns its standard output. A failure includes its standard error.
@@ -188,6 +201,23 @@ mod tests {
         for text in ["", "3-1", "a", "1-", "99999"] {
             assert!(text.parse::<CpuList>().is_err(), "{text:?}");
         }
+    }
+
+    #[test]
+    fn a_child_has_stopped_when_stop_child_returns() {
+        let mut child = Command::new("sleep").arg("60").spawn().unwrap();
+        for index in 0..100 {
+            stop_child(&child).unwrap();
+            let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap();
+            assert!(status.contains("T (stopped)"), "{status}");
+            if index % 2 == 0 {
+                kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+            }
+        }
+        kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+        child.kill().unwrap();
+        stop_child(&child).unwrap();
+        assert!(!child.wait().unwrap().success());
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -58,24 +59,26 @@ pub struct Checkpoint<P = Vec<PreparedBranch>> {
 /// Takes no bytes as the last field of a [`Checkpoint`], so that another thread can decode that field.
 #[derive(Default, Deserialize)]
 pub struct EncodedBranches {
+    /// The file's path, its checked bytes, and the range of the field in them.
     #[serde(skip)]
-    file: Option<(PathBuf, Vec<u8>)>,
+    file: Option<(PathBuf, Vec<u8>, Range<usize>)>,
 }
 
 impl Checkpoint<EncodedBranches> {
     /// Returns `None` if the file at `path` does not exist.
     pub fn read_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Self>, LogError> {
         let Some(bytes) = metadata_file::read_bytes(file_system, path)? else { return Ok(None) };
-        let checkpoint: Self = metadata_file::decode(&bytes, path)?;
-        Ok(Some(Self { prepared: EncodedBranches { file: Some((path.into(), bytes)) }, ..checkpoint }))
+        let (checkpoint, range): (Self, _) = metadata_file::decode_prefix(&bytes, path)?;
+        Ok(Some(Self { prepared: EncodedBranches { file: Some((path.into(), bytes, range)) }, ..checkpoint }))
     }
 }
 
 impl EncodedBranches {
     pub fn decode_branches(self) -> Result<Vec<PreparedBranch>, StoreError> {
-        let Some((path, bytes)) = self.file else { return Ok(Vec::new()) };
-        let checkpoint: Result<Checkpoint, _> = metadata_file::decode(&bytes, &path);
-        Ok(checkpoint.map_err(|error| StoreError::IndexDamaged(error.to_string()))?.prepared)
+        let Some((path, bytes, range)) = self.file else { return Ok(Vec::new()) };
+        let (branches, _) = metadata_file::decode_fields(&bytes[range], &path)
+            .map_err(|error| StoreError::IndexDamaged(error.to_string()))?;
+        Ok(branches)
     }
 }
 

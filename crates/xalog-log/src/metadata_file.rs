@@ -2,7 +2,7 @@
 //!
 //! Layout: magic (8 bytes), format version (4), a postcard value, CRC-32C of all before it (4).
 
-use std::{io, path::Path};
+use std::{io, ops::Range, path::Path};
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -24,6 +24,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// `path` only labels errors.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, LogError> {
+    decode_prefix(bytes, path).map(|(value, _)| value)
+}
+
+/// Checks the whole file and decodes its leading fields. Also returns where in `bytes` the others are.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<(T, Range<usize>), LogError> {
     let corrupted = |reason: &str| LogError::from_corruption(path, 0u64, reason);
     let (content, checksum) = bytes.split_last_chunk::<4>().ok_or_else(|| corrupted("file is truncated"))?;
     if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
@@ -37,7 +42,17 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, LogEr
     if found > FORMAT_VERSION {
         return Err(LogError::NewerFormat { path: path.into(), found, supported: FORMAT_VERSION });
     }
-    postcard::from_bytes(body).map_err(|error| corrupted(&format!("undecodable content: {error}")))
+    let (value, rest) = decode_fields(body, path)?;
+    Ok((value, content.len() - rest.len()..content.len()))
+}
+
+/// Decodes bytes that [`decode_prefix`] has checked, and returns those that follow the value.
+pub fn decode_fields<'a, T: DeserializeOwned>(
+    bytes: &'a [u8],
+    path: &Path,
+) -> Result<(T, &'a [u8]), LogError> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|error| LogError::from_corruption(path, 0u64, format!("undecodable content: {error}")))
 }
 
 /// Returns `None` if the file does not exist.

@@ -5,7 +5,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
 };
 
@@ -81,8 +81,6 @@ pub struct Index {
     pub(crate) shards: Box<[CachePadded<Mutex<ActiveShard>>]>,
     pub(crate) deleted_ranges: DeletedRanges,
     pub(crate) snapshot: ArcSwap<Snapshot>,
-    /// The generation of the active memtable. It changes only while all shards are locked.
-    generation: AtomicU64,
     is_behind: AtomicBool,
     pub(crate) is_stopped: AtomicBool,
     memtable_bytes: CachePadded<AtomicUsize>,
@@ -122,7 +120,6 @@ impl Index {
                 .collect(),
             deleted_ranges: DeletedRanges::default(),
             is_behind: compaction::is_behind(&snapshot).into(),
-            generation: snapshot.active_generation.0.into(),
             snapshot: ArcSwap::from_pointee(snapshot),
             is_stopped: false.into(),
             memtable_bytes: CachePadded::default(),
@@ -157,8 +154,9 @@ impl Index {
         self.get_since(key, Generation(0), mode)
     }
 
+    /// The generation of the active memtable. It changes only while all shards are locked.
     pub fn get_generation(&self) -> Generation {
-        Generation(self.generation.load(Ordering::Acquire))
+        self.snapshot.load().active_generation
     }
 
     /// Like [`Self::get`], but skips memtables and runs that hold only inserts made before `since` was
@@ -175,11 +173,11 @@ impl Index {
         if let Some(entry) = shard.caches.rows.get(key, hash).or_else(|| shard.memtable.get(key, hash)) {
             return Ok(Some(entry));
         }
-        let generation = self.get_generation();
         drop(shard);
-        let entry = self.search_snapshot(&self.snapshot.load(), key, hash, since, mode)?;
+        let snapshot = self.snapshot.load();
+        let entry = self.search_snapshot(&snapshot, key, hash, since, mode)?;
         if let Some(entry) = entry.filter(|entry| RowCache::is_cacheable(key, entry)) {
-            self.fill_row_cache(key, hash, &entry, generation);
+            self.fill_row_cache(key, hash, &entry, snapshot.active_generation);
         }
         Ok(entry)
     }
@@ -256,8 +254,6 @@ impl Index {
             snapshot.active_generation = Generation(generation + 1);
             snapshot.frozen_memtables.insert(0, Arc::new(memtable));
         });
-        // After the snapshot, so that a thread that reads the new generation also sees the memtable.
-        self.generation.store(generation + 1, Ordering::Release);
     }
 
     pub(crate) fn update_snapshot(

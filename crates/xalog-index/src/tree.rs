@@ -64,7 +64,7 @@ pub(crate) struct Tree {
 pub(crate) struct Snapshot {
     /// Of the memtable that is active for as long as the shards have this order too.
     pub key_order: Arc<KeyOrder>,
-    /// Of the same memtable. During a freeze it changes before [`crate::Index::get_generation`] does.
+    /// Of the same memtable.
     pub active_generation: Generation,
     /// Newest first.
     pub frozen_memtables: Vec<Arc<FrozenMemtable>>,

@@ -37,13 +37,6 @@ impl LogError {
         Self::Corrupted { path: path.into(), offset: offset.into(), reason: reason.to_string() }
     }
 
-    pub fn get_io_kind(&self) -> Option<io::ErrorKind> {
-        match self {
-            Self::Io { cause, .. } => Some(cause.kind()),
-            _ => None,
-        }
-    }
-
     /// A read that failed for this reason may be repeated.
     pub fn is_resource_exhausted(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_resource_exhausted(cause))

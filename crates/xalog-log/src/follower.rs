@@ -267,7 +267,7 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
             || (manifest.segments.contains_key(&successor)
                 && directory.open_reader(successor)?.read_header(0)?.is_some());
         if !has_later_batch
-            && let Some(offset) = reader.find_damage(u32::from_le_bytes(start_offset), end_offset)
+            && let Some(offset) = reader.find_damage(u32::from_le_bytes(start_offset), end_offset)?
         {
             directory.cut_torn_tail(TornTail {
                 location: Location { segment, offset },

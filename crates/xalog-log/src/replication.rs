@@ -205,16 +205,21 @@ impl LogDirectory {
 
 impl crate::reader::SegmentReader {
     /// Returns the offset of the first damaged batch from `offset` up to `end_offset`, or up to the
-    /// batch that ends the segment. An unreadable batch counts as damaged.
-    pub fn find_damage(&mut self, mut offset: u32, end_offset: u32) -> Option<u32> {
+    /// batch that ends the segment. An unreadable batch counts as damaged, unless the error is one for
+    /// which [`LogError::is_resource_exhausted`] holds.
+    pub fn find_damage(&mut self, mut offset: u32, end_offset: u32) -> Result<Option<u32>, LogError> {
         while offset < end_offset {
-            match self.read_batch(offset).ok().flatten().filter(|batch| batch.is_intact()) {
-                None => return Some(offset),
+            let batch = match self.read_batch(offset) {
+                Err(error) if error.is_resource_exhausted() => return Err(error),
+                result => result.ok().flatten(),
+            };
+            match batch.filter(|batch| batch.is_intact()) {
+                None => return Ok(Some(offset)),
                 Some(batch) if batch.header.ends_segment => break,
                 Some(batch) => offset += batch.bytes.len() as u32,
             }
         }
-        None
+        Ok(None)
     }
 
     /// Yields the valid headers at any offset, also those that follow damage.

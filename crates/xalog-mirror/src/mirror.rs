@@ -17,7 +17,7 @@ use crate::{
     error::{MirrorError, Result, fail},
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
     replica::Replica,
-    scrub::{list_used_segments, scrub_segments},
+    scrub::{list_used_segments, retry_while_exhausted, scrub_segments},
     state::{ReplicaState, Role},
 };
 
@@ -54,9 +54,14 @@ impl Mirror {
             };
             async { environment.run_blocking(job).await.flatten().unwrap_or_default() }
         };
-        let check_segment = |segment| {
-            let replica = self.replica.clone();
-            environment.run_blocking(move || replica.check_segment(segment))
+        let check_segment = |segment| async move {
+            let start_check = || {
+                let replica = self.replica.clone();
+                run_blocking(environment, move || replica.check_segment(segment))
+            };
+            if let Err(error) = retry_while_exhausted(start_check).await {
+                tracing::error!(%segment, %error, "cannot check a segment");
+            }
         };
         tokio::select! {
             biased;

@@ -13,7 +13,7 @@ use crate::{
     error::{Result, fail},
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
-    scrub::{get_end_offset, list_used_segments, scrub_segments},
+    scrub::{get_end_offset, list_used_segments, retry_while_exhausted, scrub_segments},
 };
 
 /// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
@@ -63,7 +63,7 @@ impl MirrorSet {
     pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
         let mut last_repaired_segment = None;
         while let Some((segment, responder)) = requests.recv().await {
-            let result = self.repair_segment(segment).await;
+            let result = retry_while_exhausted(|| self.repair_segment(segment)).await;
             if let Err(error) = &result {
                 tracing::error!(%segment, %error, "cannot repair a segment from a mirror");
             }
@@ -90,7 +90,7 @@ impl MirrorSet {
         let (mut offset, mut batch_count) = (0, 0);
         loop {
             let directory = log.get_directory().clone();
-            let job = move || Ok(directory.open_reader(segment)?.find_damage(offset, end_offset));
+            let job = move || Ok(directory.open_reader(segment)?.find_damage(offset, end_offset)?);
             match run_blocking(&self.node.environment, job).await? {
                 None => return Ok(batch_count),
                 Some(same) if same == offset && batch_count > 0 => {

@@ -46,7 +46,9 @@ fn open_log(files: &StoreFiles) -> Result<Content, LogError> {
     match FollowerLog::open(&files.environment, &files.log_directory, checkpoint) {
         Ok(log) => Ok(Content::Intact(log)),
         Err(LogError::NoStore(_)) => Ok(Content::Empty),
-        Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: "read", .. })) => {
+        Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: "read", .. }))
+            if !error.is_resource_exhausted() =>
+        {
             Ok(Content::Damaged(error))
         }
         Err(error) => Err(error),
@@ -136,30 +138,32 @@ impl Replica {
     }
 
     /// Marks the copy as damaged if the segment is, so that the node sends it again.
-    pub fn check_segment(&self, segment: SegmentId) {
-        let Some((directory, Some(tip))) = self.get_log() else { return };
+    /// Fails only if the process lacks file descriptors or memory.
+    pub fn check_segment(&self, segment: SegmentId) -> Result<()> {
+        let Some((directory, Some(tip))) = self.get_log() else { return Ok(()) };
         if segment.is_head() && segment > tip.last_batch.segment {
-            return;
+            return Ok(());
         }
-        let find_damage = || {
-            directory
-                .open_reader(segment)
-                .map_or(Some(0), |mut reader| reader.find_damage(0, get_end_offset(segment, tip)))
+        let find_damage = || match directory.open_reader(segment) {
+            Ok(mut reader) => reader.find_damage(0, get_end_offset(segment, tip)),
+            Err(error) if error.is_resource_exhausted() => Err(error),
+            Err(_) => Ok(Some(0)),
         };
-        if find_damage().is_none() {
-            return;
+        if find_damage()?.is_none() {
+            return Ok(());
         }
         // An installation may have removed or replaced the file during the first reading.
         let _guard = self.removed_segments.lock();
         if self.get_log().is_some_and(|(current, _)| Arc::ptr_eq(&current, &directory))
             && directory.get_manifest().segments.contains_key(&segment)
-            && let Some(offset) = find_damage()
+            && let Some(offset) = find_damage()?
         {
             let error =
                 LogError::from_corruption(&directory.get_segment_path(segment), offset, "batch is damaged");
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
             self.report_damage(error);
         }
+        Ok(())
     }
 
     /// Fails unless the copy is intact and a node has started on it.

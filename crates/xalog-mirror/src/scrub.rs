@@ -2,13 +2,19 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use xalog_engine::StoreError;
 use xalog_log::{LogDirectory, LogTip, SegmentId};
+
+use crate::error::{MirrorError, Result};
 
 const FIRST_PASS_DELAY: Duration = Duration::from_secs(30);
 const PASS_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 /// One pass over 2 TB takes a day and a half.
 const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// As long as the log waits for a file descriptor.
+const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The segments that have batches, with their lengths.
 pub fn list_used_segments(directory: &LogDirectory, tip: LogTip) -> Vec<(SegmentId, u32)> {
@@ -19,6 +25,26 @@ pub fn list_used_segments(directory: &LogDirectory, tip: LogTip) -> Vec<(Segment
 /// The offset up to which a segment is synced, or `u32::MAX` if it is full.
 pub fn get_end_offset(segment: SegmentId, tip: LogTip) -> u32 {
     if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX }
+}
+
+/// Repeats `attempt` while it fails for lack of file descriptors or memory, up to [`EXHAUSTION_TIMEOUT`].
+pub async fn retry_while_exhausted<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    let mut deadline = None;
+    loop {
+        match attempt().await {
+            Err(MirrorError::Store(StoreError::Log(error)))
+                if error.is_resource_exhausted()
+                    && deadline.is_none_or(|deadline| Instant::now() < deadline) =>
+            {
+                deadline.get_or_insert_with(|| {
+                    tracing::warn!(%error, "waiting up to {EXHAUSTION_TIMEOUT:?} for a free file descriptor or memory");
+                    Instant::now() + EXHAUSTION_TIMEOUT
+                });
+                sleep(EXHAUSTION_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Never returns.
@@ -33,5 +59,49 @@ pub async fn scrub_segments<L: Future<Output = Vec<(SegmentId, u32)>>, C: Future
             sleep(Duration::from_secs_f64(f64::from(length) / BYTES_PER_SECOND)).await;
         }
         sleep(PASS_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{path::Path, sync::Arc};
+
+    use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+    use xalog_log::{
+        simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
+        simulated_scheduler::SimulatedScheduler,
+    };
+
+    use super::*;
+    use crate::replica::Replica;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lack_of_memory_delays_the_check_of_a_segment_and_is_not_damage() {
+        let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
+        let environment = SimulatedScheduler::new(1).create_environment(&disk);
+        create_store(&environment, path).unwrap();
+        let progress = RecoveryProgress::default();
+        Engine::open(environment.clone(), path, EngineOptions::default(), &progress).unwrap().close().await;
+        let replica = Replica::open(&environment, path).unwrap();
+        let segment = replica.get_tip().unwrap().last_batch.segment;
+        let check_with_faults = async |effect, fault_count| {
+            for _ in 0..fault_count {
+                disk.schedule_fault(Fault { effect, ..Fault::fail_next(IoKind::Read, "/log/") });
+            }
+            let start_time = Instant::now();
+            let result = retry_while_exhausted(|| async { replica.check_segment(segment) }).await;
+            disk.cancel_faults();
+            (result.is_ok(), start_time.elapsed(), replica.get_damage().is_some())
+        };
+
+        assert_eq!(
+            check_with_faults(FaultEffect::Exhaustion, 5).await,
+            (true, 5 * EXHAUSTION_RETRY_INTERVAL, false)
+        );
+        assert_eq!(
+            check_with_faults(FaultEffect::Exhaustion, 1000).await,
+            (false, EXHAUSTION_TIMEOUT, false)
+        );
+        assert_eq!(check_with_faults(FaultEffect::Error, 2).await, (true, Duration::ZERO, true));
     }
 }

@@ -98,7 +98,7 @@ impl Staging {
             // A full segment must end with the batch that says so.
             let end_offset =
                 if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };
-            if self.files.open_segment(path.clone(), segment, salt)?.find_damage(0, end_offset).is_some() {
+            if self.files.open_segment(path.clone(), segment, salt)?.find_damage(0, end_offset)?.is_some() {
                 return Err(MirrorError::DamagedFile(entry.name.clone()));
             }
         }

@@ -8,6 +8,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let output_directory = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(output_directory.join("descriptors.bin"), descriptors.encode_to_vec())?;
     let has_grpc = env::var_os("CARGO_FEATURE_GRPC").is_some();
-    tonic_prost_build::configure().build_client(has_grpc).build_server(has_grpc).compile_fds(descriptors)?;
+    tonic_prost_build::configure()
+        .build_client(has_grpc)
+        .build_server(has_grpc)
+        // The rows of a scan share one buffer, which saves two allocations a row on each side.
+        .bytes(".xalog.v1.KeyValue")
+        .compile_fds(descriptors)?;
     Ok(())
 }

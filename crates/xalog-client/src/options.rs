@@ -7,6 +7,8 @@ use crate::{ClientError, error::describe_status};
 
 /// HTTP/2 receive window: responses that the node may send before this client reads them.
 const RECEIVE_WINDOW_SIZE: u32 = 8 << 20;
+/// A node makes one system call for each frame, and the default is 16 KiB.
+const MAX_FRAME_SIZE: u32 = 256 << 10;
 
 /// The PEM contents for mutual TLS.
 #[derive(Clone)]
@@ -94,6 +96,7 @@ impl ClientOptions {
             .tcp_nodelay(true)
             .http2_keep_alive_interval(self.keepalive_interval)
             .keep_alive_timeout(self.keepalive_timeout)
+            .max_frame_size(MAX_FRAME_SIZE)
             .initial_stream_window_size(RECEIVE_WINDOW_SIZE)
             .initial_connection_window_size(RECEIVE_WINDOW_SIZE);
         let Some(tls) = &self.tls else { return Ok(transport) };

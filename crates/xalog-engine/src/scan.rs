@@ -3,13 +3,14 @@
 use std::{ops::Bound, sync::Arc};
 
 use itertools::{EitherOrBoth, Itertools};
-use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, ScanWitness, Value};
+use xalog_index::{Entry, Key, ScanWitness, Value};
 use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
     keys::{KeyRange, to_successor, to_user_key},
     operations::Runner,
     refusal::Refusal,
+    scan_values::PlannedRow,
 };
 
 const MAX_PAGE_ROW_COUNT: usize = 1024;
@@ -21,8 +22,7 @@ const ROW_OVERHEAD: usize = 16;
 /// The rows that a scan would return, without their values.
 #[derive(Default)]
 struct ScanPlan {
-    /// The entry is `None` for a row that the branch itself wrote.
-    rows: Vec<(Key, Option<Entry>)>,
+    rows: Vec<PlannedRow>,
     byte_count: usize,
     /// Set if a limit ended the scan: the end of the range that it covered.
     resume_key: Option<Key>,
@@ -64,20 +64,15 @@ impl Runner<'_> {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
             let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-                let mut values = Vec::with_capacity(indexes.len());
-                for rows in shared_rows[indexes.clone()].chunks(MAX_PREFETCHED_KEY_COUNT) {
-                    node.state.index.prefetch_keys(rows.iter().map(|(key, _)| (key, KeyUse::GetCachedValue)));
-                    for (key, entry) in rows {
-                        values.push(entry.map_or(Ok(None), |entry| node.read_value(key, entry, mode))?);
-                    }
-                }
-                Ok(values)
+                node.read_rows(&shared_rows[indexes.clone()], mode)
             });
-            for ((key, entry), mut value) in planned_rows[start..].iter().zip(read.await?) {
+            for ((key, entry), mut row) in planned_rows[start..].iter().zip(read.await?) {
                 if entry.is_none() {
-                    value = self.lock_workspace()?.keys[key].write.clone().flatten();
+                    let value = self.lock_workspace()?.keys[key].write.clone().flatten();
+                    row = value
+                        .map(|value| KeyValue { key: to_user_key(key).to_vec().into(), value: value.into() });
                 }
-                rows.extend(value.map(|value| KeyValue { key: to_user_key(key).to_vec(), value }));
+                rows.extend(row);
             }
         }
         Ok(OperationResult {
@@ -100,6 +95,7 @@ impl Runner<'_> {
             let page = read.await?;
             plan.max_version = plan.max_version.max(page.max_version);
             plan.witnesses.push(page.witness);
+            plan.rows.reserve(page.entries.len());
             let page_end = match page.entries.last() {
                 Some((key, _)) if page.entries.len() == page_row_count => to_successor(key),
                 _ => range.end.clone(),

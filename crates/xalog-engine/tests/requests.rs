@@ -15,7 +15,7 @@ use xalog_proto::{
 };
 
 fn list_keys(result: &OperationResult) -> Vec<String> {
-    result.rows.iter().map(|row| String::from_utf8(row.key.clone()).unwrap()).collect()
+    result.rows.iter().map(|row| String::from_utf8(row.key.to_vec()).unwrap()).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,7 +122,7 @@ async fn waiters_are_served_in_order_and_a_waiting_scan_delays_no_other_key() {
     );
     node.commit("holder").await.unwrap();
     let responses = futures::future::try_join_all(waiters).await.unwrap();
-    assert_eq!(responses[1].results[0].rows[1].value, b"first");
+    assert_eq!(responses[1].results[0].rows[1].value, "first");
     assert_eq!(node.read_value("m").await.unwrap(), b"last");
 }
 

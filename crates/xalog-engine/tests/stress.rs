@@ -94,7 +94,13 @@ async fn read(engine: &Engine, operation: Operation, lock_timeout_ms: u32) -> Op
 async fn scan_prefix(engine: &Engine, prefix: &str) -> Option<Rows> {
     let result = read(engine, scan(prefix, &format!("{prefix}~"), 0), 20).await?;
     assert_eq!(result.resume_key, None);
-    Some(result.rows.into_iter().map(|row| (String::from_utf8(row.key).unwrap(), row.value)).collect())
+    Some(
+        result
+            .rows
+            .into_iter()
+            .map(|row| (String::from_utf8(row.key.into()).unwrap(), row.value.into()))
+            .collect(),
+    )
 }
 
 fn format_account_key(index: usize) -> String {
@@ -332,7 +338,7 @@ async fn move_row(engine: &Engine, client: &mut Client) -> Option<()> {
     let new_key = format!("{prefix}{:03}", client.random.random_range(0..200));
     let writes = vec![
         delete(str::from_utf8(&row.key).unwrap()),
-        put_moving_row(&new_key, parse_move_count(&row.key, &row.value) + 1),
+        put_moving_row(&new_key, parse_move_count(&row.key, &row.value.to_vec()) + 1),
     ];
     if client.random.random_bool(0.5) {
         return execute(engine, &name, active.branch_token, writes, Completion::Commit).await.map(drop);

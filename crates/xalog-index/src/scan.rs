@@ -20,6 +20,10 @@ const MAX_CACHED_TOMBSTONE_COUNT: usize = 4096;
 const MIN_RECORDED_TOMBSTONE_COUNT: usize = 32;
 /// Bounds the time for which a scan holds the lock of a memtable's order.
 const MAX_BATCH_SIZE: usize = 2048;
+const MIN_BATCH_SIZE: usize = 5;
+const MAX_RESERVED_ENTRY_COUNT: usize = 256;
+/// A memtable usually has few of a scan's rows, and the keys that it lists beyond the last are wasted.
+const FIRST_BATCH_DIVISOR: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanPage {
@@ -171,17 +175,22 @@ impl Index {
             limit,
             mode,
             deleted_ranges,
-            page: ScanPage::default(),
+            page: ScanPage {
+                entries: Vec::with_capacity(limit.min(MAX_RESERVED_ENTRY_COUNT)),
+                ..ScanPage::default()
+            },
             tombstone_count: 0,
             gap_first_key: None,
             gap_tombstone_count: 0,
         };
         let mut position = scan.skip_deleted_range(start).map_or_else(|| start.into(), Key::clone);
-        let mut batch_size = limit.saturating_add(4);
+        let mut batch_size = limit / FIRST_BATCH_DIVISOR + MIN_BATCH_SIZE;
         while &*position < end && !scan.is_complete() {
             batch_size = batch_size.min(MAX_BATCH_SIZE);
             position = scan.scan_batch(&position, end, batch_size)?;
-            batch_size *= 4;
+            // Only tombstones make a scan need more keys than it has rows left to return.
+            let spare_count = 4 * scan.tombstone_count + MIN_BATCH_SIZE;
+            batch_size = (4 * batch_size).min((limit - scan.page.entries.len()).saturating_add(spare_count));
         }
         scan.close_gap(end);
         let scanned_end = match scan.page.entries.last().filter(|_| scan.is_complete()) {
@@ -197,7 +206,6 @@ impl Index {
     pub fn is_scan_current(&self, witness: &ScanWitness) -> bool {
         let ScanWitness { generation, range: (start, end), active_entries } = witness;
         let snapshot = self.snapshot.load();
-        // Not `get_generation`: an empty memtable is read without a shard's lock, so even during a freeze.
         if snapshot.active_generation != *generation {
             return false;
         }

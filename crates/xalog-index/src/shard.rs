@@ -136,6 +136,12 @@ impl Index {
         self.lock_shard(hash).caches.values.get(hash, to_label(location)?).map(<[u8]>::to_vec)
     }
 
+    /// Like [`Self::get_cached_value`], but appends to `output`. Returns whether the bytes were cached.
+    pub fn append_cached_value(&self, key: &[u8], location: Value, output: &mut Vec<u8>) -> bool {
+        let (hash, Some(label)) = (hash_key(key), to_label(location)) else { return false };
+        self.lock_shard(hash).caches.values.get(hash, label).map(|value| output.extend(value)).is_some()
+    }
+
     /// `value` must be the bytes at `location` for as long as this index is open.
     pub fn cache_value(&self, key: &[u8], location: Value, value: &[u8]) {
         let (hash, Some(label)) = (hash_key(key), to_label(location)) else { return };

@@ -6,6 +6,7 @@ include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
 pub use multiplex_request::Request;
 pub use multiplex_response::Response;
+pub use prost::bytes::Bytes;
 pub use xid::ParseXidError;
 
 /// The encoded `FileDescriptorSet`, for gRPC reflection.

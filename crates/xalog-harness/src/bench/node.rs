@@ -151,7 +151,7 @@ impl NodeSession {
     }
 
     pub async fn find_first_key(&self, start_key: &[u8], end_key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.read_one(operation::scan(start_key, end_key, 1)).await?.rows.pop().map(|row| row.key))
+        Ok(self.read_one(operation::scan(start_key, end_key, 1)).await?.rows.pop().map(|row| row.key.into()))
     }
 
     pub fn scan_range(&self, start_key: Vec<u8>, end_key: Vec<u8>) -> RangeScan<'_> {

@@ -248,7 +248,7 @@ impl<'a> Demo<'a> {
         {
             let (mut scan, mut rows) = (session.scan_range(Vec::new(), vec![u8::MAX]), BTreeMap::new());
             while let Some(page) = scan.read_page().await? {
-                rows.extend(page.into_iter().map(|row| (row.key, row.value)));
+                rows.extend(page.into_iter().map(|row| (row.key.to_vec(), row.value.to_vec())));
             }
             check_claim(
                 rows == *expected_rows,

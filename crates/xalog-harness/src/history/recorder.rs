@@ -67,8 +67,12 @@ impl Recorder {
             _ => &mut [],
         };
         for result in results {
-            let row_values = result.rows.iter_mut().map(|row| &mut row.value);
-            result.value.iter_mut().chain(row_values).for_each(abbreviate_value);
+            result.value.iter_mut().for_each(abbreviate_value);
+            for row in &mut result.rows {
+                let mut value = row.value.to_vec();
+                abbreviate_value(&mut value);
+                row.value = value.into();
+            }
         }
         self.record_node_event(node, EventKind::Response(response));
     }

@@ -160,7 +160,7 @@ impl InDoubtSet {
             let mut scan = session.scan_range(KEY_PREFIX.into(), KEY_RANGE_END.into());
             while let Some(rows) = scan.read_page().await? {
                 for row in rows {
-                    let is_expected = expected.remove(&row.key) == Some(row.value);
+                    let is_expected = expected.remove(&row.key[..]).is_some_and(|value| value == row.value);
                     ensure!(
                         is_expected,
                         "row {} on rack node {node} is surplus or wrong",

@@ -116,10 +116,13 @@ impl BranchPlan {
                     row_count == expected_count || hit_size_limit,
                     "a scan from row {first_row} returned {row_count} rows, expected {expected_count}"
                 );
+                let mut expected_key = codec.build_key(RowKind::Preloaded, first_row);
                 for (row, pair) in (first_row..).zip(&result.rows) {
+                    RowCodec::rewrite_key(&mut expected_key, RowKind::Preloaded, row);
                     ensure!(
-                        codec.parse_key(RowKind::Preloaded, &pair.key)? == row,
-                        "a scan skipped row {row}"
+                        pair.key == expected_key,
+                        "a scan returned key {} in place of row {row}",
+                        pair.key.escape_ascii()
                     );
                     codec.verify_value(RowKind::Preloaded, row, Some(&pair.value))?;
                 }

@@ -57,12 +57,17 @@ impl RowCodec {
 
     pub fn build_key(&self, kind: RowKind, id: u64) -> Vec<u8> {
         let mut key = vec![b'0'; self.key_bytes];
+        Self::rewrite_key(&mut key, kind, id);
+        key
+    }
+
+    /// Turns a key from [`Self::build_key`] into another, without an allocation.
+    pub fn rewrite_key(key: &mut [u8], kind: RowKind, id: u64) {
         key[..KEY_PREFIX.len()].copy_from_slice(KEY_PREFIX);
         key[KEY_PREFIX.len()] = kind as u8;
         for (index, digit) in key.iter_mut().rev().take(ID_DIGIT_COUNT).enumerate() {
             *digit = DIGITS[(id >> (5 * index)) as usize % DIGITS.len()];
         }
-        key
     }
 
     pub fn parse_key(&self, kind: RowKind, key: &[u8]) -> Result<u64> {
@@ -74,9 +79,9 @@ impl RowCodec {
 
     /// The row's value with a counter of zero.
     pub fn build_value(&self, kind: RowKind, id: u64) -> Vec<u8> {
-        let (length, words) = self.generate_payload(kind, id);
-        let word_count = length.div_ceil(COUNTER_BYTES);
-        let words: Vec<_> = iter::once([0; COUNTER_BYTES]).chain(words.take(word_count - 1)).collect();
+        let (length, row_seed) = self.choose_length_and_seed(kind, id);
+        let payload = (0..length.div_ceil(COUNTER_BYTES) - 1).map(|index| generate_word(row_seed, index));
+        let words: Vec<_> = iter::once([0; COUNTER_BYTES]).chain(payload).collect();
         let mut value = words.into_flattened();
         value.truncate(length);
         value
@@ -86,22 +91,44 @@ impl RowCodec {
     pub fn verify_value(&self, kind: RowKind, id: u64, value: Option<&[u8]>) -> Result<u64> {
         let describe_row = || format!("row {}", self.build_key(kind, id).escape_ascii());
         let value = value.with_context(|| format!("{} is missing", describe_row()))?;
-        let (length, mut words) = self.generate_payload(kind, id);
+        let (length, row_seed) = self.choose_length_and_seed(kind, id);
         ensure!(value.len() == length, "{} has {} bytes, expected {length}", describe_row(), value.len());
         let (counter, payload) = value.split_first_chunk().expect("value_bytes.min is at least 32");
-        let (chunks, remainder) = payload.as_chunks::<8>();
-        let is_intact = chunks.iter().all(|chunk| Some(*chunk) == words.next())
-            && words.next().is_some_and(|word| word.starts_with(remainder));
+        let (words, remainder) = payload.as_chunks::<8>();
+        let is_intact =
+            are_words_intact(row_seed, words) && generate_word(row_seed, words.len()).starts_with(remainder);
         ensure!(is_intact, "{} has wrong contents", describe_row());
         Ok(u64::from_be_bytes(*counter))
     }
 
-    fn generate_payload(&self, kind: RowKind, id: u64) -> (usize, impl Iterator<Item = [u8; 8]> + use<>) {
+    fn choose_length_and_seed(&self, kind: RowKind, id: u64) -> (usize, u64) {
         let row_seed = mix_bits(self.node_seed ^ mix_bits(id) ^ kind as u64);
         let Bounds { min, max } = self.value_bytes;
-        let length = min + (row_seed % (max - min + 1) as u64) as usize;
-        (length, (0u64..).map(move |index| mix_bits(row_seed.wrapping_add(index)).to_le_bytes()))
+        (min + (row_seed % (max - min + 1) as u64) as usize, row_seed)
     }
+}
+
+#[inline(always)]
+fn generate_word(row_seed: u64, index: usize) -> [u8; 8] {
+    mix_bits(row_seed.wrapping_add(index as u64)).to_le_bytes()
+}
+
+fn are_words_intact(row_seed: u64, words: &[[u8; 8]]) -> bool {
+    /// Without an early exit, so that it is vectorized. Narrower vectors cannot multiply 64-bit lanes.
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx512dq,avx512vl")]
+    fn compare_with_vectors(row_seed: u64, words: &[[u8; 8]]) -> bool {
+        let compute_difference = |(index, word): (usize, &[u8; 8])| {
+            u64::from_le_bytes(*word) ^ u64::from_le_bytes(generate_word(row_seed, index))
+        };
+        words.iter().enumerate().map(compute_difference).fold(0, |left, right| left | right) == 0
+    }
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512vl") {
+        // SAFETY: the processor has both features.
+        return unsafe { compare_with_vectors(row_seed, words) };
+    }
+    words.iter().enumerate().all(|(index, word)| *word == generate_word(row_seed, index))
 }
 
 #[cfg(test)]

@@ -82,7 +82,9 @@ impl<'a> Evaluation<'a> {
         keys.sort();
         keys.dedup();
         keys.into_iter()
-            .filter_map(|key| Some(KeyValue { value: self.read_value(&key)?.to_vec(), key }))
+            .filter_map(|key| {
+                Some(KeyValue { value: self.read_value(&key)?.to_vec().into(), key: key.into() })
+            })
             .collect()
     }
 

@@ -45,7 +45,9 @@ async fn send_request(engine: &Engine, request: Request) -> Result<Option<Respon
 async fn scan_prefix(engine: &Engine, prefix: u8) -> Result<Option<Rows>> {
     let response = send_request(engine, build_read(vec![build_scan(&[prefix], &[prefix + 1], 0)])).await?;
     let Some(Response::Read(mut response)) = response else { return Ok(None) };
-    Ok(Some(response.results.remove(0).rows.into_iter().map(|row| (row.key, row.value)).collect()))
+    Ok(Some(
+        response.results.remove(0).rows.into_iter().map(|row| (row.key.into(), row.value.into())).collect(),
+    ))
 }
 
 async fn check_shared_sum(engine: &Engine) -> Result<()> {

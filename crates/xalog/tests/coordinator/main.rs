@@ -88,7 +88,7 @@ impl Setup {
                     lock_timeout_ms: Some(30_000),
                 };
                 let result = client.read(request).await.unwrap().results.remove(0);
-                keys.extend(result.rows.into_iter().map(|row| String::from_utf8(row.key).unwrap()));
+                keys.extend(result.rows.into_iter().map(|row| String::from_utf8(row.key.into()).unwrap()));
                 start_key = result.resume_key;
             }
             key_sets.push(keys);

@@ -229,7 +229,10 @@ pub async fn visit_rows(
     while let Some(start_key) = resume_key {
         let request = ReadRequest { operations: vec![scan(start_key, end_key, 0)], lock_timeout_ms: Some(0) };
         let result = client.read(request).await?.results.remove(0);
-        result.rows.into_iter().for_each(|row| visitor(String::from_utf8(row.key).unwrap(), row.value));
+        result
+            .rows
+            .into_iter()
+            .for_each(|row| visitor(String::from_utf8(row.key.into()).unwrap(), row.value.into()));
         resume_key = result.resume_key;
     }
     Ok(())

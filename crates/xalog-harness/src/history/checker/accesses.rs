@@ -212,7 +212,7 @@ impl<'h> Collector<'h, '_> {
         let keys: Vec<Key> = range.map(|(key, _)| *key).collect();
         let mut rows = result.rows.iter().peekable();
         for key in keys {
-            let value = rows.next_if(|row| row.key == key.bytes).map(|row| Cow::from(&row.value));
+            let value = rows.next_if(|row| row.key == key.bytes).map(|row| Cow::from(&row.value[..]));
             self.add_access(key, Access { read: Some(value), ..template.clone() });
         }
         self.report.add_count("scans", 1);

@@ -29,7 +29,7 @@ fn create_empty_result() -> OperationResult {
     OperationResult::default()
 }
 
-fn create_rows(rows: &[(&str, &str)]) -> OperationResult {
+fn create_rows(rows: &[(&'static str, &'static str)]) -> OperationResult {
     let rows = rows.iter().map(|(key, value)| KeyValue { key: (*key).into(), value: (*value).into() });
     OperationResult { rows: rows.collect(), ..Default::default() }
 }

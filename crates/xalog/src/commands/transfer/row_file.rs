@@ -55,8 +55,8 @@ fn parse_row(line: &[u8]) -> Result<KeyValue, String> {
     })?;
     let limits = Limits::default();
     Ok(KeyValue {
-        key: decode_field("key", row.key, row.key_hex, limits.max_key_bytes)?,
-        value: decode_field("value", row.value, row.value_hex, limits.max_value_bytes)?,
+        key: decode_field("key", row.key, row.key_hex, limits.max_key_bytes)?.into(),
+        value: decode_field("value", row.value, row.value_hex, limits.max_value_bytes)?.into(),
     })
 }
 

@@ -46,6 +46,8 @@ pub struct ClusterOptions {
     pub mirror_count: usize,
     /// By default `log_directory`.
     pub mirror_directory: Option<PathBuf>,
+    /// Several nodes together get one request thread for this many of the machine's cores.
+    pub cores_per_thread: usize,
 }
 
 impl ClusterOptions {
@@ -61,6 +63,8 @@ impl ClusterOptions {
             memory_limit_bytes: None,
             mirror_count: 0,
             mirror_directory: None,
+            // Log writers and clients need the rest.
+            cores_per_thread: 2,
         }
     }
 }
@@ -151,7 +155,7 @@ pub struct LocalNode {
     subcommand: &'static str,
     address: SocketAddr,
     cpu_list: Option<CpuList>,
-    /// Where nodes share the machine: this one's share of half the cores. Clients need the rest.
+    /// Where nodes share the machine: this one's share of the request threads.
     thread_count: Option<usize>,
     polls_syncs: bool,
     memory_limit: Option<MemoryLimit>,
@@ -201,7 +205,8 @@ impl LocalNode {
             subcommand: "serve",
             address: net::getsockname(&socket)?.try_into()?,
             cpu_list: options.cpu_list,
-            thread_count: (node_count > 1).then(|| (core_count / (2 * node_count)).max(1)),
+            thread_count: (node_count > 1)
+                .then(|| (core_count / (options.cores_per_thread * node_count)).max(1)),
             polls_syncs: node_count >= MIN_POLLING_NODE_COUNT,
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
             should_avoid_fork: false,

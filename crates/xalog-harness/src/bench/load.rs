@@ -78,11 +78,19 @@ impl LoadOptions {
                     / BRANCHES_IN_FLIGHT_PER_THREAD
             }
         };
-        let max_count = thread::available_parallelism().map_or(1, usize::from).div_ceil(2).min(12);
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        let max_count = core_count.div_ceil(estimate_cores_per_thread(workload)).min(12);
         let default_count =
             ((thread_demand * branch_count * peak_factor).ceil() as usize).clamp(1, max_count);
         self.coordinator_count.unwrap_or(default_count)
     }
+}
+
+/// The cores that a request thread or a generator thread needs together with its log's writer, whose
+/// share is negligible beside very large branches.
+pub fn estimate_cores_per_thread(workload: &Workload) -> usize {
+    const MIN_LARGE_BRANCH_COST: f64 = 12.0;
+    if estimate_branch_cost(workload) >= MIN_LARGE_BRANCH_COST { 1 } else { 2 }
 }
 
 /// Further bookings only wait for a hot key, which takes no thread's time.

@@ -12,7 +12,7 @@ use xalog_harness::{
         Bench, BenchOptions,
         booking_runner::Mode,
         group::GroupOptions,
-        load::{LoadOptions, Pace},
+        load::{LoadOptions, Pace, estimate_cores_per_thread},
         report::BenchReport,
     },
     cluster::LocalCluster,
@@ -115,6 +115,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let mut cluster_options =
         arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
+    cluster_options.cores_per_thread = estimate_cores_per_thread(&workload);
     let machine = Machine::measure(directory)?;
     let default_cpus = find_disk_interrupt_cpu(directory).and_then(CpuList::from_current_thread_without);
     cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);

@@ -17,111 +17,60 @@ use crate::{
 };
 
 /// Copying this many unused bytes costs less than another system call.
-const MAX_GAP_BYTES: u64 = 4 << 10;
-/// Keeps the buffer in the processor's cache.
-const MAX_EXTENT_BYTES: u64 = 32 << 10;
+const MAX_GAP_BYTES: usize = 2 << 10;
+/// Keeps the buffer of one read in the processor's cache.
+const MAX_READ_BYTES: usize = 32 << 10;
 /// Fewer adjacent values are read one by one, through the value cache.
-const MIN_EXTENT_ROW_COUNT: usize = 4;
-/// The search for adjacent values ends after this many consecutive rows that are elsewhere.
-const MAX_SKIPPED_ROW_COUNT: usize = 6;
+const MIN_ADJACENT_COUNT: usize = 4;
 
 /// The entry is `None` for a row that the branch itself wrote.
 pub type PlannedRow = (Key, Option<Entry>);
 
-/// A byte range of a segment.
-struct Extent {
+/// Where a row's checksum and value are in the log.
+struct StoredValue {
     segment: u64,
-    offsets: Range<u64>,
+    offsets: Range<usize>,
+    row_index: usize,
 }
 
-struct ValueReader<'a> {
-    node: &'a Node,
-    mode: ReadMode,
-    durable_sequence: u64,
-    /// What `buffer` starts with.
-    buffered_extent: Option<Extent>,
-    buffer: Vec<u8>,
-    /// After a failed read, values are read one by one, so that an error names the value that it affects.
-    has_failed: bool,
+/// Keys, each followed by its value, in the order in which they were read.
+struct RowBuffer {
+    bytes: Vec<u8>,
+    /// For each row, where its value is in `bytes`.
+    value_ranges: Vec<Option<Range<usize>>>,
 }
 
-impl ValueReader<'_> {
-    /// The stored value with its checksum, if it is synced.
-    fn get_extent(&self, entry: &Option<Entry>) -> Option<Extent> {
-        let entry = entry.as_ref().filter(|entry| entry.version <= self.durable_sequence)?;
-        let Value::Location { segment, offset, length } = entry.value else { return None };
-        let start = u64::from(offset);
-        Some(Extent { segment, offsets: start..start + u64::from(VALUE_CHECKSUM_SIZE) + u64::from(length) })
-    }
-
-    fn get_buffered_bytes(&self, entry: &Option<Entry>) -> Option<&[u8]> {
-        let (buffered, Extent { segment, offsets }) =
-            (self.buffered_extent.as_ref()?, self.get_extent(entry)?);
-        let start = offsets.start.checked_sub(buffered.offsets.start)?;
-        (segment == buffered.segment && offsets.end <= buffered.offsets.end)
-            .then(|| &self.buffer[start as usize..(offsets.end - buffered.offsets.start) as usize])
-    }
-
-    /// The extent that starts with the first of `rows`, if it holds enough of the others.
-    fn find_shared_extent(&self, rows: &[PlannedRow]) -> Option<Extent> {
-        let mut extent = self.get_extent(&rows[0].1)?;
-        let (mut row_count, mut skipped_count) = (1, 0);
-        for (_, entry) in &rows[1..] {
-            let is_adjacent = |next: &Extent| {
-                next.segment == extent.segment
-                    && (extent.offsets.end..=extent.offsets.end + MAX_GAP_BYTES).contains(&next.offsets.start)
-            };
-            match self.get_extent(entry).filter(is_adjacent) {
-                Some(next) if next.offsets.end - extent.offsets.start > MAX_EXTENT_BYTES => break,
-                Some(next) => {
-                    (extent.offsets.end, row_count, skipped_count) = (next.offsets.end, row_count + 1, 0)
-                }
-                None if skipped_count == MAX_SKIPPED_ROW_COUNT => break,
-                None => skipped_count += 1,
-            }
+impl RowBuffer {
+    /// `append_value` returns whether it has appended one, and so does this function.
+    fn add_row(&mut self, index: usize, key: &Key, append_value: impl FnOnce(&mut Vec<u8>) -> bool) -> bool {
+        let key_start = self.bytes.len();
+        self.bytes.extend_from_slice(to_user_key(key));
+        let value_start = self.bytes.len();
+        let has_value = append_value(&mut self.bytes);
+        if has_value {
+            self.value_ranges[index] = Some(value_start..self.bytes.len());
+        } else {
+            self.bytes.truncate(key_start);
         }
-        (row_count >= MIN_EXTENT_ROW_COUNT).then_some(extent)
+        has_value
     }
 
-    fn load_extent(&mut self, extent: Extent) -> Result<(), ReadFailure> {
-        let length = (extent.offsets.end - extent.offsets.start) as usize;
-        if self.buffer.len() < length {
-            self.buffer.resize(length, 0);
-        }
-        self.buffered_extent = None;
-        let location = Location { segment: SegmentId(extent.segment), offset: extent.offsets.start as u32 };
-        match self.node.log.read_at(location, &mut self.buffer[..length], self.mode) {
-            Ok(()) => self.buffered_extent = Some(extent),
-            Err(ReadError::WouldBlock) => return Err(ReadFailure::WouldBlock),
-            Err(ReadError::SegmentRemoved | ReadError::Failed(_)) => self.has_failed = true,
-        }
-        Ok(())
+    fn copy_row(&mut self, index: usize, key: &Key, value: &[u8]) {
+        self.add_row(index, key, |bytes| {
+            bytes.extend_from_slice(value);
+            true
+        });
     }
+}
 
-    /// Returns the verified value of the first of `rows`, if it is read together with others.
-    fn read_adjacent_value(&mut self, rows: &[PlannedRow]) -> Result<Option<&[u8]>, ReadFailure> {
-        let (key, entry) = &rows[0];
-        if self.get_buffered_bytes(entry).is_none()
-            && !self.has_failed
-            && let Some(extent) = self.find_shared_extent(rows)
-        {
-            self.load_extent(extent)?;
-        }
-        Ok(self.get_buffered_bytes(entry).and_then(|stored| verify_value(key, stored)))
-    }
-
-    /// Prefetches the cached values of a prefix of `rows`, and returns its length.
-    fn prefetch_values(&self, rows: &[PlannedRow]) -> usize {
-        let mut row_count = 0;
-        let unbuffered_rows = rows
-            .iter()
-            .inspect(|_| row_count += 1)
-            .filter(|(_, entry)| self.get_buffered_bytes(entry).is_none());
-        let keys =
-            unbuffered_rows.take(MAX_PREFETCHED_KEY_COUNT).map(|(key, _)| (key, KeyUse::GetCachedValue));
-        self.node.state.index.prefetch_keys(keys);
-        row_count
-    }
+/// The number of leading `values`, which are in log order, that one read should fetch.
+fn count_adjacent_values(values: &[StoredValue]) -> usize {
+    let is_adjacent = |pair: &&[StoredValue]| {
+        pair[1].segment == pair[0].segment
+            && (pair[0].offsets.end..=pair[0].offsets.end + MAX_GAP_BYTES).contains(&pair[1].offsets.start)
+            && pair[1].offsets.end - values[0].offsets.start <= MAX_READ_BYTES
+    };
+    1 + values.windows(2).take_while(is_adjacent).count()
 }
 
 impl Node {
@@ -131,47 +80,92 @@ impl Node {
         rows: &[PlannedRow],
         mode: ReadMode,
     ) -> Result<Vec<Option<KeyValue>>, ReadFailure> {
-        let mut reader = ValueReader {
-            node: self,
-            mode,
-            durable_sequence: self.log.get_durable_sequence(),
-            buffered_extent: None,
-            buffer: Vec::new(),
-            has_failed: false,
-        };
-        let get_length = |(key, entry): &PlannedRow| match entry {
-            Some(Entry { value: Value::Location { length, .. }, .. }) => key.len() + *length as usize,
-            _ => 0,
-        };
-        let mut bytes = Vec::with_capacity(rows.iter().map(get_length).sum());
-        let mut value_ranges = Vec::with_capacity(rows.len());
-        let mut prefetched_count = 0;
-        for (index, (key, entry)) in rows.iter().enumerate() {
-            let Some(entry) = *entry else {
-                value_ranges.push(None);
+        let durable_sequence = self.log.get_durable_sequence();
+        let (mut synced_values, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
+        for (row_index, (key, entry)) in rows.iter().enumerate() {
+            let Some(Entry { value: Value::Location { segment, offset, length }, version }) = *entry else {
                 continue;
             };
-            bytes.extend_from_slice(to_user_key(key));
-            let start = bytes.len();
-            let is_present = if let Some(value) = reader.read_adjacent_value(&rows[index..])? {
-                bytes.extend_from_slice(value);
-                true
-            } else {
-                if index >= prefetched_count {
-                    prefetched_count = index + reader.prefetch_values(&rows[index..]);
-                }
-                self.state.index.append_cached_value(key, entry.value, &mut bytes)
-                    || self.read_value(key, entry, mode)?.map(|value| bytes.extend(value)).is_some()
-            };
-            value_ranges.push(is_present.then_some(start..bytes.len()));
+            byte_count += key.len() + length as usize;
+            if version <= durable_sequence {
+                let end = offset as usize + VALUE_CHECKSUM_SIZE as usize + length as usize;
+                synced_values.push(StoredValue { segment, offsets: offset as usize..end, row_index });
+            }
         }
-        let bytes = Bytes::from(bytes);
+        synced_values.sort_by_key(|value| (value.segment, value.offsets.start));
+
+        let mut output =
+            RowBuffer { bytes: Vec::with_capacity(byte_count), value_ranges: vec![None; rows.len()] };
+        self.read_adjacent_values(rows, &synced_values, mode, &mut output)?;
+        self.read_remaining_values(rows, mode, &mut output)?;
+        let bytes = Bytes::from(output.bytes);
         let slice_row = |((key, _), value_range): (&PlannedRow, Option<Range<usize>>)| {
             value_range.map(|range| KeyValue {
                 key: bytes.slice(range.start - to_user_key(key).len()..range.start),
                 value: bytes.slice(range),
             })
         };
-        Ok(rows.iter().zip(value_ranges).map(slice_row).collect())
+        Ok(rows.iter().zip(output.value_ranges).map(slice_row).collect())
+    }
+
+    /// Leaves out each value that is moved, unreadable or damaged. Reading it alone finds out which,
+    /// and an error then names its key.
+    fn read_adjacent_values(
+        &self,
+        rows: &[PlannedRow],
+        mut values: &[StoredValue],
+        mode: ReadMode,
+        output: &mut RowBuffer,
+    ) -> Result<(), ReadFailure> {
+        let mut buffer = Vec::new();
+        while !values.is_empty() {
+            let group;
+            (group, values) = values.split_at(count_adjacent_values(values));
+            if group.len() < MIN_ADJACENT_COUNT {
+                continue;
+            }
+            let start = group[0].offsets.start;
+            let length = group[group.len() - 1].offsets.end - start;
+            if buffer.len() < length {
+                buffer = vec![0; length];
+            }
+            let location = Location { segment: SegmentId(group[0].segment), offset: start as u32 };
+            match self.log.read_at(location, &mut buffer[..length], mode) {
+                Ok(()) => {}
+                Err(ReadError::WouldBlock) => return Err(ReadFailure::WouldBlock),
+                Err(ReadError::SegmentRemoved | ReadError::Failed(_)) => continue,
+            }
+            for StoredValue { offsets, row_index, .. } in group {
+                let key = &rows[*row_index].0;
+                if let Some(value) = verify_value(key, &buffer[offsets.start - start..offsets.end - start]) {
+                    output.copy_row(*row_index, key, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_remaining_values(
+        &self,
+        rows: &[PlannedRow],
+        mode: ReadMode,
+        output: &mut RowBuffer,
+    ) -> Result<(), ReadFailure> {
+        let unread_rows = rows.iter().enumerate().filter(|(index, _)| output.value_ranges[*index].is_none());
+        let unread_rows: Vec<_> =
+            unread_rows.filter_map(|(index, (key, entry))| Some((index, key, (*entry)?))).collect();
+        for group in unread_rows.chunks(MAX_PREFETCHED_KEY_COUNT) {
+            self.state.index.prefetch_keys(group.iter().map(|(_, key, _)| (key, KeyUse::GetCachedValue)));
+            for &(index, key, entry) in group {
+                let append_value =
+                    |bytes: &mut _| self.state.index.append_cached_value(key, entry.value, bytes);
+                if !output.add_row(index, key, append_value)
+                    && let Some(value) = self.read_value(key, entry, mode)?
+                {
+                    output.copy_row(index, key, &value);
+                }
+            }
+        }
+        Ok(())
     }
 }

@@ -125,7 +125,7 @@ pub(super) async fn crash_repeatedly(
     let observe_load = async |fixture: &mut Fixture, control: &LoadControl| {
         let (mut restarts, mut peak_tail_bytes) = (Vec::new(), 0.0);
         control.sleep_until(warm_up + BASELINE_TIME).await;
-        let mut miss_count = 0;
+        let (mut miss_count, mut repeated_times) = (0, Vec::new());
         while restarts.len() < crash_count {
             wait_for_longest_tail(fixture, control, &mut peak_tail_bytes).await?;
             let restart = crash_and_restart(fixture, control).await?;
@@ -134,6 +134,7 @@ pub(super) async fn crash_repeatedly(
                 && miss_count < MAX_MISS_COUNT
             {
                 eprintln!("  a checkpoint preceded the crash; repeating it");
+                repeated_times.push(restart.duration);
                 miss_count += 1;
             } else {
                 restarts.push(restart);
@@ -142,9 +143,9 @@ pub(super) async fn crash_repeatedly(
 
             tokio::time::sleep(observation_time).await;
         }
-        Ok(restarts)
+        Ok((restarts, repeated_times))
     };
-    let (statistics, restarts) = fixture.run_observed_load(&options, observe_load).await?;
+    let (statistics, (restarts, repeated_times)) = fixture.run_observed_load(&options, observe_load).await?;
 
     let mut before_crash = IntervalStatistics::default();
     let interval_count = get_interval_index(BASELINE_TIME);
@@ -158,13 +159,16 @@ pub(super) async fn crash_repeatedly(
     let list_values =
         |get_value: &dyn Fn(&Restart) -> Option<f64>| restarts.iter().map(get_value).collect::<Vec<_>>();
     let restart_times: Vec<Duration> = restarts.iter().map(|restart| restart.duration).collect();
+    // A restart can be slow for another reason than its replay.
+    let worst_time = restart_times.iter().chain(&repeated_times).max();
     let figures = Figures::default()
         .add_value(
             "branches_per_second",
             compute_rate(before_crash.committed_count, INTERVAL * interval_count as u32).round(),
         )
         .add_value("p99_ms", normal_p99)
-        .add_value("worst_restart_ms", restart_times.iter().max().copied().map(convert_to_milliseconds))
+        .add_value("worst_restart_ms", worst_time.copied().map(convert_to_milliseconds))
+        .add_value("repeated_crash_count", repeated_times.len())
         .add_value("restart_ms", list_values(&|restart| Some(convert_to_milliseconds(restart.duration))))
         .add_value("ready_ms", list_values(&|restart| Some(convert_to_milliseconds(restart.ready_duration))))
         .add_value("read_mib", list_values(&|restart| Some(convert_to_mib(restart.read_bytes))))

@@ -184,9 +184,9 @@ mod tests {
         }
         confine_huge_pages(0).unwrap();
         let is_pooled = |block: &Vec<u8>| POOL.get().unwrap().contains(block.as_ptr());
-        let mut growing = vec![7; CHUNK_SIZE / 2];
+        let mut growing = vec![7; CHUNK_SIZES[1] / 2];
         assert!(!is_pooled(&growing));
-        growing.resize(CHUNK_SIZE, 7);
+        growing.resize(CHUNK_SIZES[1], 7);
         assert!(is_pooled(&growing));
 
         let blocks: Vec<Vec<u8>> = (0..200).map(|_| vec![0; 1 << 20]).collect();

@@ -4,7 +4,7 @@
 //! the CPU's cache by then. See `journal/coordinator-cpu.md`.
 
 use prost::{
-    Message,
+    DecodeError, Message,
     bytes::{Buf, Bytes},
 };
 use tonic::{
@@ -104,14 +104,61 @@ impl Decoder for ResponseCodec {
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<ReceivedMessage>, Status> {
-        let bytes = buffer.copy_to_bytes(buffer.remaining());
-        let ResponseHeader { request_id, synced_position, error } =
-            ResponseHeader::decode(&bytes[..]).map_err(|error| Status::internal(error.to_string()))?;
+        let message = ReceivedMessage::from_bytes(buffer.copy_to_bytes(buffer.remaining()));
+        message.map(Some).map_err(|error| Status::internal(error.to_string()))
+    }
+}
+
+impl ReceivedMessage {
+    fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
+        let ResponseHeader { request_id, synced_position, error } = ResponseHeader::decode(&bytes[..])?;
         let reply = if error.is_some() || bytes.len() > MAX_ENCODED_LENGTH {
             Reply::Decoded(Box::new(decode_response(&bytes)))
         } else {
             Reply::Encoded(bytes)
         };
-        Ok(Some(ReceivedMessage { request_id, synced_position, reply }))
+        Ok(Self { request_id, synced_position, reply })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_proto::{Error, ErrorCode, ExecuteResponse};
+
+    use super::*;
+
+    fn receive_response(response: Response) -> Reply {
+        let message = MultiplexResponse { request_id: 7, response: Some(response), synced_position: 9 };
+        let received = ReceivedMessage::from_bytes(message.encode_to_vec().into()).unwrap();
+        assert_eq!((received.request_id, received.synced_position), (7, 9));
+        received.reply
+    }
+
+    #[test]
+    fn refusals_and_long_responses_are_decoded_on_arrival() {
+        for (token_length, is_encoded) in [(0, true), (100, true), (MAX_ENCODED_LENGTH, false)] {
+            let response = Response::Execute(ExecuteResponse {
+                branch_token: vec![1; token_length],
+                ..Default::default()
+            });
+            let reply = receive_response(response.clone());
+            assert_eq!(matches!(reply, Reply::Encoded(_)), is_encoded);
+            assert_eq!(reply.into_result().unwrap(), response);
+        }
+        let refusal = Error { code: ErrorCode::LockConflict.into(), ..Default::default() };
+        let Reply::Decoded(result) = receive_response(Response::Error(refusal)) else {
+            panic!("not decoded")
+        };
+        assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::LockConflict));
+    }
+
+    #[test]
+    fn an_empty_or_malformed_response_leaves_the_outcome_unknown() {
+        // Request 7 without a response, and with an `ExecuteResponse` that ends within a varint.
+        for bytes in [&[8, 7][..], &[8, 7, 18, 1, 0xff]] {
+            let received = ReceivedMessage::from_bytes(Bytes::from_static(bytes)).unwrap();
+            assert!(received.reply.into_result().unwrap_err().is_outcome_unknown());
+        }
+        assert!(ReceivedMessage::from_bytes(Bytes::from_static(&[8, 7, 18, 5])).is_err());
     }
 }

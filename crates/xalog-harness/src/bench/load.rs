@@ -67,12 +67,20 @@ impl LoadOptions {
     pub fn get_coordinator_count(&self, workload: &Workload) -> usize {
         const BRANCH_RATE_PER_THREAD: f64 = 25_000.0;
         const BRANCHES_IN_FLIGHT_PER_THREAD: f64 = 192.0;
+        const MIN_WIDE_NODE_COUNT: usize = 32;
         let branch_count = (workload.nodes_per_booking.min + workload.nodes_per_booking.max) as f64 / 2.0;
         let peak_factor = if workload.load.has_bursts() { workload.load.burst_factor.max(1.0) } else { 1.0 };
-        // An interactive branch has twice the requests.
-        let mode_factor = if self.mode == Mode::Interactive { 2.0 } else { 1.0 };
+        let request_factor = match self.mode {
+            // An interactive branch has twice the requests.
+            Mode::Interactive => 2.0,
+            // Few requests share a write; see `journal/shared-disk.md`.
+            Mode::OneShot if workload.node_count >= MIN_WIDE_NODE_COUNT => 1.5,
+            Mode::OneShot => 1.0,
+        };
         let thread_demand = match self.pace {
-            Pace::Rate(rate) => rate * mode_factor * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD,
+            Pace::Rate(rate) => {
+                rate * request_factor * estimate_branch_cost(workload) / BRANCH_RATE_PER_THREAD
+            }
             Pace::Concurrency(concurrency) => {
                 (concurrency as f64).min(estimate_max_running_count(workload, branch_count))
                     / BRANCHES_IN_FLIGHT_PER_THREAD

@@ -5,7 +5,6 @@
 use std::{collections::VecDeque, iter};
 
 use prost::encoding::{decode_varint, uint64};
-use xalog_prefetch::prefetch_for_write;
 use xalog_proto::Request;
 
 /// A compression flag and a big-endian length.
@@ -17,8 +16,6 @@ pub(crate) const MAX_REQUEST_ID_SIZE: usize = 11;
 /// A chunk of this length takes no more requests, so that a stalled stream leaves the rest unsent.
 const FULL_CHUNK_LENGTH: usize = 32 << 10;
 const MIN_CHUNK_CAPACITY: usize = 4 << 10;
-/// Covers a request with a few short operations.
-const PREFETCH_LENGTH: usize = 768;
 
 /// Ordered by request ID. Each chunk holds one or more whole messages.
 #[derive(Default)]
@@ -59,9 +56,6 @@ impl SendQueue {
         let chunk = self.chunks.back_mut().expect("a chunk exists or was just added");
         chunk.reserve(message_size);
         encode_message(chunk, request_id, request);
-        // Other streams' requests come first, so the lines have arrived when the next one is encoded.
-        let spare = chunk.spare_capacity_mut();
-        prefetch_for_write(&spare[..spare.len().min(PREFETCH_LENGTH)]);
     }
 
     pub fn pop_chunk(&mut self) -> Option<Vec<u8>> {

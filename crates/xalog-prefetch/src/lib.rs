@@ -2,11 +2,7 @@
 //!
 //! A hint neither faults nor changes any value, so every address is safe.
 
-use std::{
-    pin::Pin,
-    ptr,
-    task::{Context, Poll, Waker},
-};
+use std::{ptr, task::Waker};
 
 pub const CACHE_LINE_SIZE: usize = 64;
 
@@ -55,18 +51,4 @@ pub fn prefetch_address_for_write(start: *const u8, length: usize) {
 #[inline(always)]
 pub fn prefetch_waker(waker: &Waker) {
     prefetch_line::<true>(waker.data().addr());
-}
-
-/// A future that loads all of its state before each poll. Among thousands of tasks that state has left the
-/// cache, and each nested future would otherwise wait for its own miss.
-pub struct PrefetchedFuture<F>(pub F);
-
-impl<F: Future> Future for PrefetchedFuture<F> {
-    type Output = F::Output;
-
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<F::Output> {
-        prefetch_for_write(&*self);
-        // SAFETY: the type has no `Drop` or `Unpin` of its own, so its field is pinned whenever it is.
-        unsafe { self.map_unchecked_mut(|future| &mut future.0) }.poll(context)
-    }
 }

@@ -17,7 +17,6 @@ use tokio::{
 };
 use xalog_client::operation;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions, Delivery, KeyQueues, Retried};
-use xalog_prefetch::PrefetchedFuture;
 
 use super::{
     booking_runner::{FinishedBooking, run_booking},
@@ -193,10 +192,10 @@ impl LoadState {
             };
             permit.forget();
             let (state, permits) = (self.clone(), permits.clone());
-            spawn_local(PrefetchedFuture(async move {
+            spawn_local(async move {
                 state.run_and_record_booking(arrival).await;
                 permits.add_permits(1);
-            }));
+            });
         }
         drop(permits.acquire_many(max_in_flight as u32).await?);
         Ok(())
@@ -210,7 +209,7 @@ impl LoadState {
         let mut clients = JoinSet::new();
         for client_index in (self.thread.thread_index..client_count).step_by(self.thread.thread_count) {
             let state = self.clone();
-            clients.spawn_local(PrefetchedFuture(async move {
+            clients.spawn_local(async move {
                 while let Some(now) =
                     Some(state.control.get_elapsed()).filter(|now| *now < state.control.get_end())
                 {
@@ -220,7 +219,7 @@ impl LoadState {
                         tokio::time::sleep(Duration::from_millis(10)).await;
                     }
                 }
-            }));
+            });
         }
         clients.join_all().await;
     }

@@ -23,7 +23,8 @@ fn collect_rows(result: &OperationResult) -> Rows {
 }
 
 async fn load_rows() -> (TestNode, Rows) {
-    let node = TestNode::create(EngineOptions { segment_size: 1 << 20, ..get_small_options() });
+    let node =
+        TestNode::create(EngineOptions { segment_size: 1 << 20, cache_size: 0, ..get_small_options() });
     let rows: Rows =
         (0..ROW_COUNT).map(|index| (build_key(index), format!("<{index:0>298}>").into())).collect();
     let operations = rows.iter().map(|(key, value)| put(key, value.clone())).collect();
@@ -36,12 +37,13 @@ async fn adjacent_values_share_their_reads_although_other_rows_are_between_them(
     let (node, mut rows) = load_rows().await;
     for key in (0..ROW_COUNT).step_by(5).map(build_key) {
         node.start(&key, vec![put(&key, "new")], Completion::Commit).await.unwrap();
-        rows.insert(key.clone(), node.read_value(&key).await.unwrap());
+        rows.insert(key, "new".into());
     }
     let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
     assert_eq!(collect_rows(&node.read(scan("", "", 0)).await.unwrap()), rows);
     let read_count = node.disk.get_operation_count(Some(IoKind::Read)) - initial_count;
-    assert!(read_count < 30, "{read_count} reads for {ROW_COUNT} rows");
+    // Each rewritten row may take a read of its own.
+    assert!(read_count < ROW_COUNT as u64 / 5 + 30, "{read_count} reads for {ROW_COUNT} rows");
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,7 +23,8 @@ pub struct Replacement<'a> {
 
 impl Index {
     /// Atomically inserts each `new` entry if the current one is `expected`, and returns which it inserted.
-    /// Each `expected` must have been current at some time after `observed` was taken. May wait for reads.
+    /// Keys must be distinct, and each `expected` must have been current at some time after `observed` was
+    /// taken. May wait for reads.
     pub fn replace_all_if_equal(
         &self,
         replacements: &[Replacement<'_>],

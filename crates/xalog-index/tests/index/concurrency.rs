@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_index::{Entry, Index, IndexOptions, Value};
+use xalog_index::{Entry, Index, IndexOptions, Replacement, Value};
 use xalog_log::file_system::ReadMode::Blocking;
 
 use crate::support::*;
@@ -78,14 +78,15 @@ fn reads_and_replacements_never_miss_or_undo_an_insert() {
         let relocate: Task = &|index, random| {
             let generation = index.get_generation();
             let numbers = random.random_range(0..KEY_COUNT)..KEY_COUNT;
-            for (number, entry) in
-                numbers.filter_map(|number| Some((number, check_read(index, number)?))).collect::<Vec<_>>()
-            {
-                let value = Value::Location { segment: random.random(), offset: 0, length: 0 };
-                index
-                    .replace_if_equal(&create_key(number as u64), entry, Entry { value, ..entry }, generation)
-                    .unwrap();
-            }
+            let rows: Vec<_> = numbers
+                .filter_map(|number| Some((create_key(number as u64), check_read(index, number)?)))
+                .collect();
+            let value = Value::Location { segment: random.random(), offset: 0, length: 0 };
+            let replacements: Vec<_> = rows
+                .iter()
+                .map(|(key, entry)| Replacement { key, expected: *entry, new: Entry { value, ..*entry } })
+                .collect();
+            index.replace_all_if_equal(&replacements, generation).unwrap();
         };
         run_concurrently(cache_size, write, &[relocate]);
     }

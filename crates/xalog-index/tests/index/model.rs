@@ -2,7 +2,8 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{
-    Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState, Value,
+    Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState, Replacement,
+    Value,
 };
 use xalog_log::{
     file_system::ReadMode,
@@ -175,17 +176,31 @@ impl Simulation {
     }
 
     fn check_replace(&mut self) {
-        if self.observations.is_empty() {
-            return;
+        let mut observations = Vec::new();
+        for _ in 0..[1, 1, 1, 3, 40][self.random.random_range(0..5)].min(self.observations.len()) {
+            observations
+                .push(self.observations.swap_remove(self.random.random_range(0..self.observations.len())));
         }
-        let Observation { key, entry, generation } =
-            self.observations.swap_remove(self.random.random_range(0..self.observations.len()));
+        let Some(generation) = observations.iter().map(|observation| observation.generation).min() else {
+            return;
+        };
         let value = Value::Location { segment: self.random.random(), offset: u32::MAX, length: u32::MAX };
-        let is_replaced =
-            self.index.replace_if_equal(&key, entry, Entry { value, ..entry }, generation).unwrap();
-        assert_eq!(is_replaced, self.model[&key] == entry, "{key:?}");
-        if is_replaced {
-            self.model.insert(key, Entry { value, ..entry });
+        observations.sort_by(|left, right| left.key.cmp(&right.key));
+        observations.dedup_by(|left, right| left.key == right.key);
+        let replacements: Vec<_> = observations
+            .iter()
+            .map(|Observation { key, entry, .. }| Replacement {
+                key,
+                expected: *entry,
+                new: Entry { value, ..*entry },
+            })
+            .collect();
+        let results = self.index.replace_all_if_equal(&replacements, generation).unwrap();
+        for (Replacement { key, expected, new }, is_replaced) in replacements.into_iter().zip(results) {
+            assert_eq!(is_replaced, self.model[key] == expected, "{key:?}");
+            if is_replaced {
+                self.model.insert(key.into(), new);
+            }
         }
     }
 

@@ -193,7 +193,7 @@ impl BranchTable {
 
     /// Locks each shard as the iterator reaches it.
     pub fn lock_each_shard(&self) -> impl Iterator<Item = MutexGuard<'_, BranchShard>> {
-        self.0.iter().map(|shard| shard.lock())
+        self.0.iter().map(|shard| lock_after_spinning(shard))
     }
 
     /// The first `count` prepared or heuristic branches after `start`, in XID order. It locks one shard

@@ -237,7 +237,7 @@ impl Index {
     /// Makes the active memtable immutable and starts a new one. Performs no I/O.
     pub fn freeze(&self) {
         let mut catalog = self.catalog.lock();
-        let mut shards: Vec<_> = self.shards.iter().map(|shard| shard.lock()).collect();
+        let mut shards: Vec<_> = (0..SHARD_COUNT).map(|index| self.lock_shard_at(index)).collect();
         if shards.iter().all(|shard| shard.memtable.is_empty()) {
             return;
         }

@@ -49,8 +49,8 @@ pub struct Vote {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LockedKey {
-    pub key: Key,
+pub struct LockedKey<K = Key> {
+    pub key: K,
     pub access: Access,
 }
 
@@ -135,8 +135,8 @@ pub struct HeuristicDetails {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RelocatedRow {
-    pub key: Key,
+pub struct RelocatedRow<K = Key> {
+    pub key: K,
     /// The sequence number of the commit. For a tombstone it may be later.
     pub version: u64,
     /// `None` for a tombstone.
@@ -164,8 +164,8 @@ pub struct SegmentSummary {
 }
 
 /// One write of a record, with the position of its value.
-pub struct Write<'a> {
-    pub key: &'a Key,
+pub struct Write<'a, K = Key> {
+    pub key: &'a K,
     /// A tombstone, or the location of the value's checksum and the length of the value.
     pub value: Value,
     pub replaced: Option<ReplacedValue>,
@@ -179,7 +179,7 @@ fn advance_past_value(next_value: &mut Location, length: Option<u32>) -> Value {
 }
 
 /// Lists the writes among `keys`, for a record whose payload starts at `payload`.
-pub fn list_writes(keys: &[LockedKey], mut payload: Location) -> impl Iterator<Item = Write<'_>> {
+pub fn list_writes<K>(keys: &[LockedKey<K>], mut payload: Location) -> impl Iterator<Item = Write<'_, K>> {
     keys.iter().filter_map(move |LockedKey { key, access }| {
         let (length, replaced) = match *access {
             Access::Shared | Access::Exclusive => return None,
@@ -191,7 +191,10 @@ pub fn list_writes(keys: &[LockedKey], mut payload: Location) -> impl Iterator<I
 }
 
 /// Lists the index entries of `rows`, for a record whose payload starts at `payload`.
-pub fn list_row_entries(rows: &[RelocatedRow], mut payload: Location) -> impl Iterator<Item = (&Key, Entry)> {
+pub fn list_row_entries<K>(
+    rows: &[RelocatedRow<K>],
+    mut payload: Location,
+) -> impl Iterator<Item = (&K, Entry)> {
     rows.iter().map(move |row| {
         (&row.key, Entry { version: row.version, value: advance_past_value(&mut payload, row.length) })
     })

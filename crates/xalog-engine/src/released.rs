@@ -1,6 +1,6 @@
 //! Which outcomes the node may discard: released XID ranges, and the optional retention period.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Entry, Key, Value};
@@ -17,7 +17,8 @@ impl ReleasedRanges {
     }
 
     fn find_at_or_before(&self, key: &[u8]) -> Option<(&Key, &Key)> {
-        self.0.range::<[u8], _>((Bound::Unbounded, Bound::Included(key))).next_back()
+        // A `Key` compares inline, and a slice with a call of `memcmp`.
+        self.0.range(..=Key::from(key)).next_back()
     }
 
     /// Returns the start and end of the range that contains `transaction_key`.

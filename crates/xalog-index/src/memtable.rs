@@ -12,6 +12,7 @@ const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 /// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
 const CHUNK_BITS: u32 = 13;
 const MIN_CHUNK_SIZE: usize = 128;
+const MAX_PREFETCHED_CHUNK_COUNT: usize = (256 << 10) >> CHUNK_BITS;
 const MAX_EXPECTED_KEY_COUNT: u32 = 450_000 / SHARD_COUNT as u32;
 
 pub(crate) fn get_shard_index(hash: u64) -> usize {
@@ -179,6 +180,11 @@ impl Shard {
         chunk.extend_from_slice(key);
         self.add_bucket(Bucket { offset, tag: get_tag(hash) });
         Some(added_bytes)
+    }
+
+    /// Starts to load the records, as far as they fit a second-level cache.
+    pub fn prefetch_records(&self) {
+        self.chunks.iter().take(MAX_PREFETCHED_CHUNK_COUNT).for_each(|chunk| prefetch_for_read(&chunk[..]));
     }
 
     /// Returns the offsets of the records that were added after the one at `previous_offset`.

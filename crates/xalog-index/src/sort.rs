@@ -123,6 +123,7 @@ pub(crate) fn write_sorted_entries(
     // Keys of different spaces share no bytes, which would fill the first digit.
     let mut key_spaces = vec![Vec::new(); 256];
     for (shard_index, shard) in shards.iter().enumerate() {
+        shard.prefetch_records();
         for offset in shard.list_offsets(None) {
             let key = shard.get_key(offset);
             if keep(key, &shard.get_entry(offset)) {

@@ -7,11 +7,11 @@ use tokio::time::{Instant, sleep_until};
 use xalog_index::{Entry, IndexError, Key, Value};
 use xalog_log::{Batch, Location, LogError, Record, SegmentId, file_system::ReadMode};
 
-use super::{output::Output, policy::Plan};
+use super::{borrowed::decode_prepared_keys, output::Output, policy::Plan};
 use crate::{
     engine::Node,
     error::StoreError,
-    keys::{KeyRange, ROW_SPACE},
+    keys::{KeyRange, ROW_SPACE, describe_key},
     liveness::HistoryCursor,
     records::{
         Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
@@ -136,14 +136,15 @@ impl<'a> Copier<'a> {
 
     async fn copy_batch(&mut self, batch: &Batch<'_>) -> Result<(), CopyError> {
         let damaged = |error| CopyError::DamagedVictim(batch.location.segment, error);
-        let mut rows = Vec::new();
+        let (mut rows, mut keys) = (Vec::new(), Vec::new());
         for record in batch.parse_records() {
             let record = record.map_err(damaged)?;
             let commit_version = self.history.find_version(&record);
+            if commit_version.is_some() && decode_prepared_keys(&record, &mut keys).is_some() {
+                self.add_writes(&mut rows, &record, &keys, self.plan.horizon - 1, commit_version)?;
+                continue;
+            }
             match decode_record(&record).map_err(damaged)? {
-                LogRecord::Prepare(vote) if commit_version.is_some() => {
-                    self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1, commit_version)?
-                }
                 LogRecord::Prepare(vote) => {
                     let in_doubt_location = {
                         let shard = self.node.state.branches.lock_shard(&vote.id);
@@ -198,10 +199,10 @@ impl<'a> Copier<'a> {
         for (Row { key, entry, stored }, current) in rows.into_iter().zip(current_entries) {
             let current = current.filter(|current| current.value != Value::Tombstone);
             match (entry.value, current) {
-                (Value::Tombstone, None) => self.output.add_tombstone(key, entry.version)?,
+                (Value::Tombstone, None) => self.output.add_tombstone(&key, entry.version)?,
                 (Value::Location { segment, offset, .. }, Some(current)) if current.value == entry.value => {
                     self.output.add_value(
-                        key,
+                        &key,
                         current.version,
                         stored,
                         Location { segment: SegmentId(segment), offset },
@@ -219,12 +220,18 @@ impl<'a> Copier<'a> {
         &mut self,
         rows: &mut Vec<Row<'b>>,
         record: &Record<'b>,
-        keys: &[LockedKey],
+        keys: &[LockedKey<impl AsRef<[u8]>>],
         version: u64,
         commit_version: Option<u64>,
     ) -> Result<(), StoreError> {
         list_writes(keys, get_payload_location(record)).try_for_each(|write| {
-            self.add_row(rows, record, write.key, Entry { version, value: write.value }, commit_version)
+            self.add_row(
+                rows,
+                record,
+                write.key.as_ref(),
+                Entry { version, value: write.value },
+                commit_version,
+            )
         })
     }
 
@@ -234,7 +241,7 @@ impl<'a> Copier<'a> {
         &mut self,
         rows: &mut Vec<Row<'b>>,
         record: &Record<'b>,
-        key: &Key,
+        key: &[u8],
         entry: Entry,
         commit_version: Option<u64>,
     ) -> Result<(), StoreError> {
@@ -249,24 +256,25 @@ impl<'a> Copier<'a> {
                         self.check_against_index(key, Entry { version, ..entry })?;
                     }
                     let source = Location { offset, ..record.location };
-                    return Ok(self.output.add_value(key.clone(), version, stored, source)?);
+                    return Ok(self.output.add_value(key, version, stored, source)?);
                 }
                 stored
             }
             _ if entry.version < self.min_horizon => return Ok(()),
             _ => &[],
         };
-        rows.push(Row { key: key.clone(), entry, stored });
+        rows.push(Row { key: key.into(), entry, stored });
         Ok(())
     }
 
     /// Fails if the index shows that `entry` was dead when the pass started, or has another version.
-    fn check_against_index(&self, key: &Key, entry: Entry) -> Result<(), StoreError> {
+    fn check_against_index(&self, key: &[u8], entry: Entry) -> Result<(), StoreError> {
         let min_later_version = self.plan.horizon.max(entry.version.saturating_add(1));
         match self.node.state.index.peek_all(&[key], ReadMode::CachedOnly)[0] {
             Ok(Some(current)) if current != entry && current.version < min_later_version => {
                 Err(StoreError::IndexDamaged(format!(
-                    "key {key:?} has {current:?}, but its history has {entry:?}"
+                    "key {} has {current:?}, but its history has {entry:?}",
+                    describe_key(key)
                 )))
             }
             // Otherwise they agree, the read would block, or a later tombstone has been dropped.

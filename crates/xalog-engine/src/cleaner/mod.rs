@@ -5,6 +5,7 @@
 //! retires the victims. The next checkpoint removes them. A crash at any step leaves the victims
 //! listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
 
+mod borrowed;
 mod copy;
 mod full_volume;
 mod output;

@@ -2,9 +2,10 @@
 
 use std::{mem, sync::Arc};
 
-use xalog_index::Key;
+use serde_bytes::Bytes;
 use xalog_log::{Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
 
+use super::borrowed::{BorrowedRow, EncodedRows};
 use crate::{
     keys::KeyRange,
     records::{
@@ -18,8 +19,8 @@ const ROWS_RECORD_SIZE: usize = 64 << 10;
 const DECISIONS_PER_RECORD: usize = 1024;
 
 pub enum Relocation {
-    /// One [`LogRecord::Rows`]. Its metadata stays encoded, which takes a third of the memory.
-    Rows { metadata: Vec<u8>, payload: Location, sources: Vec<Location> },
+    /// One [`LogRecord::Rows`]. Encoded rows take a third of the memory.
+    Rows { rows: EncodedRows, payload: Location, sources: Vec<Location> },
     Prepare {
         vote: Arc<Vote>,
         source: Location,
@@ -38,7 +39,7 @@ pub struct PublishedOutput {
 
 #[derive(Default)]
 struct PendingRows {
-    rows: Vec<RelocatedRow>,
+    rows: EncodedRows,
     payload: Vec<u8>,
     /// One for each row that is not a tombstone.
     sources: Vec<Location>,
@@ -110,7 +111,7 @@ impl<'a> Output<'a> {
 
     pub fn add_value(
         &mut self,
-        key: Key,
+        key: &[u8],
         version: u64,
         stored: &[u8],
         source: Location,
@@ -118,19 +119,19 @@ impl<'a> Output<'a> {
         let length = stored.len() as u32 - VALUE_CHECKSUM_SIZE;
         self.pending_rows.payload.extend_from_slice(stored);
         self.pending_rows.sources.push(source);
-        self.summary.copied_bytes += get_row_size(&key, length) as u64;
-        self.add_row(RelocatedRow { key, version, length: Some(length) })
+        self.summary.copied_bytes += get_row_size(key, length) as u64;
+        self.add_row(RelocatedRow { key: Bytes::new(key), version, length: Some(length) })
     }
 
-    pub fn add_tombstone(&mut self, key: Key, version: u64) -> Result<(), LogError> {
-        self.summary.pinned_bytes += (get_row_size(&key, 0) - i64::from(VALUE_CHECKSUM_SIZE)) as u64;
+    pub fn add_tombstone(&mut self, key: &[u8], version: u64) -> Result<(), LogError> {
+        self.summary.pinned_bytes += (get_row_size(key, 0) - i64::from(VALUE_CHECKSUM_SIZE)) as u64;
         self.add_pinned_sequence(version);
-        self.add_row(RelocatedRow { key, version, length: None })
+        self.add_row(RelocatedRow { key: Bytes::new(key), version, length: None })
     }
 
-    fn add_row(&mut self, row: RelocatedRow) -> Result<(), LogError> {
-        self.pending_rows.byte_count += get_row_size(&row.key, row.length.unwrap_or(0)) as usize;
-        self.pending_rows.rows.push(row);
+    fn add_row(&mut self, row: BorrowedRow<'_>) -> Result<(), LogError> {
+        self.pending_rows.byte_count += get_row_size(row.key, row.length.unwrap_or(0)) as usize;
+        self.pending_rows.rows.add_row(&row);
         if self.pending_rows.byte_count >= ROWS_RECORD_SIZE { self.flush_rows() } else { Ok(()) }
     }
 
@@ -138,23 +139,21 @@ impl<'a> Output<'a> {
         if self.pending_rows.rows.is_empty() {
             return Ok(());
         }
-        let PendingRows { rows, mut payload, sources, .. } = mem::take(&mut self.pending_rows);
-        self.pending_rows.rows.reserve(rows.len());
-        self.pending_rows.sources.reserve(sources.len());
-        let metadata =
-            postcard::to_allocvec(&LogRecord::Rows(rows)).expect("encoding into memory cannot fail");
-        // Kept until the swap, so without spare capacity. Tombstones alone leave nothing to swap.
-        let kept_metadata = (!sources.is_empty()).then(|| metadata.clone());
-        let record = RecordBuffer::from_metadata(metadata);
-        let location = self.open_writer()?.append_with_payload(&record, &payload)?;
-        payload.clear();
-        self.pending_rows.payload = payload;
-        let payload = location.advance_by(record.get_payload_offset());
-        self.relocations.extend(kept_metadata.map(|metadata| Relocation::Rows {
-            metadata,
-            payload,
-            sources,
-        }));
+        let mut pending = mem::take(&mut self.pending_rows);
+        let record = RecordBuffer::from_metadata(pending.rows.to_metadata());
+        let location = self.open_writer()?.append_with_payload(&record, &pending.payload)?;
+        // Tombstones alone leave nothing to swap. Clones have no spare capacity.
+        if !pending.sources.is_empty() {
+            self.relocations.push(Relocation::Rows {
+                rows: pending.rows.clone(),
+                payload: location.advance_by(record.get_payload_offset()),
+                sources: pending.sources.clone(),
+            });
+        }
+        pending.rows.clear_rows();
+        pending.payload.clear();
+        pending.sources.clear();
+        self.pending_rows = PendingRows { byte_count: 0, ..pending };
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use crate::{
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
     error::StoreError,
-    records::{LogRecord, Vote, get_row_size, list_row_entries, list_writes},
+    records::{Vote, get_row_size, list_row_entries, list_writes},
 };
 
 /// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.
@@ -77,14 +77,11 @@ impl Node {
     }
 
     fn swap_rows(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
-        let decode_rows = |relocation| {
-            let &Relocation::Rows { ref metadata, payload, ref sources } = relocation else { return None };
-            let Ok(LogRecord::Rows(rows)) = postcard::from_bytes(metadata) else {
-                unreachable!("the cleaner encoded these rows")
-            };
-            Some((rows, payload, sources))
-        };
-        let records: Vec<_> = group.iter().filter_map(decode_rows).collect();
+        let records = group.iter().filter_map(|relocation| match relocation {
+            Relocation::Rows { rows, payload, sources } => Some((rows.decode_rows(), *payload, sources)),
+            Relocation::Prepare { .. } => None,
+        });
+        let records: Vec<_> = records.collect();
         let row_count = records.iter().map(|(.., sources)| sources.len()).sum();
         let (mut replacements, mut row_sizes) =
             (Vec::with_capacity(row_count), Vec::with_capacity(row_count));

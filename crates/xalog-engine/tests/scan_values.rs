@@ -39,6 +39,8 @@ async fn adjacent_values_share_their_reads_although_other_rows_are_between_them(
         node.start(&key, vec![put(&key, "new")], Completion::Commit).await.unwrap();
         rows.insert(key, "new".into());
     }
+    // A miss repeats reads.
+    node.disk.set_cache_miss_probability(0.0);
     let initial_count = node.disk.get_operation_count(Some(IoKind::Read));
     assert_eq!(collect_rows(&node.read(scan("", "", 0)).await.unwrap()), rows);
     let read_count = node.disk.get_operation_count(Some(IoKind::Read)) - initial_count;

@@ -20,6 +20,7 @@ use mimalloc::{
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use xalog_engine::EngineOptions;
 
+use crate::prefault::{record_block, start_prefaulting};
 use crate::shared_heap::{
     MEDIUM_SIZES, admit_shared_block, enable_shared_heap, is_shared_block, is_shared_heap_enabled,
 };
@@ -34,12 +35,19 @@ const UNCONFINED_OVERHEAD: usize = 512 << 20;
 pub const MIN_LARGE_SIZE: usize = 96 << 10;
 /// mimalloc waits four times this long before it returns free memory. Its default is a second.
 const PURGE_DELAY_MS: std::ffi::c_long = 200;
+const NO_PURGE: std::ffi::c_long = -1;
 /// For memtables and buffers, beside five eighths of the cache size for the row and value caches.
 const BASE_POOL_SIZE: usize = 64 << 20;
 /// A failed allocation collects the heap first, so a thread skips a full pool for this many blocks.
 const FULL_POOL_SKIP_COUNT: u32 = 100;
 
-static POOL: OnceLock<Heap> = OnceLock::new();
+enum HugePages {
+    WholeHeap,
+    Pool(Heap),
+}
+
+/// Set only in a node.
+static HUGE_PAGES: OnceLock<HugePages> = OnceLock::new();
 
 thread_local! {
     static REMAINING_SKIP_COUNT: Cell<u32> = const { Cell::new(0) };
@@ -49,12 +57,15 @@ pub struct Allocator;
 
 /// Chooses which of a node's memory lies on huge pages, and adjusts its cache to that.
 pub fn configure_heap(options: &mut EngineOptions) -> Result<()> {
-    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
     if options.cache_size >= MIN_UNCONFINED_CACHE_SIZE {
         options.cache_size -= UNCONFINED_OVERHEAD;
         options.has_fixed_cache_shares = true;
-        return Ok(());
+        // Returning a page interrupts every core, and the next use faults it in again.
+        mimalloc::option_set(mi_option_purge_delay, NO_PURGE);
+        HUGE_PAGES.get_or_init(|| HugePages::WholeHeap);
+        return Ok(start_prefaulting()?);
     }
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
     enable_shared_heap()?;
     // A kernel without huge pages refuses the advice, and then they cost no memory either.
     if let Err(error) = confine_huge_pages(options.cache_size) {
@@ -88,17 +99,19 @@ fn confine_huge_pages(cache_size: usize) -> Result<()> {
         Arena::from_external_memory(NonNull::slice_from_raw_parts(start, pool_size), properties)
     };
     let heap = arena.and_then(Heap::try_new_in_arena).context("mimalloc refuses the pool")?;
-    POOL.get_or_init(|| heap);
-    Ok(())
+    HUGE_PAGES.get_or_init(|| HugePages::Pool(heap));
+    Ok(start_prefaulting()?)
 }
 
-/// Returns `None` if a block of `size` bytes does not belong in the pool, or does not fit.
+/// Returns `None` if a block of `size` bytes belongs on small pages, or does not fit the pool.
+/// `allocate` uses the main heap unless it is given another.
 #[inline(always)]
-fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Option<*mut u8> {
-    if !CHUNK_SIZES.contains(&size) && size < MIN_LARGE_SIZE {
-        return None;
-    }
-    let pool = POOL.get()?;
+fn allocate_on_huge_pages(size: usize, allocate: impl FnOnce(Option<&Heap>) -> *mut u8) -> Option<*mut u8> {
+    let pool = match HUGE_PAGES.get()? {
+        HugePages::WholeHeap => None,
+        HugePages::Pool(_) if !CHUNK_SIZES.contains(&size) && size < MIN_LARGE_SIZE => return None,
+        HugePages::Pool(pool) => Some(pool),
+    };
     if let Some(skip_count) = REMAINING_SKIP_COUNT.get().checked_sub(1) {
         REMAINING_SKIP_COUNT.set(skip_count);
         return None;
@@ -108,27 +121,34 @@ fn allocate_in_pool(size: usize, allocate: impl FnOnce(&Heap) -> *mut u8) -> Opt
         REMAINING_SKIP_COUNT.set(FULL_POOL_SKIP_COUNT);
         return None;
     }
+    record_block(block, size);
     Some(block)
 }
 
 /// Whether blocks of up to `size` bytes are all in mimalloc's main heap, which can resize one in place.
 #[inline(always)]
 pub fn is_main_heap_size(size: usize) -> bool {
-    size < MEDIUM_SIZES.start || (POOL.get().is_none() && !is_shared_heap_enabled())
+    size < MEDIUM_SIZES.start || (HUGE_PAGES.get().is_none() && !is_shared_heap_enabled())
 }
 
 // SAFETY: each method forwards its contract to the block's allocator. mimalloc frees blocks of the pool too.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        allocate_in_pool(layout.size(), |pool| pool.alloc(layout)).unwrap_or_else(|| unsafe {
+        let allocate = |pool: Option<&Heap>| {
+            pool.map_or_else(|| unsafe { MiMalloc.alloc(layout) }, |pool| pool.alloc(layout))
+        };
+        allocate_on_huge_pages(layout.size(), allocate).unwrap_or_else(|| unsafe {
             if admit_shared_block(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) }
         })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        allocate_in_pool(layout.size(), |pool| pool.alloc_zeroed(layout)).unwrap_or_else(|| unsafe {
+        let allocate = |pool: Option<&Heap>| {
+            pool.map_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) }, |pool| pool.alloc_zeroed(layout))
+        };
+        allocate_on_huge_pages(layout.size(), allocate).unwrap_or_else(|| unsafe {
             if admit_shared_block(layout.size()) {
                 System.alloc_zeroed(layout)
             } else {
@@ -183,7 +203,8 @@ mod tests {
             return assert!(confine_huge_pages(0).is_err());
         }
         confine_huge_pages(0).unwrap();
-        let is_pooled = |block: &Vec<u8>| POOL.get().unwrap().contains(block.as_ptr());
+        let Some(HugePages::Pool(pool)) = HUGE_PAGES.get() else { panic!("there is no pool") };
+        let is_pooled = |block: &Vec<u8>| pool.contains(block.as_ptr());
         let mut growing = vec![7; CHUNK_SIZES[1] / 2];
         assert!(!is_pooled(&growing));
         growing.resize(CHUNK_SIZES[1], 7);

@@ -6,6 +6,7 @@ mod commands;
 mod exit_status;
 mod narayana;
 mod output;
+mod prefault;
 mod shared_heap;
 mod thread_cache;
 

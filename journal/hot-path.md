@@ -125,6 +125,67 @@ Over 60 s, the rate near p99 of 10 ms rose from 135,000 to 177,000, on separate 
 | Sending responses after 32 or 16 requests instead of 128, to break up convoys | p50 of 6.7 and 6.9 ms against 6.8, one run each |
 | Six coordinators and connections instead of eight | p99 of 18.8 ms against 19.8, one run each |
 
+## The request threads, again
+
+[background-cpu.md](background-cpu.md) has the other threads' changes of this round.
+
+The host of this VM changed one binary's CPU time from 21 to 30 µs a branch within minutes, so runs in sequence showed nothing. Instead **two benchmarks ran at the same time,** each
+with 8 cores for its node, and a switch in one build selected the variant. Swapping the sides changed a result by 0.5 µs or less, except in the last row. The pair shares the disk, so its rates mean little.
+Builds have thin LTO, and a row is one pair of 5 to 6 s unless it lists two.
+
+| Change | Commit | Node CPU per branch with it, µs | Without | Kept |
+|---|---|---|---|---|
+| The whole heap on huge pages | `986db63` | 35.9; 28.9 | 39.0; 33.6 | From a cache of 2 GiB on |
+| 256 index shards instead of 32 | `eeb3b22` | 30.2, p99 19 ms | 32.1, p99 35 ms | Yes |
+| Empty key ranges | `eeb3b22` | 30.2 | 30.8 | Yes |
+| Those three, with spinning for the log's mutex and 256 branch shards, at 120,000/s | | 38.3; 38.0 | 41.8; 41.3 | |
+| A shard in one cache line, and a thread cache that prefetches its next block | `eeb3b22` | 36.5 | 36.3 | Yes, although only the profile improved |
+| Decoding and prefetching eight requests together | `eeb3b22`, removed in `02f75f2` | 29.2 | 29.1 | No |
+| Prefetching the log's mutex before a record is encoded | | 36.2 | 36.1 | No |
+| At least 1 ms between two syncs | | 31.7 | 30.3 | No |
+| A longer time slice for request threads than for the writer | | 32.7 | 32.5 | No |
+| Faulting huge pages in ahead | `5300e5b` | 23.5; 23.4 | 24.8; 21.9 | Yes, for the stalls below |
+
+**The wrong guess was latency.** A request waits for three dependent misses, so a group of eight was expected to save seven eighths of that. But the samples lay on the prefetch instructions themselves:
+each waited for its page walk. A loop of independent prefetches costs 32 ns a line on small pages and 17 on huge ones, and a branch touches about 80 lines. So throughput is the limit, and huge pages raise it.
+[memory.md](memory.md) had found no such gain, in runs that were made in sequence.
+
+The 256 shards first lost what they gained, because their smaller tables fell out of the pool of huge pages. A first comparison also gave the 32 shards an eighth of the cache, and so overstated the gain.
+
+A heap on huge pages cannot return holes, and the block cache leaves holes when the other caches push it back. So with a large cache the blocks never exceed their share, and 512 MiB of the cache size pays for the remaining waste.
+
+New keys of one client ascend, and each took a search of the fences of every run: 2.3 of 47 µs with the XID's. An empty range cut that to 0.6 of 41. Random keys gain nothing, and pay for at most 64 seeks after each flush.
+
+`crc-fast` was no faster than `crc32c` up to 400 bytes, and twice as fast from 2 KiB on, which is about 1% of a branch.
+
+### Stalls
+
+A trace of context switches, 3 s at 213,000 branches/s, showed three stalls of all request threads:
+
+| Length | Cause | Remedy |
+|---|---|---|
+| 9 to 15 ms, twice | The first write to a huge page, under a shard's lock. Clearing it took 7 to 9 ms, probably because the host backs it 4 KiB at a time | A thread faults in the next three pages |
+| 4 ms | mimalloc returned memory under such a lock, and waited for the other cores' TLB flushes | A heap on huge pages returns none |
+
+A second trace still had one such fault, when only large blocks moved the frontier; now every block does. p99 did not change measurably in the pairs above.
+
+Single threads also wait about 4 ms a few times a second. The guess was a background thread that keeps the core until the next tick. But those displaced request threads for only 15 ms in 2.5 s, while request threads
+displaced each other for 320 ms. Yielding every 200 µs gave p99 of 17.9 against 16.7 ms. Request slices of 2.5 and 5 ms gave 15.3 and 13.2 against 11.8. Each is the median second of one run that changed the setting every 3 s. Neither was kept.
+
+### What bounds it now
+
+With 1,400 clients and about 200,000 branches/s, the node's cores are 35 to 40% idle, and the disk has a request in flight 92 to 95% of the time. A block trace:
+
+| Requests | A second | Size | Mean time, ms |
+|---|---|---|---|
+| The node's log | 1,000 | 271 KiB | 0.27 |
+| Seven decision logs | 7,000 | 5 KiB | 0.18 |
+| Inodes of those logs | 1,800 | 4 KiB | 0.14 |
+| Cleaner, checkpoints and compaction | 190 | 0.7 to 1.5 MiB | 0.7 to 1.4 |
+| Flushes | 4,600 | | 0.12 |
+
+The node's sync takes 0.75 ms in that queue, and 0.26 ms pass before the next. A branch waits one and a half such cycles twice.
+
 ## Scans
 
 A scan of 20 rows cost 137 µs beside writes. Each of the memtable's 32 shards kept its own order, and was searched under its lock, twice:

@@ -35,7 +35,7 @@ impl From<ClientError> for Reply {
 impl Reply {
     pub fn into_result(self) -> ResponseResult {
         match self {
-            Self::Encoded(bytes) => decode_response(&bytes),
+            Self::Encoded(bytes) => decode_response(&bytes[..]),
             Self::Decoded(result) => *result,
         }
     }
@@ -46,7 +46,8 @@ pub(crate) fn create_malformed_response_error(reason: &str) -> ClientError {
     ClientError::Unanswered { endpoint: "at the other end".into(), reason: reason.into() }
 }
 
-pub(crate) fn decode_response(bytes: &[u8]) -> ResponseResult {
+/// The rows of a scan share `bytes` if it is a [`Bytes`], and are copied one by one from a slice.
+pub(crate) fn decode_response(bytes: impl Buf) -> ResponseResult {
     match MultiplexResponse::decode(bytes).map(|message| message.response) {
         Ok(Some(Response::Error(error))) => Err(ClientError::Node(error.into())),
         Ok(Some(response)) => Ok(response),
@@ -113,7 +114,7 @@ impl ReceivedMessage {
     fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         let ResponseHeader { request_id, synced_position, error } = ResponseHeader::decode(&bytes[..])?;
         let reply = if error.is_some() || bytes.len() > MAX_ENCODED_LENGTH {
-            Reply::Decoded(Box::new(decode_response(&bytes)))
+            Reply::Decoded(Box::new(decode_response(bytes)))
         } else {
             Reply::Encoded(bytes)
         };
@@ -123,7 +124,7 @@ impl ReceivedMessage {
 
 #[cfg(test)]
 mod tests {
-    use xalog_proto::{Error, ErrorCode, ExecuteResponse};
+    use xalog_proto::{Error, ErrorCode, ExecuteResponse, KeyValue, OperationResult, ReadResponse};
 
     use super::*;
 
@@ -150,6 +151,18 @@ mod tests {
             panic!("not decoded")
         };
         assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::LockConflict));
+    }
+
+    #[test]
+    fn the_rows_of_a_long_response_share_its_buffer() {
+        let rows = vec![KeyValue { key: "key".into(), value: vec![1; MAX_ENCODED_LENGTH].into() }];
+        let response =
+            Response::Read(ReadResponse { results: vec![OperationResult { rows, ..Default::default() }] });
+        let bytes =
+            Bytes::from(MultiplexResponse { response: Some(response), ..Default::default() }.encode_to_vec());
+        let result = ReceivedMessage::from_bytes(bytes.clone()).unwrap().reply.into_result();
+        let Ok(Response::Read(response)) = result else { panic!("expected a ReadResponse, not {result:?}") };
+        assert!(bytes.as_ptr_range().contains(&response.results[0].rows[0].value.as_ptr()));
     }
 
     #[test]

@@ -106,3 +106,71 @@ the disk's interrupts. The current figures leave that CPU out. These, with an ea
 | `work-queue.toml` | 5,950 | 3.3 to 3.9 | 32; 12; 16 | 3.4, 1.4 |
 | `short-scans.toml` | 5,940 | 4.8 to 5.4 | 101; 25; 41 | 6.0, 1.9 |
 | `validation.toml` | 7,180 | 5.2 to 6.0 | 71; 121; 89 | 5.3, 3.2 |
+
+## Third attempt: `all-nodes.toml` and `long-scans.toml`
+
+The figures are from a shared 32-core AMD EPYC VM with syncs of 0.2 to 0.9 ms, and builds with thin link-time optimization. "Before" is `3321b76`.
+Other load disturbed some runs, and node CPU differs by about 8% between identical ones.
+
+### `all-nodes.toml`
+
+Its p99 for each second had a spike every 5 s, which is `recovery_interval`. Each coordinator then listed all 160,000 stalled branches, in pages of
+10,000, on the thread that runs its transactions. Runs of 3 s had mostly missed that scan, so they understated the problem.
+
+| Periodic scan, three alternated runs of 6 s | p99, ms | Worst, ms |
+|---|---|---|
+| Pages of 10,000 | 129, 119, 98 | 169 to 210 |
+| **Pages of 250, with a pause of 4 ms** (`3e3e46b`) | 24.7, 10.5, 13.4 | 17 to 55 |
+
+A scan that anything else requests keeps the large pages, and a periodic one switches to them at such a request. The cost is that resent decisions and
+releases wait for a paced scan: at least 0.3 s beside 20,000 branches. A filter by XID prefix in `Recover` would avoid the listing, but changes the API. It was not built.
+
+### Scans
+
+A profile of `long-scans.toml` had no peak. Half of the rows missed the value cache and took a system call and a cache fill, and each row took two
+allocations on each side. Each change was switched off alone, with 64 bookings in flight on 8 coordinators and 4 threads a node, in one run of 2 s:
+
+| Build | Bookings/s | Node CPU for a booking, µs | Generator CPU, µs |
+|---|---|---|---|
+| Everything, first and last run | 6,140, 6,084 | 2,333, 2,371 | 1,127, 1,118 |
+| Without one read for adjacent values | 4,693 | 3,813 | 1,168 |
+| With a first batch of a whole limit of memtable keys, instead of a sixth | 5,748 | 2,659 | 1,178 |
+| With HTTP/2 frames of 16 KiB instead of 256 | 5,668 | 2,501 | 1,214 |
+| Without AVX-512 in the generator's check | 5,414 | 2,541 | 1,262 |
+| Without all four: only rows as `Bytes`, and a key check without an allocation | 4,128 | 4,408 | 1,348 |
+| Before | 4,261 | 4,108 | 1,510 |
+
+- Only the shared read is far beyond the noise. The AVX-512 row shows that noise, because the change does not touch the node.
+- `Bytes` gains nothing on the node: its reference counts cost about what the allocations did. It gains in the client, but that build hid most of it.
+  A concurrent change decoded responses from a slice, which copies every row again. At 4,000 bookings/s the generator took 1,341 µs with that and 996
+  without. `37a0321` restores the sharing and tests it; that commit itself was not timed.
+- The smaller first batch has a cost: a scan of a dense, unsorted memtable filters it up to three times. That was not measured.
+- **Much of the old limit was the benchmark's.** It gave the load 2 threads a node and at most 4 coordinators. With 4 and 8, the old code reached 4,523
+  bookings/s at 96 in flight, against the 1,800 on record, and the new code 8,594. `15762f6` makes that the default for very large branches.
+- `bench-storage operations scan` went from 15,302 to 57,331 scans a second, and from 240 to 69 µs each, in one run each.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| One buffered extent, found by looking ahead in key order (`ab98da6`, replaced in `ef876e4`) | Two interleaved series of adjacent values evicted each other: 212 reads for 500 rows in a test. Sorting by log position is shorter too. |
+| The generator's check without an early exit, for the baseline instruction set | 170 ns a row instead of 96, because SSE2 cannot multiply 64-bit lanes. With AVX-512 it takes half the scalar time. |
+| An admission limit that reacts to 1.5% or 0.5% of conflicts instead of 4%, and keeps its counts until they suffice | 6,229 and 5,974 bookings/s against 5,725, with 600 in flight, one run each. The retries did not fall clearly. Not committed. |
+| Profiling without link-time optimization | Iterator adapters were not inlined and filled the profile. |
+
+### What remains
+
+**The gain fades as rows are updated.** After 6.3 million random updates, 96% of the rows are on their own in the log. One run each, with 96 in flight:
+
+| Scattered rows | Node CPU for a booking before, µs | After |
+|---|---|---|
+| Default cache: the value cache holds half | 5,129 | 4,584 |
+| `--cache-size 1GiB` | 3,370 | 2,790 |
+
+The misses are the kernel's page lookup and copy, and the fill of a cache that then evicts another useful row. Three things would help: a value cache that
+may take the index's unused share, sampled fills from scans, and a cleaner that restores key order. None was built.
+
+**An overload does not end by itself.** At 6,000 bookings/s with a 3 s warm-up, p99 was 12 ms on a quiet machine, and 21 and 212 ms beside another
+benchmark. Beside a test suite it was 709 and 3,080 ms. With the copying client, six runs of seven collapsed, one of 30 s to 1,600 bookings/s. A trace of the
+admission limits at 10,000 offered showed one coordinator at 105 to 147 and the others at 8. Our guess is that its saturated thread lengthens its commits, and so
+its lock timeout, so that it counts few conflicts while it causes many. One limit for a process would end that, at the price of a shared mutex.

@@ -25,6 +25,9 @@ const COLD_LOOKUP_PARALLELISM: usize = 16;
 /// A longer batch holds one large record.
 const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
 
+/// The version of a delete whose commit is not known, until [`Copier::date_tombstones`] replaces it.
+const UNDATED_VERSION: u64 = u64::MAX;
+
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub enum CopyError {
@@ -140,8 +143,10 @@ impl<'a> Copier<'a> {
         for record in batch.parse_records() {
             let record = record.map_err(damaged)?;
             let commit_version = self.history.find_version(&record);
-            if commit_version.is_some() && decode_prepared_keys(&record, &mut keys).is_some() {
-                self.add_writes(&mut rows, &record, &keys, self.plan.horizon - 1, commit_version)?;
+            if let Some(version) = commit_version
+                && decode_prepared_keys(&record, &mut keys).is_some()
+            {
+                self.add_writes(&mut rows, &record, &keys, version, commit_version)?;
                 continue;
             }
             match decode_record(&record).map_err(damaged)? {
@@ -160,11 +165,7 @@ impl<'a> Copier<'a> {
                         }
                         // A crash left two copies, and the branch uses the other.
                         Some(_) => {}
-                        // The outcome may be released, so it is not known when or whether a delete
-                        // took effect. If the key is absent now, a tombstone dated now is right.
-                        None => {
-                            self.add_writes(&mut rows, &record, &vote.keys, self.plan.horizon - 1, None)?
-                        }
+                        None => self.add_writes(&mut rows, &record, &vote.keys, UNDATED_VERSION, None)?,
                     }
                 }
                 LogRecord::Update { decision, writes } => {
@@ -194,6 +195,7 @@ impl<'a> Copier<'a> {
                 LogRecord::Summary(_) => {}
             }
         }
+        self.date_tombstones(&mut rows);
         self.node.environment.yield_at("cleaner.before_lookups").await;
         let current_entries = self.look_up_rows(&rows).await?;
         for (Row { key, entry, stored }, current) in rows.into_iter().zip(current_entries) {
@@ -213,6 +215,26 @@ impl<'a> Copier<'a> {
             }
         }
         Ok(())
+    }
+
+    /// The outcome of a decided prepare record may be released, so it is not known when or whether its
+    /// deletes took effect. If the key is absent at the lookup that follows, a tombstone dated now is right.
+    /// An earlier date is not: the decision may have come after the pass's horizon, and the tombstone would
+    /// be dropped while a segment of that horizon still has the value.
+    fn date_tombstones(&self, rows: &mut Vec<Row<'_>>) {
+        let mut applied_sequence = None;
+        rows.retain_mut(|Row { entry, .. }| {
+            if *entry != (Entry { version: UNDATED_VERSION, value: Value::Tombstone }) {
+                return true;
+            }
+            entry.version = *applied_sequence.get_or_insert_with(|| {
+                let sequence = self.node.log.get_end_position().sequence;
+                // A record is applied before its shard is unlocked, so the lookup sees all up to `sequence`.
+                self.node.state.branches.lock_each_shard().for_each(drop);
+                sequence
+            });
+            entry.version >= self.min_horizon
+        });
     }
 
     /// `version` is the one that a copy of a tombstone gets.

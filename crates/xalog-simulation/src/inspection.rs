@@ -20,6 +20,8 @@ use crate::{coverage::Coverage, world::DATA_DIRECTORY};
 pub struct LogContents {
     pub keys_with_value: BTreeSet<Vec<u8>>,
     pub keys_with_tombstone: BTreeSet<Vec<u8>>,
+    /// The keys and versions of the tombstones that the cleaner wrote.
+    pub copied_tombstones: BTreeSet<(Vec<u8>, u64)>,
     pub decided_branches: BTreeSet<BranchId>,
     /// The sequence numbers of prepare records.
     pub prepares: BTreeSet<u64>,
@@ -73,7 +75,13 @@ impl LogContents {
                 self.add_writes(&writes);
                 self.decided_branches.extend(decision.map(|decision| decision.id));
             }
-            LogRecord::Rows(rows) => rows.iter().for_each(|row| self.add_row(&row.key, row.length.is_some())),
+            LogRecord::Rows(rows) => {
+                for row in rows {
+                    self.add_row(&row.key, row.length.is_some());
+                    self.copied_tombstones
+                        .extend(row.length.is_none().then(|| (row.key.to_vec(), row.version)));
+                }
+            }
             LogRecord::Decisions(packed) => {
                 let decisions = unpack_decisions(&packed, record)?;
                 self.decided_branches.extend(decisions.into_iter().map(|(_, decision)| decision.id));

@@ -189,6 +189,41 @@ fn prepare_overwrite_delete_or_read_at_any_step_of_cleaning_takes_effect() {
     check_races(&CLEANER_POINTS, &ROW_ACCESSES);
 }
 
+/// With a lower version, the tombstone would be dropped while a segment of the pass's horizon has the value.
+#[test]
+fn a_delete_that_is_committed_during_a_pass_is_not_copied_with_an_earlier_version() {
+    let (mut world, script) = (create_scripted_world(1, b"dz"), Script::default());
+    let branch_index = world.run_process(async |process, _| {
+        script.commit_operations(process, vec![build_put(b"d", b"old")]).await?;
+        script.fill_segment(process).await?;
+        let branch_index = script.execute(process, vec![build_delete(b"d")], Completion::Prepare).await?;
+        script.fill_segment(process).await?;
+        Ok(branch_index)
+    });
+    let branch_index = branch_index.unwrap();
+    // A status collects the commit into the history of its segment.
+    for is_in_history in [false, true] {
+        let (mut world, script) = (world.fork(0), script.clone());
+        let commit_sequence = world.run_process(async |process, _| {
+            let mut hold = process.scheduler.hold_point_after("cleaner.before_lookups", 0);
+            let engine = process.engine.clone();
+            let cleaning = tokio::spawn(async move { engine.clean_log().await });
+            hold.wait_until_reached().await;
+            script.decide(process, branch_index, true).await?;
+            is_in_history.then(|| process.engine.get_status());
+            let commit_sequence = process.engine.get_durable_sequence();
+            drop(hold);
+            process.wait_for("cleaning", cleaning).await???;
+            Ok(commit_sequence)
+        });
+        let contents = LogContents::read_from(&world.disk).unwrap();
+        let versions = contents.copied_tombstones.iter().filter(|(key, _)| key[1..] == *b"d");
+        assert_eq!(versions.map(|(_, version)| *version).collect::<Vec<_>>(), [commit_sequence.unwrap()]);
+        world.disk.lose_power();
+        world.verify_recovery_and_rebuild().unwrap();
+    }
+}
+
 #[test]
 fn decision_at_any_step_of_a_checkpoint_takes_effect() {
     check_races(&CHECKPOINT_POINTS, &DECISIONS);

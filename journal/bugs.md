@@ -6,6 +6,7 @@ Each is fixed. [simulation.md](simulation.md), [history-checker.md](history-chec
 
 | Bug | Found by |
 |---|---|
+| A rebuild revived a deleted row. The delete was committed after a pass's horizon, and its copy was dated below that horizon. A later pass dropped the copy while a segment of that horizon still had the value (`3bb4ac0`). | The simulation, at seed 5005363. Millions of schedules from other seeds had not reached it |
 | `ReleaseOutcomes` released a range that held an in-doubt branch, because the order of XIDs compared their trailing length byte. | The simulation's model, at seed 0 |
 | With an old decision log, a `Commit` still in flight from the dead coordinator reached a node after recovery had read the branch as prepared, and split the booking. Streams are now fenced. | Reasoning, then a test |
 | A one-phase commit was reported as rolled back when a duplicate of its `Execute` won the race. | `xalog chaos`, first run |
@@ -40,6 +41,7 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 
 | Bug | Found by |
 |---|---|
+| A mirror's scrubber marked its intact copy as damaged after `EMFILE`, and `ENOMEM` during a read counted as damage. | Review |
 | Unread responses to unary calls were unbounded: 1,000 reads of 1 MiB took 1,181 MiB. | Reading hyper's send path |
 | Requests being received were unbounded, and 40 of 64 MiB got the node killed under a 1 GiB cap. | The overload tests |
 | An idle stream kept its largest buffers for life. | The overload tests |
@@ -56,6 +58,7 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 
 | Bug | Found by |
 |---|---|
+| The coordinator's periodic `Recover` scan stalled its thread for up to 150 ms beside 160,000 branches in doubt. | The p99 of each second of `all-nodes.toml` |
 | Metadata with a valid checksum but inconsistent content hung the writer or a read, or overflowed. | Fuzzing with recomputed checksums |
 | Background work locked every branch shard and then waited for the segment table, so all requests stopped while the cleaner planned. | Review of the lock order |
 | After a restart under open-loop load, 21,000 branches shared one queue of disk reads, and none finished before its timeout for 25 s. | `bench-storage many-files` |

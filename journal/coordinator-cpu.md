@@ -1,0 +1,17 @@
+# The coordinator's CPU time
+
+## Problem
+
+On separate machines each coordinator's thread was saturated, at 45 to 49 µs a booking. Most of that was cache misses: for each response a hash table entry, a slot and a task's wake-up,
+and then fields that had been allocated long before the transaction read them.
+
+## The changes
+
+| Change | Commit | Effect |
+|---|---|---|
+| Requests wait in a ring that their IDs index. The responses of one round trip go to one set, which wakes its transaction once. The transaction decodes a short response itself | `26ca340` | One coordinator committed a third more bookings a second. The three parts were not timed apart |
+| Prefetching a booking's whole future, and the next lines of a send chunk | Removed in `e31b440` | Within the noise |
+| A long response is decoded from its `Bytes` | `37a0321` | The first version decoded from a slice, which copied every row of a scan and cost the generator of `long-scans.toml` a third more |
+| Six coordinators instead of four for 40 nodes at 30,000 bookings/s | `868fd2e` | Few requests share a write there, so four had no slack. p99 was lower in each of four pairs of runs |
+
+With one node, the generator's CPU time fell from 16 to 17 µs a booking to 12.6 to 13.6, in single runs on a shared 32-core AMD EPYC VM. [docs/scale-out.md](../docs/scale-out.md) has the current figures.

@@ -97,3 +97,6 @@ after the header must now be equal, so a segment of one batch with damage in bot
 
 ## Known, and not fixed
 
+| Fault | Why it is open |
+|---|---|
+| The simulation's seeds 5017056 and 5019460 fail: a start finds no space for a head segment. The store's previous run had 4 KiB free and no reserve, so its `reserve` file can only be a remnant. | The check excuses such a start only if the file is absent, which was the same thing while the reserve was all or nothing. Either the check should require a reserve that holds one segment, or a start should make do with a smaller segment. The check is unchanged until that is reviewed. |

@@ -33,3 +33,38 @@ The flush did not gain. Its sort reads each key less often, but it now collects 
 Only the groups in the first table were timed against each other. A further rewrite of the flush's sort was started and not finished, and has no figure.
 
 A simulation run for this work found an older bug in the dates of copied tombstones; see [bugs.md](bugs.md).
+
+## Single profiles
+
+One profile each, at saturation on a busy host, in µs a branch.
+
+| Change | Before | After |
+|---|---|---|
+| Histories: the cleaner's lookups | 2.8 | 0.3 |
+| The batched swap | 1.5 | 0.8 |
+| Keys without copies: decoding the victim's records | 0.33 | 0.28 |
+| Comparing released ranges inline | 0.07 | 0.07 |
+
+Skipping the loser tree gained little in a single-threaded benchmark of the index: compaction took 0.93 and 0.74 µs a branch, against 0.92 and 0.83.
+
+## The step size of a deletion
+
+The longest sync of 256 KiB beside the deletion of a 48 MiB file, four times each, on ext4 with `discard`. The median sync took 0.36 ms.
+
+| Step | Whole file | 16 MiB | 4 MiB | **2 MiB** | 1 MiB |
+|---|---|---|---|---|---|
+| Longest sync, ms | 9.7 to 12.6 | 4.6 to 5.0 | 1.8 to 2.1 | 1.3 to 1.5 | 1.1 to 1.3 |
+
+The directory is synced between the unlink and the first step. Otherwise a power loss could restore the name of a shortened file, such as a mirror's staged segment.
+
+## What remains
+
+This is not a roofline. In the last profiles, the kernel's reads, writes and syncs took about 1.5 µs a branch. The rest mostly waits for memory.
+
+| Idea | Status |
+|---|---|
+| Write tables and outputs 1 MiB at a time, after `fallocate` | A script took 0.36 to 0.40 ns of CPU a byte against 0.63 to 0.86. Not built: an output can be recycled as a head segment, where [large folios](hot-path.md#the-fleet) slow small syncs |
+| Wider merges | By calculation a third fewer rewritten entries, and half again as many runs for scans and cold reads. Not built |
+| Write relocations as a run of their own | The row and value caches still need a visit for each key, and merges would have to wait for the pass. Not built |
+| Keep more files for recycling | In one run, 8 of 69 head segments were zero-filled while 6 files were deleted. Not built: kept files count towards the throttle |
+| The admission throttle as a cause of the tail | It never started in three traced runs of 16 to 17 s |

@@ -41,6 +41,7 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 
 | Bug | Found by |
 |---|---|
+| A node aborted when it resized a block of exactly 8 KiB to at most 10 KiB. That size had just moved into the pool of huge pages, and mimalloc refuses to resize a block of another heap. No release had it. | The uniform fleet at saturation. The tests and 2,100 injected faults had not |
 | A mirror's scrubber marked its intact copy as damaged after `EMFILE`, and `ENOMEM` during a read counted as damage. | Review |
 | Unread responses to unary calls were unbounded: 1,000 reads of 1 MiB took 1,181 MiB. | Reading hyper's send path |
 | Requests being received were unbounded, and 40 of 64 MiB got the node killed under a 1 GiB cap. | The overload tests |

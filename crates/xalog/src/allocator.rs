@@ -126,9 +126,10 @@ fn allocate_on_huge_pages(size: usize, allocate: impl FnOnce(Option<&Heap>) -> *
 }
 
 /// Whether blocks of up to `size` bytes are all in mimalloc's main heap, which can resize one in place.
+/// That heap refuses to resize a block of the pool.
 #[inline(always)]
 pub fn is_main_heap_size(size: usize) -> bool {
-    size < MEDIUM_SIZES.start || (HUGE_PAGES.get().is_none() && !is_shared_heap_enabled())
+    size < MEDIUM_SIZES.start.min(CHUNK_SIZES[0]) || (HUGE_PAGES.get().is_none() && !is_shared_heap_enabled())
 }
 
 // SAFETY: each method forwards its contract to the block's allocator. mimalloc frees blocks of the pool too.
@@ -210,10 +211,22 @@ mod tests {
         growing.resize(CHUNK_SIZES[1], 7);
         assert!(is_pooled(&growing));
 
+        assert!(is_pooled(&vec![7; CHUNK_SIZES[0]]));
+        let boundaries = [2048, CHUNK_SIZES[0], MEDIUM_SIZES.start, CHUNK_SIZES[1], MIN_LARGE_SIZE];
+        let sizes = boundaries.map(|size| [size - 1, size, size + 1]).concat();
+        for (old_size, new_size) in sizes.iter().flat_map(|old| sizes.iter().map(move |new| (*old, *new))) {
+            let mut block = vec![7; old_size];
+            block.reserve_exact(new_size.saturating_sub(old_size));
+            block.resize(new_size, 7);
+            block.shrink_to_fit();
+            assert_eq!(block, vec![7; new_size]);
+        }
+
         let blocks: Vec<Vec<u8>> = (0..200).map(|_| vec![0; 1 << 20]).collect();
         let pooled_count = blocks.iter().filter(|block| is_pooled(block)).count();
         assert!((16..=BASE_POOL_SIZE >> 20).contains(&pooled_count), "{pooled_count} blocks are pooled");
         assert!(blocks.iter().all(|block| block.iter().step_by(4096).all(|byte| *byte == 0)));
+
         growing.resize(4 << 20, 7);
         assert!(!is_pooled(&growing) && growing.iter().all(|byte| *byte == 7));
     }

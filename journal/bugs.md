@@ -96,8 +96,12 @@ The third and fourth fixes had enlarged the reserve, and a test's minimum usable
 A repair could not check the incarnation of a sealed segment without a readable header, and would have copied a mirror's older segment of the same name. A review found that. The bytes
 after the header must now be equal, so a segment of one batch with damage in both its header and its body is no longer repaired while the node runs.
 
-## Known, and not fixed
+## A start on a full volume with a remnant of the reserve
 
-| Fault | Why it is open |
-|---|---|
-| The simulation's seeds 5017056 and 5019460 fail: a start finds no space for a head segment. The store's previous run had 4 KiB free and no reserve, so its `reserve` file can only be a remnant. | The check excuses such a start only if the file is absent, which was the same thing while the reserve was all or nothing. Either the check should require a reserve that holds one segment, or a start should make do with a smaller segment. The check is unchanged until that is reviewed. |
+Two seeds in a million schedules, 5017056 and 5019460, failed: a start found no space for a head segment. The store had never had room for its reserve, so the file had 8 and 4 KiB.
+
+- **The system asked for too much.** A start made a head of up to 4 MiB, although it writes one block. It now falls back to a head of one block, and the seed with 8 KiB passes under the old check.
+- **The check asked for the impossible.** It excused a failed start only without the file, which was the same thing while the reserve was all or nothing. The head and the new manifest need a block each, so 4 KiB cannot suffice.
+  The check now also excuses a reserve of one block. A first idea, to excuse any reserve below one segment, would have hidden the first fault.
+
+A review also found that a mirror's `read_chunk` reported `ENOMEM` as a damaged file. That cost a useless repair or a misleading message, and no data.

@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_log::{
     Log, LogError, LogOptions, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog, create_log,
-    simulated_disk::{Fault, FaultEffect, SimulatedDisk},
+    simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, SimulatedDisk},
     simulated_scheduler::{SimulatedScheduler, build_runtime},
 };
 
@@ -128,4 +128,39 @@ fn damaged_or_missing_file_never_shortens_an_idle_log() {
         }
     }
     assert!(error_count > 0);
+}
+
+#[test]
+fn a_start_without_a_spare_segment_needs_only_two_free_blocks() {
+    let disk = create_disk(1);
+    build_runtime().block_on(async {
+        // Uses up every listed segment on a full volume.
+        let (log, _) = open_log(&disk, 1).unwrap();
+        disk.take_free_space();
+        let mut records = Vec::new();
+        loop {
+            let metadata = vec![records.len() as u8; 100];
+            let sequence = log.append(&RecordBuffer::from_metadata(metadata.clone())).sequence;
+            if tokio::time::timeout(Duration::from_secs(1), log.wait_until_durable(sequence)).await.is_err() {
+                break;
+            }
+            records.push(metadata);
+        }
+        assert!(!records.is_empty());
+
+        let mut log = Some(log);
+        for (free_block_count, can_start) in [(1, false), (2, true), (2, true), (100, true)] {
+            disk.lose_power();
+            drop(log.take());
+            disk.set_capacity(disk.get_used_bytes() + free_block_count * BLOCK_SIZE as u64);
+            match open_log(&disk, 1) {
+                Ok((started_log, recovered_records)) => {
+                    assert_eq!(recovered_records, records);
+                    log = Some(started_log);
+                }
+                Err(error) => assert!(error.is_storage_full(), "{error}"),
+            }
+            assert_eq!(log.is_some(), can_start, "free_block_count {free_block_count}");
+        }
+    });
 }

@@ -73,7 +73,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::replica::Replica;
+    use crate::{error::MirrorError, replica::Replica};
 
     #[tokio::test(start_paused = true)]
     async fn a_lack_of_memory_delays_the_check_of_a_segment_and_is_not_damage() {
@@ -102,6 +102,11 @@ mod tests {
             check_with_faults(FaultEffect::Exhaustion, 1000).await,
             (false, EXHAUSTION_TIMEOUT, false)
         );
+        for (effect, is_damage) in [(FaultEffect::Exhaustion, false), (FaultEffect::Error, true)] {
+            disk.schedule_fault(Fault { effect, ..Fault::fail_next(IoKind::Read, "/log/") });
+            let error = replica.files.read_chunk(&segment.to_string(), 0, 100).unwrap_err();
+            assert_eq!(matches!(error, MirrorError::DamagedFile(_)), is_damage, "{error}");
+        }
         assert_eq!(check_with_faults(FaultEffect::Error, 2).await, (true, Duration::ZERO, true));
     }
 }

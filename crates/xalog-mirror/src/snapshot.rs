@@ -136,9 +136,11 @@ impl StoreFiles {
         }
         let mut bytes = vec![0; length as usize];
         let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
-        file.read_at(&mut bytes, offset, ReadMode::Blocking)
-            .map_err(|_| MirrorError::DamagedFile(name.into()))?;
-        Ok(bytes.into())
+        match file.read_at(&mut bytes, offset, ReadMode::Blocking).with_path("read", &path) {
+            Ok(()) => Ok(bytes.into()),
+            Err(error) if error.is_resource_exhausted() => Err(error.into()),
+            Err(_) => Err(MirrorError::DamagedFile(name.into())),
+        }
     }
 
     /// Returns `None` if the checkpoint is missing or damaged.

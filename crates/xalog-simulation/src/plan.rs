@@ -17,7 +17,7 @@ use crate::{
     clients::run_clients,
     process::Process,
     workload::choose_one,
-    world::{Stop, World, has_file},
+    world::{Stop, World, get_file_length, has_file},
 };
 
 const UNLIMITED_CAPACITY: u64 = 1 << 40;
@@ -170,7 +170,9 @@ impl World {
     pub(crate) fn run_plan(&mut self, plan: &Plan) -> Result<bool> {
         self.print_trace(format_args!("{plan:?}"));
         let disk = self.disk.clone();
-        let can_start_when_full = has_file(&disk, "reserve") && has_file(&disk, "checkpoint");
+        // A start may need a block for a new head segment, and one for the manifest that lists it.
+        let can_start_when_full =
+            get_file_length(&disk, "reserve") >= 2 * BLOCK_SIZE && has_file(&disk, "checkpoint");
         self.model.tolerated_codes = plan.list_tolerated_codes();
         self.is_index_damaged = plan.has_read_error();
         let limits = self.options.limits.clone();

@@ -29,9 +29,13 @@ const OUTCOME_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
 /// Whether the store has a file of that name with any contents.
 pub(crate) fn has_file(disk: &SimulatedDisk, name: &str) -> bool {
-    disk.list_files(DATA_DIRECTORY)
-        .iter()
-        .any(|path| path.ends_with(name) && !disk.read_file(path).is_empty())
+    get_file_length(disk, name) > 0
+}
+
+/// Returns 0 if no file has that name.
+pub(crate) fn get_file_length(disk: &SimulatedDisk, name: &str) -> usize {
+    let paths = disk.list_files(DATA_DIRECTORY).into_iter().filter(|path| path.ends_with(name));
+    paths.map(|path| disk.read_file(path).len()).max().unwrap_or(0)
 }
 
 /// Sizes so small that a few requests roll a segment, cut a checkpoint and compact the index.

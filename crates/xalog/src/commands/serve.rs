@@ -42,7 +42,8 @@ pub struct Arguments {
     /// Size of index tables. `xalog bench-storage many-files` sets it to imitate a large store
     #[arg(long, hide = true, value_parser = parse_size, default_value_t = EngineOptions::default().index_table_size)]
     index_table_size: u64,
-    /// Memory for the index, and up to a fifth of it for small values; the operating system caches the rest
+    /// Memory for the index, and up to a fifth of it for small values; the operating system caches the rest.
+    /// From 2GiB on, 512MiB of it pays for a faster heap on huge pages
     #[arg(long, env = "XALOG_CACHE_SIZE", value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().cache_size as u64).to_string())]
     cache_size: u64,

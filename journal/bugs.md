@@ -105,3 +105,11 @@ Two seeds in a million schedules, 5017056 and 5019460, failed: a start found no 
   The check now also excuses a reserve of one block. A first idea, to excuse any reserve below one segment, would have hidden the first fault.
 
 A review also found that a mirror's `read_chunk` reported `ENOMEM` as a damaged file. That cost a useless repair or a misleading message, and no data.
+
+## Found by the last promise check and the reread of the docs
+
+| Fault | Resolution |
+|---|---|
+| Damage to a cleaner output that no mirror has yet cannot be repaired batch by batch. Reads of those values fail, and the mirror stops following the cleaner. The docs promised a repair. | No record is lost, and a start without the file takes the mirror's copy. The error and the runbook now say so. Doing that automatically would stop a node for one value, and could leave it unable to start beside an incomplete mirror. |
+| A replaced node can refuse a request with a lock whose holder its successor has committed. | The refusal is retryable and shows no value. Documented. |
+| `xalog resolve --retire-store` waited for the store that it retired, and exited with 6. | Fixed. |

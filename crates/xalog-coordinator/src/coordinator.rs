@@ -15,7 +15,7 @@ use xalog_log::{Environment, Log, LogError, LogOptions, Watermark};
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{
-    CoordinatorId, CoordinatorOptions, OpenError, Transaction, TransactionError,
+    CoordinatorId, CoordinatorOptions, OpenError, StoreKey, Transaction, TransactionError,
     decision_log::{LoggedState, Record, open_log, replay_log},
     id::choose_epoch,
     key_queue::KeyQueues,
@@ -219,16 +219,20 @@ impl Coordinator {
         Ok(Self(Arc::new(Owner { shared, tasks: tasks.into() })))
     }
 
-    /// The endpoints at which a stopped coordinator last saw its stores, or `None` if `directory`
-    /// has no decision log. Changes nothing.
-    pub async fn list_logged_endpoints(directory: &Path) -> Result<Option<Vec<String>>, OpenError> {
+    /// The endpoints at which a stopped coordinator last saw its stores other than `retired_stores`, or
+    /// `None` if `directory` has no decision log. Changes nothing.
+    pub async fn list_logged_endpoints(
+        directory: &Path,
+        retired_stores: &[StoreKey],
+    ) -> Result<Option<Vec<String>>, OpenError> {
         let directory = directory.to_owned();
         let read_state =
             move |environment: &_| Ok(replay_log(environment, &directory, LogOptions::default())?.1);
-        let state = match run_blocking(Environment::from_os(), read_state).await {
+        let mut state = match run_blocking(Environment::from_os(), read_state).await {
             Err(LogError::NoStore(_)) => return Ok(None),
             result => result?,
         };
+        state.stores.retain(|key, _| !retired_stores.contains(key));
         let mut endpoints: Vec<String> = state.stores.into_values().map(|store| store.endpoint).collect();
         endpoints.sort();
         endpoints.dedup();

@@ -121,6 +121,11 @@ impl MirrorSet {
                 return Ok(());
             }
         }
-        fail!(Unreachable, "no mirror has supplied the batch at offset {}", location.offset)
+        fail!(
+            Unreachable,
+            "no mirror has supplied the batch at offset {}; if the mirrors count, move the segment out of log/ \
+             and restart the node",
+            location.offset
+        )
     }
 }

@@ -345,6 +345,22 @@ async fn a_sealed_segment_without_a_header_is_not_overwritten_with_other_bytes()
 }
 
 #[tokio::test]
+async fn a_segment_that_a_running_node_cannot_repair_is_replaced_at_a_start_without_it() {
+    let (mut node, _) = start_cluster(1, 1);
+    let paths = seal_value(&node).await;
+    for path in &paths {
+        damage_file(path, find_value_offset(path).unwrap());
+        damage_file(path, 0);
+    }
+    assert_refused(try_get(&node.create_client(), "key").await, xalog_proto::ErrorCode::DataCorrupted);
+    assert!(node.process.read_log_tail().contains("move the segment out of log/"));
+    node.process.kill().unwrap();
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let client = node.crash_and_restart();
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("a recognizable value"));
+}
+
+#[tokio::test]
 async fn a_repair_that_cannot_read_a_sealed_segment_logs_the_read_error() {
     let (node, _) = start_cluster(1, 1);
     let paths = seal_value(&node).await;

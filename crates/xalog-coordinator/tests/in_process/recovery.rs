@@ -219,6 +219,6 @@ async fn compaction_bounds_the_log_and_keeps_undelivered_decisions() {
     assert_eq!(cluster.list_states(&decided.get_xid()).await, [Committed; 2]);
     second.close().await;
     let logged_endpoints =
-        Coordinator::list_logged_endpoints(&cluster.get_coordinator_directory()).await.unwrap();
+        Coordinator::list_logged_endpoints(&cluster.get_coordinator_directory(), &[]).await.unwrap();
     assert_eq!(logged_endpoints.unwrap().len(), 2);
 }

@@ -62,7 +62,8 @@ async fn choose_endpoints(arguments: &Arguments) -> anyhow::Result<Vec<String>> 
     let directory = &arguments.directory;
     let listed_endpoints: Vec<String> =
         arguments.endpoints.iter().filter(|endpoint| !endpoint.trim().is_empty()).cloned().collect();
-    match Coordinator::list_logged_endpoints(directory).await.map_err(convert_open_error)? {
+    let logged_endpoints = Coordinator::list_logged_endpoints(directory, &arguments.retire_store).await;
+    match logged_endpoints.map_err(convert_open_error)? {
         Some(logged_endpoints) if listed_endpoints.is_empty() => Ok(logged_endpoints),
         None if arguments.coordinator_id.is_none() || listed_endpoints.is_empty() => {
             Err(ExitStatus::NotFound.with_message(format!(

@@ -166,6 +166,18 @@ fn old_log_never_rolls_back_a_branch_whose_sibling_has_committed() {
 }
 
 #[test]
+fn resolve_does_not_wait_for_the_store_that_it_retires() {
+    let mut setup = Setup::start();
+    setup.kill_between_commits("booking");
+    setup.cluster.nodes[0].kill().unwrap();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let report = setup.resolve(UNREACHABLE, &[]);
+    let node = report["unreachable"].as_array().unwrap().iter().find(|node| node["endpoint"] == endpoint);
+    let report = setup.resolve(0, &["--retire-store", node.unwrap()["store"].as_str().unwrap()]);
+    assert_eq!(report["unreachable"], serde_json::json!([]));
+}
+
+#[test]
 fn lost_log_is_resolved_from_the_coordinator_id() {
     let mut setup = Setup::start();
     let xid = setup.kill_between_commits("booking");

@@ -226,6 +226,7 @@ impl Node {
         self.environment.yield_at("checkpoint.after_cut").await;
         self.log.wait_until_durable(position.sequence).await?;
         let filter = self.create_outcome_filter(released.clone());
+        state.index.set_small_writes(self.log.is_busy());
         state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
         self.checkpointer.compaction_trigger.wake_workers();
         self.environment.yield_at("checkpoint.after_flush").await;
@@ -280,6 +281,7 @@ impl Node {
                 continue;
             }
             let filter = self.create_outcome_filter(self.checkpointer.get_published().released.clone());
+            self.state.index.set_small_writes(self.log.is_busy());
             let result = self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
             drop(spending_guard);
             match result.map_err(StoreError::from) {

@@ -269,6 +269,10 @@ impl File for ReservedFile {
         self.file.write_back_range(range, poll_interval)
     }
 
+    fn start_write_back(&self, range: Range<u64>) {
+        self.file.start_write_back(range);
+    }
+
     fn allocate(&self, length: u64) -> io::Result<()> {
         self.extend_to(length, || self.file.allocate(length))
     }

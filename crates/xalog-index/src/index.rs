@@ -341,6 +341,12 @@ impl Index {
         result
     }
 
+    /// Has flushes and merges write in pieces of [`xalog_log::file_system::SMALL_WRITE_SIZE`]. The files
+    /// are the same.
+    pub fn set_small_writes(&self, is_enabled: bool) {
+        self.storage.uses_small_writes.store(is_enabled, Ordering::Relaxed);
+    }
+
     /// Returns the allocated bytes of the active and frozen memtables.
     pub fn get_memtable_bytes(&self) -> usize {
         let snapshot = self.snapshot.load();

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -32,6 +32,7 @@ pub(crate) struct Storage {
     pub next_table_number: AtomicU64,
     pub written_bytes: AtomicU64,
     pub block_read_count: AtomicU64,
+    pub uses_small_writes: AtomicBool,
     open_files: quick_cache::sync::Cache<u64, Arc<dyn File>, UnitWeighter, Xxh3DefaultBuilder>,
 }
 
@@ -54,6 +55,7 @@ impl Storage {
             next_table_number: 1.into(),
             written_bytes: 0.into(),
             block_read_count: 0.into(),
+            uses_small_writes: false.into(),
             open_files: quick_cache::sync::Cache::with_options(
                 file_cache_options,
                 UnitWeighter,

@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -92,6 +92,7 @@ pub struct LogDirectory {
     /// The highest sequence number that is synced in this directory.
     pub(crate) synced_sequence: AtomicU64,
     pub(crate) free_space_floor: AtomicU64,
+    pub(crate) is_busy: AtomicBool,
     path: PathBuf,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
@@ -108,6 +109,12 @@ pub struct LogDirectory {
 }
 
 impl LogDirectory {
+    /// Whether the log writes so fast that background work should use small writes. Beside slower
+    /// logs, which may share a disk, the additional requests cost more than they save.
+    pub fn is_busy(&self) -> bool {
+        self.is_busy.load(Ordering::Relaxed)
+    }
+
     /// Locks the directory and accounts for every listed segment. Changes nothing.
     pub(crate) fn open(environment: &Environment, path: &Path) -> Result<Self, LogError> {
         let file_system = &*environment.file_system;
@@ -140,6 +147,7 @@ impl LogDirectory {
             identity,
             synced_sequence: AtomicU64::new(manifest.synced_sequence),
             free_space_floor: AtomicU64::new(0),
+            is_busy: AtomicBool::new(false),
             path: path.into(),
             lock: Mutex::new(Some(lock)),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),

@@ -28,6 +28,9 @@ use crate::{
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
 /// block in it walks the whole folio.
 const MAX_WRITE_SIZE: usize = 64 << 10;
+/// Beside a busy log, background work sends its output to the device in pieces of this size, so that
+/// a log sync queues behind little of it. See `journal/log-writes.md`.
+pub const SMALL_WRITE_SIZE: usize = 128 << 10;
 /// A file system may discard the blocks that it frees, and log syncs wait for each discard; see
 /// `journal/background-cpu.md`.
 const MAX_FREED_SIZE: u64 = 2 << 20;
@@ -53,6 +56,9 @@ pub trait File: Send + Sync {
     fn write_back_range(&self, _range: Range<u64>, _poll_interval: Duration) -> io::Result<()> {
         Ok(())
     }
+    /// Hints that the bytes up to `range.end` are final, and may go to the device now. Does not wait, and
+    /// leaves any error to the next [`File::sync`].
+    fn start_write_back(&self, _range: Range<u64>) {}
     /// Extends the file to at least `length` bytes and reserves their space.
     fn allocate(&self, length: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
@@ -138,6 +144,14 @@ impl File for fs::File {
 
     fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
         writeback::write_back_range(self, range, poll_interval)
+    }
+
+    fn start_write_back(&self, range: Range<u64>) {
+        // The last folio waits for the next call, because a later write may change it.
+        let [start, end] = [range.start, range.end].map(|offset| offset - offset % MAX_WRITE_SIZE as u64);
+        if start < end {
+            let _ = writeback::start_write_back(self, &(start..end));
+        }
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {

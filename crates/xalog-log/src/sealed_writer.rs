@@ -6,7 +6,7 @@ use crate::{
     batch::BatchBuilder,
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
     error::{IoContext, LogError},
-    file_system::File,
+    file_system::{File, SMALL_WRITE_SIZE},
     record::{Record, RecordBuffer},
     segment::{Location, SegmentId},
 };
@@ -19,6 +19,7 @@ pub struct SealedWriter {
     file: Arc<dyn File>,
     path: PathBuf,
     batch: BatchBuilder,
+    synced_length: u32,
     may_be_listed: bool,
 }
 
@@ -37,7 +38,7 @@ impl SealedWriter {
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
-        Ok(Self { directory: directory.clone(), file, path, batch, may_be_listed: false })
+        Ok(Self { directory: directory.clone(), file, path, batch, synced_length: 0, may_be_listed: false })
     }
 
     pub fn get_segment(&self) -> SegmentId {
@@ -70,11 +71,12 @@ impl SealedWriter {
     }
 
     fn write_full_batch(&mut self) -> Result<(), LogError> {
-        if self.batch.get_body_length() >= BACKGROUND_WRITE_SIZE { self.write_batch() } else { Ok(()) }
+        let batch_size = if self.directory.is_busy() { SMALL_WRITE_SIZE } else { BACKGROUND_WRITE_SIZE };
+        if self.batch.get_body_length() >= batch_size { self.write_batch() } else { Ok(()) }
     }
 
     fn write_batch(&mut self) -> Result<(), LogError> {
-        let start = self.batch.start;
+        let (start, is_last) = (self.batch.start, self.batch.ends_segment);
         let end = Location { segment: start.segment, offset: self.batch.get_end_offset(0) as u32 };
         let batch = mem::replace(&mut self.batch, BatchBuilder::new(end, 0, Vec::new()));
         // A number can be reused after a restart, so copies are compared by incarnation as well.
@@ -84,6 +86,11 @@ impl SealedWriter {
         if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
             self.batch = BatchBuilder::new(end, 0, bytes);
         }
+        if !is_last && ((end.offset - self.synced_length) as usize) < BACKGROUND_WRITE_SIZE {
+            self.file.start_write_back(start.offset.into()..end.offset.into());
+            return Ok(());
+        }
+        self.synced_length = end.offset;
         self.file.sync().with_path("sync", &self.path)
     }
 

@@ -38,14 +38,20 @@ fn count_pages(file: &File, range: &Range<u64>) -> Option<PageCounts> {
     (result == 0).then_some(counts)
 }
 
-/// Makes nothing durable, and may return before the write has ended. The sync that must follow waits
-/// for the rest, and reports the device's errors: without a `WAIT` flag, this call does not consume them.
-pub(crate) fn write_back_range(file: &File, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
+/// Makes nothing durable. The sync that must follow waits for the write, and reports the device's errors:
+/// without a `WAIT` flag, this call does not consume them.
+pub(crate) fn start_write_back(file: &File, range: &Range<u64>) -> io::Result<()> {
     let (offset, length) = (range.start as _, (range.end - range.start) as _);
     // SAFETY: the call takes no pointer.
     if unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE) } != 0 {
         return Err(io::Error::last_os_error());
     }
+    Ok(())
+}
+
+/// May return before the write has ended.
+pub(crate) fn write_back_range(file: &File, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
+    start_write_back(file, &range)?;
     wait_for_writeback(|| count_pages(file, &range), poll_interval);
     Ok(())
 }

@@ -24,6 +24,8 @@ use crate::{
 const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
 /// Beyond that size a segment is at most this fraction of the log, for the same reason.
 const MIN_SEGMENT_COUNT: u64 = 128;
+/// In bytes a second; see [`crate::LogDirectory::is_busy`].
+const MIN_BUSY_WRITE_RATE: u64 = 64 << 20;
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
 const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A larger buffer is freed after its batch, so that one large record does not hold memory.
@@ -264,6 +266,7 @@ async fn run_timer(shared: Arc<Shared>) {
         // Decays to the bytes written in about half a second.
         recent_bytes = recent_bytes * 4 / 5 + (written_bytes - previous_bytes);
         previous_bytes = written_bytes;
+        shared.directory.is_busy.store(2 * recent_bytes >= MIN_BUSY_WRITE_RATE, Ordering::Relaxed);
         if tick % SIZING_TICK_COUNT == 0 {
             listed_bytes = shared.directory.get_manifest().sum_segment_lengths();
         }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_log::file_system::File;
+use xalog_log::file_system::{File, SMALL_WRITE_SIZE};
 
 use super::{
     FileMetadata, ROOT_MAGIC, StoredPartition, StoredRoot, Table, TableFile,
@@ -102,10 +102,14 @@ impl TableWriter {
             if self.blocks.len() == BLOCKS_PER_PARTITION {
                 self.finish_partition();
             }
-            if self.buffer.len() >= WRITE_SIZE {
+            let uses_small_writes = storage.uses_small_writes.load(Ordering::Relaxed);
+            if self.buffer.len() >= if uses_small_writes { SMALL_WRITE_SIZE } else { WRITE_SIZE } {
+                let start_offset = self.written_length;
                 self.write_buffer(storage)?;
                 if self.written_length - self.synced_length >= storage.options.sync_interval {
                     self.sync_file(storage)?;
+                } else if uses_small_writes {
+                    self.file.start_write_back(start_offset..self.written_length);
                 }
             }
         }

@@ -2,7 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use xalog_index::{Entry, Index};
+use xalog_index::{Entry, Index, IndexOptions};
+use xalog_log::simulated_disk::IoKind;
 
 use crate::support::*;
 
@@ -135,4 +136,18 @@ fn stop_ends_a_running_step_and_removes_its_file() {
     assert!(!has_worked.unwrap());
     assert_eq!((call_count.into_inner(), disk.list_files(DIRECTORY)), (51, files));
     assert_eq!(scan_all(&index).unwrap().len(), 400);
+}
+
+#[test]
+fn small_writes_give_the_same_files() {
+    let [(large_write_count, expected_files), (small_write_count, files)] = [false, true].map(|is_enabled| {
+        let (disk, index) = create_index(&IndexOptions::default());
+        index.set_small_writes(is_enabled);
+        add_overlapping_runs(&index, 1, 100_000, create_location);
+        disk.lose_power();
+        let files: Vec<_> = disk.list_files(DIRECTORY).iter().map(|path| disk.read_file(path)).collect();
+        (disk.get_operation_count(Some(IoKind::Write)), files)
+    });
+    assert!(files == expected_files);
+    assert!(small_write_count > 2 * large_write_count, "{small_write_count} and {large_write_count}");
 }

@@ -47,3 +47,20 @@ cure for thrashing, but most of that came from [the key queues](coordinator-hot-
 gain to keep other keys available beside a stalled branch. In a deep overload its signal is weak, probably because the retries themselves wait for up to
 a second. Telling a stalled holder from a slow one, by its age in the node's refusal, would allow both. It was not built. [overload.md](overload.md) has the
 window that now bounds a backlog.
+
+## The step of an increase
+
+Under overload, `long-scans.toml` fell to between a fifth and two thirds of its peak. A trace of eight coordinators showed one limit at about 100 and the others at 8. Our guess had been the lock timeout of a
+saturated thread, and one limit for the process as the cure. The simpler cause is that both the increase and the decrease were proportional, which preserves any ratio between two limits.
+
+Bookings a second on a shared 32-core AMD EPYC VM, in alternating runs of 5 s with thin link-time optimization. The two series had different host load. `age` counts the periods since the last decrease.
+
+| Step | `long-scans`, 2,000 in flight | `mixed`, 2,048 | `short-scans`, 4,096 |
+|---|---|---|---|
+| An eighth | 3,856, 4,607, 3,981 | 23,348, 26,713, 24,676 | 16,107, 20,983, 17,034 |
+| 1 while `age` is below 20 | 5,557, 5,463, 5,653 | 23,523, 23,168, 20,195 | 16,106, 16,662, 14,980 |
+| An eighth, second series | 4,631, 5,040, 5,317 | 27,232, 26,891, 27,608 | 18,026, 16,867, 19,164 |
+| The square root of an eighth while `age` is below 20 | 6,135, 6,805, 5,448 | 28,721, 24,087, 27,981 | 18,402, 17,736, 19,015 |
+| **An eighth, but at most 1 + `age`² / 16** | 6,419, 6,419, 6,724 | 20,851, 27,336, 28,436 | 19,287, 18,488, 19,714 |
+
+The constant step cost the other two a tenth, and `mixed` at 6,000 a second had a p99 of 18, 31 and 246 ms against 11, 14 and 49. The chosen step is small for 0.2 s only. Its one slow run of `mixed` is not explained.

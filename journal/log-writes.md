@@ -107,3 +107,28 @@ All are in `acfb0b7`. Three runs each, with direct writes and without hot keys; 
 | Each thread pinned to a CPU, no interval | 7.2 to 8.6 | No gain over 7.4 to 8.0. |
 | All nodes on 4 CPUs, no interval | 5.7 to 6.6 | Wake-ups are cheaper, but real nodes need 9 cores. |
 | Idle-priority threads that keep every CPU from halting, no interval | 8.3 to 12.4 | Worse. |
+
+## Background writes beside a busy log
+
+One node at 200,000 branches/s was neither CPU-bound nor near the disk's bandwidth. The guess was the seven decision logs on its disk, but moving them to memory gained nothing: 172,000 to 230,000 branches/s
+with 1,100 to 1,500 clients, in single runs. A trace of the writer showed the real cost. `fio` syncs 256 KiB in 0.2 ms; the writer took 0.27 ms at p10, 0.62 on average and 1.3 at p90. In a block trace,
+the slow syncs were those behind 1 MiB of the cleaner or 2 MiB of a merge.
+
+The host's load moves this figure between 170,000 and 290,000, so separate runs could not compare the variants, and neither could a switch every second. Each table is **one run whose variant changed at random every 100 ms**, with
+1,100 clients and thin link-time optimization. A cell has thousands of branches/s, with a standard error of 2.6 to 5, and the median interval's p99 in ms. The switches were not committed.
+
+| Variant | First run | Second | Third |
+|---|---|---|---|
+| Writes of 1 to 2 MiB | 195; 9.0 | 186; 9.9 | 198; 9.0 |
+| **Pieces of 128 KiB, each sent to the device without waiting** | 208; 7.9 | | 215; 8.3 |
+| The same for the cleaner only | | | 204; 8.5 |
+| Pieces of 128 KiB, each after the previous one is written | 213; 7.9 | 197; 8.8 | |
+| That with 72 KiB; with 256 KiB | | 203; 8.3 and 190; 8.6 | |
+| That with a sync every 4 MiB; with discards of 512 KiB; with zero fills of 256 KiB | 208; 8.0 | 197; 8.3 and 199; 8.7 | |
+| The writer sends its own batch in pieces while it copies | 196; 9.1 | | |
+| The writer under `SCHED_FIFO`; at nice -8 | 204; 8.6 and 201; 8.8 | | |
+| The writer spins until its pages are written | 209; 8.4 | 210; 8.4, with waiting pieces | 214; 8.5, with pieces |
+
+- **Waiting for each piece slows the cleaner,** and the throttle then held requests for up to 290 ms. Without waiting, the write overlaps the cleaner's own work.
+- Spinning added nothing to the chosen variant, and costs CPU. The priorities need privileges.
+- **The fleet loses:** its median p50 rose from 10.1 to 12.1 ms, because its disk is limited by the number of requests. So the pieces start at a log rate of 64 MiB/s, four times a saturated fleet node's.

@@ -96,3 +96,8 @@ What remains is mostly the pool. It is pinned, so it keeps its highest use: 128 
 A separate pool for the row cache would bound the rest more tightly. It was not built.
 
 The walk over the pages crashed nodes, because `mi_heap_visit_blocks` collects the free lists of pages that other threads own.
+
+## A large cache keeps the whole heap on huge pages
+
+Confining huge pages to a pool saves about 300 MiB, which matters at the default cache size and not at several GiB. From 2 GiB on, the node leaves the whole heap on them, returns no memory, and takes 512 MiB of its cache to
+pay for that. [hot-path.md](hot-path.md) has the gain. One run with a cache of 2 GiB and 20 million rows peaked at 1,510 MiB, but did not fill the cache, so the bound itself is untested.

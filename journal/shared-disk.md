@@ -136,3 +136,32 @@ about 30 µs on a busy node and 130 to 150 µs in that trace, which is from a sh
 | The same on a quiet host | 0.94 against 0.83; the roofline 0.79 against 0.66 |
 
 Identical runs gave 0.69 and 1.08 ms, so only the busy host's difference is larger than the noise. Polling would cost a core on every lightly loaded node, and was not built into it.
+
+## Polling for the write
+
+Each completion wakes its thread from the one interrupt CPU. `--sync-poll-interval` (`60cb298`) starts the write, and polls for its end on a timer of the thread's own CPU. Local clusters of 16 or more nodes use 150 µs.
+Each cell has p50 / p99 in ms at 30,000 bookings/s, for separate runs on a shared 32-core AMD EPYC VM. Node CPU rises by 12 to 40%.
+
+| | Without | With |
+|---|---|---|
+| The roofline program | 8.2 / 12.4, 7.9 / 11.4, 9.9 / 15.3 | 6.8 / 9.5, 5.2 / 7.5, 6.8 / 9.6 |
+| One-shot, four coordinators | 9.7 / 20.5 | 7.9 / 16.5 |
+| One-shot, six | 13.4 / 23.4, 12.3 / 20.1, 11.8 / 18.8 | 10.4 / 26.0, 10.2 / 23.9, 13.1 / 32.4 |
+| Interactive | 15.9 / 32, 20.2 / 39, 20.9 / 45, 22 / 55 | 10.8 / 20, 18 / 36, 17.9 / 35, 20.5 / 41 |
+
+No zero fill, other fill sizes, writes through `mmap`, fewer CPUs, and 2, 3 or 12 coordinators gained nothing.
+
+Those runs suggested that polling raises the one-shot p99 with six coordinators. So the settings were switched at random every 100 ms within one run of
+`fleet.toml`, 48 s at 30,000 bookings/s, on a shared 32-core AMD EPYC VM:
+
+| Setting | p50 of the median interval, ms | p99 of the median interval | p99 of the 90th percentile interval |
+|---|---|---|---|
+| **150 µs, up to 16 polls** | 10.3 | 17.3 | 32.8 |
+| No polling | 12.9 | 21.1 | 32.4 |
+| Up to 5 polls | 10.5 | 18.4 | 32.6 |
+| 300 µs | 11.1 | 20.2 | 31.6 |
+| 150 µs with a sync interval of 2 ms | 11.0 | 19.7 | 34.6 |
+| 150 µs with almost no zero fill in that interval | 9.9 | 17.2 | 31.4 |
+
+The default stays. No setting changes the slow intervals, which decide a whole run's p99. They are more frequent once cleaning has begun and when the VM waits for its host; the two were not separated.
+The machine then makes 25,000 syncs and 190,000 context switches a second, with its cores 60% busy.

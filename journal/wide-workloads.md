@@ -173,4 +173,4 @@ may take the index's unused share, sampled fills from scans, and a cleaner that 
 **An overload does not end by itself.** At 6,000 bookings/s with a 3 s warm-up, p99 was 12 ms on a quiet machine, and 21 and 212 ms beside another
 benchmark. Beside a test suite it was 709 and 3,080 ms. With the copying client, six runs of seven collapsed, one of 30 s to 1,600 bookings/s. A trace of the
 admission limits at 10,000 offered showed one coordinator at 105 to 147 and the others at 8. Our guess is that its saturated thread lengthens its commits, and so
-its lock timeout, so that it counts few conflicts while it causes many. One limit for a process would end that, at the price of a shared mutex.
+its lock timeout, so that it counts few conflicts while it causes many. One limit for a process would end that, at the price of a shared mutex. [A smaller step](load-control.md#the-step-of-an-increase) was built instead.

@@ -26,8 +26,10 @@ const PERIOD: Duration = Duration::from_millis(50);
 const PERMIT_PERIOD_COUNT: usize = 4;
 const MIN_LIMIT: usize = 8;
 /// The limit falls by a fifth if more of a period's transactions than this met a conflict on a node,
-/// and by half if more than a tenth did. Otherwise it rises by an eighth.
+/// and by half if more than a tenth did. Otherwise it rises by up to an eighth.
 const MAX_CONFLICT_PERCENT: usize = 4;
+/// A limit rises by at most 1 plus the square of the periods since its last decrease, divided by this.
+const STEP_DIVISOR: usize = 16;
 /// Fewer conflicts in a period are no evidence.
 const MIN_CONFLICT_COUNT: usize = 3;
 /// A limit rises only while it is in use. After this many periods in a row without, it is removed, so
@@ -158,7 +160,10 @@ impl LoadControl {
             state.limit = (limit - limit / divisor).max(MIN_LIMIT);
             state.decrease_period = state.period;
         } else if !has_many_conflicts && state.max_permit_count >= state.limit / 2 {
-            state.limit = state.limit.saturating_add(state.limit / 8);
+            // Soon after a decrease the step does not depend on the limit, so that the limits of competing
+            // coordinators converge. With proportional steps alone, their ratios would persist.
+            let max_step = 1 + (state.period - state.decrease_period).saturating_pow(2) / STEP_DIVISOR;
+            state.limit = state.limit.saturating_add((state.limit / 8).min(max_step));
         }
         if state.max_permit_count >= state.limit / 2 || state.decrease_period == state.period {
             state.last_used_period = state.period;
@@ -238,6 +243,17 @@ mod tests {
         let control = create_limited_control();
         assert_eq!(run_period(&control, 1000, 0), MIN_LIMIT);
         assert!((0..60).any(|_| run_period(&control, 1000, 0) == 1000));
+    }
+
+    #[test]
+    fn limits_of_coordinators_that_conflict_with_each_other_converge() {
+        let controls = [LoadControl::default(), LoadControl::default()];
+        let mut counts = [run_period(&controls[0], 400, 400), run_period(&controls[1], 40, 40)];
+        for _ in 0..400 {
+            let conflict_count = if counts[0] + counts[1] > 200 { 100 } else { 0 };
+            counts = controls.each_ref().map(|control| run_period(control, 1000, conflict_count));
+        }
+        assert!(counts[0].abs_diff(counts[1]) <= 10 && counts[1] >= 40, "{counts:?}");
     }
 
     #[test]

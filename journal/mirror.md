@@ -199,3 +199,16 @@ Seven bugs were then planted. The simulation missed one, a group written without
 For pipelining, the model got unconfirmed batches and a confirmation that outlives its mirror's admission, and grew from 6.4 to 23.7 million states. Logs of five batches were not checked again. The simulation got ordered streams that break. Neither found a bug. Three more were planted, and it caught each within 800 seeds: a confirmation that releases later batches, one that overtakes the local sync, and a reply that confirms every append in flight.
 
 One hole cannot be closed with two copies. A node whose only mirror comes back empty cannot tell whether that mirror had promised a successor. Refusing would make every replaced mirror disk an outage, so the node fills it, and the manual tells the operator to shut a replaced node down first.
+
+## A mirror that filled its volume
+
+The last promise check wrote 65 to 104 MiB/s over 150 MB of rows, with a crash every 3 to 4 s and volumes of 1.4 GB. No background snapshot finished for 25 s, so the mirror kept 1.18 GB of head segments where the node had 0.35.
+Once its volume was full it could take neither a batch nor the files of a snapshot, and the store stayed down. No answer was wrong.
+
+| Option | Verdict |
+|---|---|
+| The node throttles while a snapshot is late | The node forgets the lag at each restart, and would throttle beside a slow link although the mirror has terabytes free. |
+| A reserve on the mirror | The files of a snapshot can be as large as the live data, so no size is right. |
+| **The mirror refuses batches once they exceed its free space, and the node answers with a snapshot** | It needs no constant, does nothing on a roomy volume, and uses the path of a lagging mirror. |
+
+Half is not a proof: a snapshot whose cleaner output exceeds the other half still fails, and so does a volume that another process fills. Both need an operator.

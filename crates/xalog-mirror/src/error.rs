@@ -19,6 +19,9 @@ pub enum MirrorError {
     /// The source of a copy holds a damaged file of this name.
     #[error("the source's {0} is damaged; see \"Corruption\" in docs/runbook.md")]
     DamagedFile(String),
+    /// A mirror takes no further batches until a snapshot has freed space.
+    #[error("{0}")]
+    SnapshotNeeded(String),
     /// An error of this process. It reaches another as `Refused`.
     #[serde(skip)]
     #[error(transparent)]

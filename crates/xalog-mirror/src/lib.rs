@@ -18,6 +18,7 @@ mod replica;
 mod scrub;
 mod session;
 mod snapshot;
+mod space_guard;
 mod staging;
 mod startup;
 mod state;

@@ -18,6 +18,7 @@ use crate::{
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
     replica::Replica,
     scrub::{list_used_segments, retry_while_exhausted, scrub_segments},
+    space_guard::SpaceGuard,
     state::{ReplicaState, Role},
 };
 
@@ -26,6 +27,7 @@ pub struct Mirror {
     /// Read-locked during every request, so none of an old epoch takes effect after a promise.
     state: RwLock<ReplicaState>,
     failure: SetOnce<MirrorError>,
+    space_guard: SpaceGuard,
 }
 
 impl Mirror {
@@ -36,7 +38,8 @@ impl Mirror {
         if let Some(error) = replica.get_damage() {
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
         }
-        Ok(Arc::new(Self { replica, state: RwLock::new(state), failure: SetOnce::new() }))
+        let space_guard = SpaceGuard::new(&replica);
+        Ok(Arc::new(Self { replica, state: RwLock::new(state), failure: SetOnce::new(), space_guard }))
     }
 
     pub fn connect(self: &Arc<Self>) -> Arc<dyn Peer> {
@@ -133,7 +136,8 @@ impl Mirror {
             request => {
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
-                return self.replica.execute(request, data).inspect_err(|error| self.record_failure(error));
+                let reply = self.space_guard.execute(&self.replica, request, data);
+                return reply.inspect_err(|error| self.record_failure(error));
             }
         };
         Ok((Response::Status(Box::new(status)), Bytes::new()))

@@ -89,9 +89,10 @@ impl Session<'_> {
     }
 
     async fn repeat_until_fenced(&self) -> String {
-        let mut last_message = None;
+        let (mut last_message, mut needs_snapshot) = (None, false);
         loop {
-            let Err(error) = self.run().await;
+            let Err(error) = self.run(needs_snapshot).await;
+            needs_snapshot = matches!(error, MirrorError::SnapshotNeeded(_));
             if matches!(error, MirrorError::Fenced(_)) && self.inspect(|mirror| mirror.is_ready) {
                 return error.to_string();
             }
@@ -123,15 +124,16 @@ impl Session<'_> {
         }
     }
 
-    async fn run(&self) -> Result<Infallible> {
+    async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
         let (set, link) = (self.set, self.set.connect(self.address)?);
         let status = self.fence_mirror(&link).await?;
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
         let pin = SegmentPin::new(set.engine.get_log().get_directory());
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
         let is_extensible = move |tip: &LogTip| {
-            tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
-                >= own_tip.next_batch.segment.get_number()
+            !needs_snapshot
+                && tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
+                    >= own_tip.next_batch.segment.get_number()
                 && directory.can_extend(*tip, own_tip)
         };
         let tip =

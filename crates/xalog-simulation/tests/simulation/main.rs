@@ -1,6 +1,7 @@
 mod corruption;
 mod full_disk;
 mod fuzzing;
+mod mirror_space;
 mod mirrored;
 mod races;
 mod rebuild;

@@ -1,0 +1,66 @@
+//! Keeps a mirror from filling its volume with batches while its snapshots are late.
+//!
+//! Only a snapshot frees a mirror's space, and it first needs room for the cleaner's output. So batches
+//! may take half of the space that the last snapshot left, and then the node must send the next.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use xalog_log::{IoContext, SegmentId};
+
+use crate::{
+    error::{Result, fail},
+    protocol::{Reply, Request},
+    replica::Replica,
+};
+
+pub struct SpaceGuard {
+    /// The number of the head segment in which the last snapshot ends.
+    snapshot_head_number: AtomicU64,
+}
+
+impl SpaceGuard {
+    /// After a restart, the checkpoint stands for the last snapshot.
+    pub fn new(replica: &Replica) -> Self {
+        let checkpoint_batch = replica.files.read_checkpoint().map(|(_, header)| header.position.batch);
+        let batch = checkpoint_batch.or(replica.get_tip().map(|tip| tip.last_batch));
+        Self { snapshot_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into() }
+    }
+
+    /// [`Replica::execute`], unless `request` opens a head segment that must wait for a snapshot.
+    pub fn execute(&self, replica: &Replica, request: Request, data: Bytes) -> Reply {
+        let mut snapshot_head = None;
+        match &request {
+            Request::Append { previous, .. } if previous.next_batch.offset == 0 => {
+                self.check_space(replica, previous.next_batch.segment)?;
+            }
+            Request::Install(snapshot) => snapshot_head = Some(snapshot.tip.last_batch.segment),
+            _ => {}
+        }
+        let reply = replica.execute(request, data)?;
+        if let Some(head) = snapshot_head {
+            self.snapshot_head_number.store(head.get_number(), Ordering::Relaxed);
+        }
+        Ok(reply)
+    }
+
+    /// Counts only whole segments after the snapshot, so the append that follows one is never refused.
+    fn check_space(&self, replica: &Replica, next_head: SegmentId) -> Result<()> {
+        let Some((directory, _)) = replica.get_log() else { return Ok(()) };
+        let (manifest, path) = (directory.get_manifest(), directory.get_path());
+        let numbers = self.snapshot_head_number.load(Ordering::Relaxed) + 1..next_head.get_number();
+        let lengths =
+            numbers.filter_map(|number| manifest.segments.get(&SegmentId::from_head_number(number)));
+        let appended_bytes: u64 = lengths.map(|length| u64::from(*length)).sum();
+        let file_system = &replica.files.environment.file_system;
+        let available_bytes = file_system.get_available_bytes(path).with_path("read", path)?;
+        if appended_bytes > available_bytes {
+            fail!(
+                SnapshotNeeded,
+                "it needs a snapshot to free space: it has appended {appended_bytes} bytes since the last, and \
+                 its volume has {available_bytes} bytes free"
+            );
+        }
+        Ok(())
+    }
+}

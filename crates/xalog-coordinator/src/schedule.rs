@@ -1,5 +1,7 @@
 //! What a transaction waits for in the coordinator before its first call: admission, then its keys.
 
+use std::sync::atomic::AtomicBool;
+
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -18,6 +20,8 @@ pub(crate) struct Schedule {
     ticket: Option<Ticket>,
     /// A node refused a lock.
     pub has_conflict: bool,
+    /// A silent node ended the attempt, so it does not show that its predecessor's conflict has ended.
+    pub has_met_silence: AtomicBool,
     /// When the previous attempt met its first conflict on a node, as a period of the load control.
     pub retried_conflict_period: Option<usize>,
 }
@@ -89,7 +93,8 @@ impl Schedule {
             shared.load_control.cancel_wait(ticket);
         }
         if let Some(permit) = self.permit.take() {
-            if let Some(period) = self.retried_conflict_period.filter(|_| !self.has_conflict) {
+            let is_resolved = !self.has_conflict && !*self.has_met_silence.get_mut();
+            if let Some(period) = self.retried_conflict_period.filter(|_| is_resolved) {
                 shared.load_control.record_resolved_conflict(period);
             }
             shared.load_control.return_permit(permit);

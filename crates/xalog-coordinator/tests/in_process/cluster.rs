@@ -73,18 +73,29 @@ pub fn build_puts(node_indexes: impl IntoIterator<Item = usize>, key: &str) -> V
         .collect()
 }
 
+/// A machine that does not run a node for 200 ms makes it silent, which ends an attempt without any conflict.
+pub fn is_silence(error: &TransactionError) -> bool {
+    matches!(error, TransactionError::Unavailable { reason, .. } if reason.contains("has sent no response"))
+}
+
 pub async fn prepare_puts(
     coordinator: &Coordinator,
     node_indexes: impl IntoIterator<Item = usize>,
     key: &str,
 ) -> PreparedTransaction {
     let branches = build_puts(node_indexes, key);
-    coordinator
-        .run_with_retries(|transaction| transaction.execute_and_prepare(branches.clone()))
-        .await
-        .result
-        .unwrap()
-        .0
+    let start_time = std::time::Instant::now();
+    loop {
+        let retried =
+            coordinator.run_with_retries(|transaction| transaction.execute_and_prepare(branches.clone()));
+        match retried.await.result {
+            // Some tests have a `retry_timeout` of zero.
+            Err(error) if is_silence(&error) && start_time.elapsed() < TIMEOUT => {
+                tokio::time::sleep(SHORT_WAIT).await
+            }
+            result => return result.unwrap().0,
+        }
+    }
 }
 
 pub async fn commit_puts(

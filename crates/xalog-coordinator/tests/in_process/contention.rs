@@ -1,7 +1,10 @@
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{
-    FutureExt,
+    FutureExt, TryFutureExt,
     future::{join_all, try_join_all},
 };
 use xalog_client::operation;
@@ -14,14 +17,14 @@ const BOOKING_COUNT: i64 = 25;
 const WORKER_COUNT: usize = 8;
 
 /// Workers add to two keys on each of three nodes, and list both in different orders.
-/// Returns the retry count.
+/// Returns the count of retries that no silent node caused.
 async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<LockPolicy>) -> u32 {
     let workers = (0..WORKER_COUNT).map(|worker| {
         let coordinator = coordinators[worker % coordinators.len()].clone();
         tokio::spawn(async move {
-            let mut retry_count = 0;
+            let (mut retry_count, silence_count) = (0, AtomicU32::new(0));
             for round in 0..BOOKING_COUNT {
-                let booking = coordinator.run_with_retries(|mut transaction| async move {
+                let run_attempt = |mut transaction: Transaction| async move {
                     policy.into_iter().for_each(|policy| transaction.set_lock_policy(policy));
                     let mut operations =
                         vec![operation::add("hot", 1, None), operation::add("warm", 1, None)];
@@ -35,12 +38,16 @@ async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<L
                     }
                     transaction.execute_branches(branches.collect()).await?;
                     transaction.commit().await
-                });
-                let booking = booking.await;
+                };
+                let count_silence =
+                    |error: &TransactionError| _ = silence_count.fetch_add(is_silence(error).into(), Relaxed);
+                let booking = coordinator
+                    .run_with_retries(|transaction| run_attempt(transaction).inspect_err(count_silence))
+                    .await;
                 booking.result.unwrap();
                 retry_count += booking.retry_count;
             }
-            retry_count
+            retry_count - silence_count.into_inner()
         })
     });
     let retry_count = try_join_all(workers).await.unwrap().into_iter().sum();
@@ -197,7 +204,8 @@ async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys
         let branches = build_puts(0..2, &format!("locked/{index}"));
         let retried =
             coordinator.run_with_retries(|transaction| transaction.execute_and_commit(branches.clone()));
-        assert_eq!(retried.await.result.unwrap_err().get_code(), Some(ErrorCode::LockConflict));
+        let error = retried.await.result.unwrap_err();
+        assert!(error.get_code() == Some(ErrorCode::LockConflict) || is_silence(&error), "{error:?}");
     };
     let open_transaction = async |index| {
         tokio::time::sleep(8 * SHORT_WAIT).await;
@@ -206,6 +214,8 @@ async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys
     };
     let (_, opened) =
         tokio::join!(join_all((0..400).map(write_locked_key)), try_join_all((0..1000).map(open_transaction)));
+    let error = coordinator.begin().execute_and_commit(build_puts([0], "locked/")).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::LockConflict));
     opened.unwrap();
 }
 

@@ -2,6 +2,8 @@
 
 use std::{
     cell::{Cell, RefCell},
+    convert::Infallible,
+    mem,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -34,6 +36,8 @@ use crate::{
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(100);
 /// Faults end after this time, so that every wait must end too.
 const FAULT_DURATION: Duration = Duration::from_secs(20);
+/// A throttled request is refused after 10 s. The throttle may begin a little before the log stalls.
+const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(9);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]
@@ -290,8 +294,10 @@ impl<'a> Round<'a> {
             biased;
             () = node.host.wait_for_crash() => Err(ProcessStopped.into()),
             _ = engine.wait_for_failure() => Err(ProcessStopped.into()),
+            never = self.tolerate_overload_during_stalls(&process) => match never {},
             result = work => result,
         };
+        process.model.borrow_mut().tolerated_codes.retain(|code| *code != ErrorCode::Overloaded);
         if has_recovered.get() {
             process.model.borrow_mut().acknowledge_replies(engine.get_durable_sequence());
         }
@@ -305,6 +311,28 @@ impl<'a> Round<'a> {
                 Ok(false)
             }
             result => result.map(|()| process.disk.take_injected_faults().is_empty()),
+        }
+    }
+
+    /// `OVERLOADED` is right only while faults have kept every mirror from confirming a pending record.
+    async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
+        let (engine, mut durable_sequence, mut progress_time) = (&process.engine, 0, Instant::now());
+        loop {
+            sleep(Deployment::TICK).await;
+            let previous_sequence = mem::replace(&mut durable_sequence, engine.get_durable_sequence());
+            let is_stalled = durable_sequence == previous_sequence
+                && durable_sequence < engine.get_log().get_end_position().sequence;
+            if !is_stalled {
+                progress_time = Instant::now();
+            }
+            // A mirror needs a moment to return after the last fault.
+            let has_faults = self.plan.fault_probability > 0.0
+                && Instant::now() < self.fault_end_time.get() + Duration::from_secs(1);
+            let codes = &mut process.model.borrow_mut().tolerated_codes;
+            codes.retain(|code| *code != ErrorCode::Overloaded);
+            if has_faults && progress_time.elapsed() >= MIN_OVERLOADING_STALL {
+                codes.push(ErrorCode::Overloaded);
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME, SegmentId,
-    file_system::FileSystem, metadata_file,
+    batch::BLOCK_SIZE, file_system::FileSystem, metadata_file,
 };
 
 use crate::{
@@ -177,12 +177,20 @@ impl Staging {
     ) -> Result<BTreeMap<SegmentId, u32>, LogError> {
         let staged: BTreeSet<_> =
             installation.staged_files.iter().filter_map(FileEntry::get_segment).collect();
-        let measure = |(segment, source_length): (&SegmentId, &u32)| match known_lengths.get(segment) {
-            Some(length) if length >= source_length && !staged.contains(segment) => Ok((*segment, *length)),
-            _ => Ok((
-                *segment,
-                self.files.get_length(&self.files.log_directory.join(segment.to_string()))? as u32,
-            )),
+        let synced_end = installation.snapshot.tip.next_batch;
+        let measure = |(&segment, &source_length): (&SegmentId, &u32)| {
+            let known_length = known_lengths.get(&segment).copied().filter(|_| !staged.contains(&segment));
+            if let Some(length) = known_length.filter(|length| *length >= source_length) {
+                return Ok((segment, length));
+            }
+            // A power loss during an extension can leave part of a block, which readers ignore.
+            let file_length = self.files.get_length(&self.files.log_directory.join(segment.to_string()))?;
+            let mut length = (file_length - file_length % BLOCK_SIZE as u64) as u32;
+            if segment == synced_end.segment {
+                // A concurrent append may have extended the file without having synced it yet.
+                length = length.min(known_length.unwrap_or(0).max(synced_end.offset));
+            }
+            Ok((segment, length))
         };
         installation.snapshot.manifest.segments.iter().map(measure).collect()
     }
@@ -221,5 +229,35 @@ impl Staging {
         let (path, directory) = (self.get_install_path(), &self.files.log_directory);
         self.get_file_system().remove_file(&path).with_path("delete", &path)?;
         Ok(self.get_file_system().sync_directory(directory).with_path("sync", directory)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+    use xalog_log::{Location, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+    use crate::replica::Replica;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listed_length_has_only_whole_blocks_that_are_synced() {
+        let (disk, path) = (SimulatedDisk::new(1), Path::new("/data"));
+        let environment = SimulatedScheduler::new(1).create_environment(&disk);
+        create_store(&environment, path).unwrap();
+        let progress = RecoveryProgress::default();
+        Engine::open(environment.clone(), path, EngineOptions::default(), &progress).unwrap().close().await;
+        let replica = Replica::open(&environment, path).unwrap();
+        let (snapshot, _) = replica.connect().open_snapshot().await.unwrap();
+        let Location { segment, offset: synced_length } = snapshot.tip.next_batch;
+        let file_length = synced_length as usize + BLOCK_SIZE + 100;
+        disk.write_file(path.join(format!("log/{segment}")), &vec![0; file_length]);
+
+        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        let staging = Staging::new(replica.files.clone());
+        let measure = |installation: &_| staging.measure_segments(installation, &BTreeMap::new()).unwrap();
+        assert_eq!(measure(&installation)[&segment], synced_length);
+        installation.snapshot.tip.next_batch = Location { segment: segment.get_successor(), offset: 0 };
+        assert_eq!(measure(&installation)[&segment], synced_length + BLOCK_SIZE as u32);
     }
 }

@@ -314,7 +314,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// `OVERLOADED` is right only while faults have kept every mirror from confirming a pending record.
+    /// Accepts `OVERLOADED` only in a round's period of faults, after no mirror has confirmed a pending record.
     async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
         let (engine, mut durable_sequence, mut progress_time) = (&process.engine, 0, Instant::now());
         loop {

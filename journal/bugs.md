@@ -115,5 +115,5 @@ A review also found that a mirror's `read_chunk` reported `ENOMEM` as a damaged 
 | `xalog resolve --retire-store` waited for the store that it retired, and exited with 6. | Fixed. |
 | A mirror filled its volume under heavy writes, and the store stayed down. | Fixed; see [mirror.md](mirror.md#a-mirror-that-filled-its-volume). |
 | The mirrored simulation's seed 9001405 failed: faults kept the only mirror from confirming for 10 s, and a new branch got `OVERLOADED`. | The reply is right, and the model allowed it in no case. It now allows it only after such a stall, during faults. |
-| On a starved machine, a retry that a silent node ended counted as a resolved lock conflict. Conflicts with a stalled branch could then lower the admission limit. | Fixed. Five tests also took such an attempt for a failure, and now tell the two apart. |
+| On a starved machine, a retry that a silent node or any other retryable error ended counted as a resolved lock conflict. Conflicts with a stalled branch could then lower the admission limit. | Fixed. Five tests also took such an attempt for a failure, and now tell the two apart. |
 | The mirrored simulation's seed 9016686 failed. A power loss left a head segment with part of a block, a snapshot listed that length, and the next start of the mirror called its intact copy damaged. The node would have repaired it. | Fixed. Reading the code showed a second way to the same result, which the simulation's atomic appends cannot reach: listing an extension that a concurrent append has not synced. |

@@ -6,8 +6,7 @@ use smallvec::SmallVec;
 use xalog_client::{ClientError, ResponseSet};
 use xalog_prefetch::prefetch_for_write;
 use xalog_proto::{
-    BranchState, Completion, ErrorCode, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request,
-    Response,
+    BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
 };
 
 use crate::{
@@ -383,12 +382,13 @@ impl BranchSet {
                     if let ClientError::Node(error) = &mut source {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
-                        self.schedule.has_conflict = error.code() == ErrorCode::LockConflict;
                         if error.state() == BranchState::RolledBack {
                             handle.status = BranchStatus::Finished;
                         }
                     }
-                    return Err(TransactionError::Node { node_index: handle.node_index, source });
+                    let error = TransactionError::Node { node_index: handle.node_index, source };
+                    *self.schedule.has_retryable_failure.get_mut() = error.is_retryable();
+                    return Err(error);
                 }
             }
         }

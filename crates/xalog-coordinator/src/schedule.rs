@@ -18,10 +18,8 @@ pub(crate) struct Schedule {
     permit: Option<Permit>,
     /// Set while the transaction waits for its permit.
     ticket: Option<Ticket>,
-    /// A node refused a lock.
-    pub has_conflict: bool,
-    /// A silent node ended the attempt, so it does not show that its predecessor's conflict has ended.
-    pub has_met_silence: AtomicBool,
+    /// The attempt failed in a way that is retried, so it does not show that its predecessor's conflict has ended.
+    pub has_retryable_failure: AtomicBool,
     /// When the previous attempt met its first conflict on a node, as a period of the load control.
     pub retried_conflict_period: Option<usize>,
 }
@@ -93,7 +91,7 @@ impl Schedule {
             shared.load_control.cancel_wait(ticket);
         }
         if let Some(permit) = self.permit.take() {
-            let is_resolved = !self.has_conflict && !*self.has_met_silence.get_mut();
+            let is_resolved = !*self.has_retryable_failure.get_mut();
             if let Some(period) = self.retried_conflict_period.filter(|_| is_resolved) {
                 shared.load_control.record_resolved_conflict(period);
             }

@@ -27,7 +27,7 @@ One coordinator with 2,560 bookings in flight, three runs each on a shared 32-co
 
 Only the decoding is clearly beyond the noise.
 
-With one node, the generator's CPU time fell from 16 to 17 µs a booking to 12.6 to 13.6, in single runs on a shared 32-core AMD EPYC VM. [docs/scale-out.md](../docs/scale-out.md) has the current figures.
+With one node, the generator's CPU time fell from 16 to 17 µs a booking to 12.6 to 13.6, in single runs on a shared 32-core AMD EPYC VM. [measurements-0.1.0.md](measurements-0.1.0.md#nodes-on-separate-machines) has the release's figures.
 
 On 40 separate machines, with every change to the node as well, the peak rose from 255,000, 281,000 and 280,000 bookings/s to 284,000, 320,000 and 322,000. **That is not a controlled comparison:**
 the machines differed, and the later runs had 3,584 bookings in flight on each generator instead of 2,560. One later run at 2,560 reached only 265,000. The generator's CPU time fell from 45 to 49 µs a booking to 33 to 37.

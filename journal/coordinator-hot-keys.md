@@ -83,7 +83,7 @@ We had taken the limit for a matter of fairness. The last row suggests that prog
 ## The share of the bound
 
 The benchmark now measures the hold time, idle and under load. A first run showed that the key was already 76% busy, and that a hold takes about twice as
-long under load. [docs/contention.md](../docs/contention.md) has the current figures and the roofline.
+long under load. [measurements-0.1.0.md](measurements-0.1.0.md#hot-keys) has the release's figures and the roofline.
 
 The figures below are alternated runs of 3 or 4 s on the noisy 8-core VM of [lock-release.md](lock-release.md). `5e6b279` and `23b7964` have the
 alternatives behind environment variables, and `d3b3bf2` removes them.

@@ -1,7 +1,7 @@
 # The hot path
 
 The targets are 240,000 branches/s on 8 cores, and 30,000 bookings/s on 40 nodes, both at p99 of 10 ms. Neither is met;
-[docs/performance.md](../docs/performance.md) has the current figures and the roofline. [threading.md](threading.md) has the
+[measurements-0.1.0.md](measurements-0.1.0.md#roofline) has the release's figures and the roofline. [threading.md](threading.md) has the
 changes to threads.
 
 Figures here are **single runs** of 6 to 20 s on an otherwise idle 32-core AMD EPYC VM, and identical runs differ by about 10%.

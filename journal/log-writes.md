@@ -3,7 +3,7 @@
 ## Problem
 
 Forty nodes on one disk had a p50 of 19 ms, although `fio` gave 44 writers a sync every 1.2 ms. One node at 100,000 branches/s, and one
-client, want other things from the same code. [docs/fleet-performance.md](../docs/fleet-performance.md) has the current figures, and
+client, want other things from the same code. [measurements-0.1.0.md](measurements-0.1.0.md#many-nodes-on-one-machine) has the release's figures, and
 [threading.md](threading.md) the largest gain, which was not in the writes. [shared-disk.md](shared-disk.md) continues this entry.
 
 All variants are in `eee80f3` (first in `3335914`), selected by the variables in `variants.rs`. `91f6f33` removed the losers.

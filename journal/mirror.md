@@ -174,7 +174,7 @@ Where a saturated node's cores go, as medians of the three runs of the first row
 
 The mirror used 0.5 to 0.7 cores, a third of it for appends, and its tunnel 0.2 to 0.3. The node sent 68 to 105 MB/s in 1,800 to 3,200 packets a second. Neither copies nor packets are a limit at that rate. I did not isolate why the request threads run less; six busy threads share four cores.
 
-With 512 or 64 in flight the round trip is the bound, and the roofline at 64 keeps only 51 to 55% of its own unmirrored rate. At 64 no mirror can reach 70% on this network, and at 512 only in some runs; [the manual](../docs/mirror.md#measurements) has the formula.
+With 512 or 64 in flight the round trip is the bound, and the roofline at 64 keeps only 51 to 55% of its own unmirrored rate. At 64 no mirror can reach 70% on this network, and at 512 only in some runs; [measurements-0.1.0.md](measurements-0.1.0.md#mirrors) has the formula.
 
 ## What the checks found
 

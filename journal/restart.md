@@ -1,7 +1,7 @@
 # Restart under load
 
-The replay was fast from the start. What followed it was not. The hardware and current figures are in
-[docs/storage-benchmarks.md](../docs/storage-benchmarks.md). The load is open loop, at 22,500 branches/s.
+The replay was fast from the start. What followed it was not. The hardware and the release's figures are in
+[measurements-0.1.0.md](measurements-0.1.0.md#storage-benchmarks). The load is open loop, at 22,500 branches/s.
 
 ## Goodput fell to zero after a restart
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The goals are 300,000 bookings/s at p99 of 10 ms, and 90% of linear from 10 nodes to 40. The first measurement missed both, and blamed the network's tunnels without proof.
-[docs/scale-out.md](../docs/scale-out.md) has the hardware and the current figures. The sections up to [the send interval](#the-send-interval) are of `2a226f8`.
+[measurements-0.1.0.md](measurements-0.1.0.md#nodes-on-separate-machines) has the hardware and the release's figures. The sections up to [the send interval](#the-send-interval) are of `2a226f8`.
 
 ## The first measurement
 

@@ -3,7 +3,7 @@
 ## Problem
 
 At 30,000 bookings/s xalog had p50 11 ms and p99 20 ms, and the roofline program 6 to 7 and 8 to 11. Even the coordinator's sync, which has no
-database work, took three times as long. [docs/fleet-performance.md](../docs/fleet-performance.md) has the current figures, and
+database work, took three times as long. [measurements-0.1.0.md](measurements-0.1.0.md#many-nodes-on-one-machine) has the release's figures, and
 [log-writes.md](log-writes.md) the earlier choices.
 
 The tools and every variant are in `8d8d91d`; `520a58b` removed them. A preloaded library replaces `fdatasync` and holds the switches. One long run

@@ -3,7 +3,7 @@
 ## Problem
 
 The storm lost nothing, but resolved its 100,000 branches in 2.3 to 8.0 s instead of 1, and the survivors' p99 rose thirtyfold instead of
-twofold. [docs/chaos.md](../docs/chaos.md#figures) has the current figures.
+twofold. [measurements-0.1.0.md](measurements-0.1.0.md#the-rack-storm) has the release's figures.
 
 ## Tracing it
 

@@ -1,12 +1,12 @@
 # Workloads that were not tuned for
 
-The target is p99 of 25 ms at 750 bookings/s per node. [docs/contention.md](../docs/contention.md#other-workloads) has the current figures, on one
+The target is p99 of 25 ms at 750 bookings/s per node. [measurements-0.1.0.md](measurements-0.1.0.md#other-workloads) has the release's figures, on one
 machine.
 
 ## First attempt, on separate machines
 
 Every workload missed the target. A round trip there is 3 to 7 ms, so even an almost idle cluster has a p99 of 34 ms, and locks are held for 10 to 15 ms.
-The machines are those of [docs/scale-out.md](../docs/scale-out.md), with eight nodes at 6,000 bookings/s. Each figure is one run of 12 to 15 s.
+The machines are those of [measurements-0.1.0.md](measurements-0.1.0.md#nodes-on-separate-machines), with eight nodes at 6,000 bookings/s. Each figure is one run of 12 to 15 s.
 
 | Workload | One generator: bookings/s (p99 in ms) | Four generators | One generator at half the rate |
 |---|---|---|---|

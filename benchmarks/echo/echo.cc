@@ -1,5 +1,5 @@
 // The messages of `xalog bench` without a database, gRPC or a sync. Its throughput and latency are
-// the bound that a network sets. docs/scale-out.md has the commands and the figures.
+// the bound that a network sets. journal/measurements-0.1.0.md has the commands and figures.
 
 #include <netdb.h>
 #include <netinet/in.h>

@@ -1,5 +1,6 @@
 //! The syncs and messages of a mirrored node, without a database, gRPC or a second thread. What a
-//! mirror adds here is the bound that the network and the disks set. See `docs/mirror.md`.
+//! mirror adds here is the bound that the network and the disks set. See
+//! `journal/measurements-0.1.0.md`.
 //!
 //! A request is a 32-bit length, which counts itself, and padding. A reply is one byte.
 

@@ -2,7 +2,7 @@
 //! checkpoints. Its latency is the bound that the disk, the scheduler and the hot keys set.
 //!
 //! A node is a thread that reads 8-byte requests from loopback sockets, writes one batch, syncs and
-//! answers. A coordinator's decision log is such a thread too. See `docs/fleet-performance.md`.
+//! answers. A coordinator's decision log is such a thread too. See `journal/measurements-0.1.0.md`.
 
 use std::{
     collections::HashSet,

@@ -1,5 +1,5 @@
 //! Runs the real engine, log and index on a simulated disk and scheduler, and checks every reply
-//! against a reference model. `docs/simulation.md` describes what is checked and what is replaced.
+//! against a reference model. `docs/testing.md` describes what is checked and what is replaced.
 
 mod campaign;
 pub mod clients;

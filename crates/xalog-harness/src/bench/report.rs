@@ -15,7 +15,7 @@ use crate::{
     workload::Workload,
 };
 
-/// `docs/workloads.md` defines each field.
+/// `docs/testing.md` defines each field.
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
     pub bookings_per_second: f64,

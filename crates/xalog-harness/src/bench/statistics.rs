@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::NodeLedger;
 
-/// The consecutive parts of a committed booking's latency. `docs/workloads.md` defines them.
+/// The consecutive parts of a committed booking's latency. `docs/testing.md` defines them.
 pub const STAGE_NAMES: [&str; 4] = ["start", "prepare", "decision", "commit"];
 
 /// Microseconds, to two significant digits.

@@ -1,4 +1,4 @@
-//! The workload file format, described in `docs/workloads.md`.
+//! The workload file format, described in `docs/testing.md`.
 
 use std::{fmt::Debug, fs, ops::RangeInclusive, path::Path, str::FromStr};
 

@@ -1,4 +1,5 @@
-//! Times the index under a node's traffic, and checks every answer. `docs/index.md` has results.
+//! Times the index under a node's traffic, and checks every answer.
+//! `journal/measurements-0.1.0.md` has results.
 
 mod driver;
 

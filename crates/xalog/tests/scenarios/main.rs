@@ -1,4 +1,4 @@
-//! Faults on real processes, sockets and disks. `docs/failure-scenarios.md` lists them.
+//! Faults on real processes, sockets and disks. `docs/testing.md` describes them.
 
 mod cleaning;
 mod corruption;

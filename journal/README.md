@@ -1,0 +1,59 @@
+# Journal
+
+Each entry has a problem, the options with their numbers, and the wrong guesses. Its figures are of the build at that time; [docs/performance.md](../docs/performance.md) has the current ones.
+An option marked † was rejected by argument, and not built.
+
+## Storage
+
+| Decision | Result | What lost |
+|---|---|---|
+| [Log framing](log-format.md) | Whole 4 KiB blocks, one sync in flight, a checksum for each value | Rewriting the last block†; one checksum for a record† |
+| [Log writes](log-writes.md) | Buffered writes to recycled or zero-filled segments | `O_DIRECT`, io_uring, `fallocate`, appends |
+| [Index](index-choice.md) | A custom LSM tree: 299,000 branches/s | The `lsm-tree` crate: 107,000; RocksDB†; redb† |
+| [Cleaner](cleaner.md) | Greedy victims; a tombstone horizon for each segment | Cost-benefit and oldest-first victims; counts of dead versions† |
+| [Log space](log-space.md) | A throttle on the size of all files, every 10 ms | A throttle on dead data between passes, which reached nearly twice the bound |
+| [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |
+| [Cold reads](cold-reads.md) | io_uring loads the page cache: 53,100 reads/s | Blocking threads: 33,700; `O_DIRECT`† |
+| [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
+| [Mirrors](mirror.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
+| [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
+
+## The node's request path
+
+| Decision | Result | What lost |
+|---|---|---|
+| [Threads](threading.md) | A connection stays on one thread; small batches sync inline | Work stealing; a writer thread for every sync |
+| [Hot path](hot-path.md) | A value cache, prefetching, fat LTO | Pinned threads; decoding requests in groups; profile-guided builds |
+| [Background CPU](background-cpu.md) | Segment histories and a batched swap: from about 9 to 5 µs a branch | An index lookup for each survivor |
+| [Memory](memory.md) | A pool of huge pages; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
+| [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
+| [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
+| [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |
+| [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU; sync polling | Skipping the inode write, which is not always durable |
+
+## Coordinator and clients
+
+| Decision | Result | What lost |
+|---|---|---|
+| [Recovery with an old log](coordinator-recovery.md) | Fence the earlier streams, then ask the siblings | Waiting†; a designated first node†; a token in each commit† |
+| [Hot keys](coordinator-hot-keys.md) | Key queues in the coordinator, for one process | Timeouts alone, ordered locking, wait-die, rounds |
+| [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput | A fixed 5 ms; counting every conflict |
+| [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
+| [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
+| [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
+| [Coordinator CPU](coordinator-cpu.md) | The transaction decodes its responses | Prefetching, which was within the noise |
+| [Other workloads](wide-workloads.md) | Paced `Recover` scans; one read for adjacent values | Pages of 10,000 branches; one buffered extent |
+| [Java write buffering](java-deferred-locking.md) | Only writes to locked keys, unless deferred locking is on | Buffering every write by default, which permits write skew |
+| [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
+
+## Checks
+
+| Decision | Result | What lost |
+|---|---|---|
+| [Simulation](simulation.md) | Check each reply, and track what it reveals | A search for a linearization† |
+| [History checker](history-checker.md) | Record in a proxy; order versions by their locks | Recording in the application† or the node† |
+| [Benchmark audit](benchmark-audit.md) | A linear hash of counters and keys | A model of every row†; totals only† |
+
+## Records
+
+[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs and what found them](bugs.md), and [the runs and goals of release 0.1.0](measurements-0.1.0.md).

@@ -36,6 +36,7 @@ mod refusal;
 mod released;
 mod reserve;
 mod scan;
+mod scan_locks;
 mod scan_values;
 mod segments;
 mod space_needs;

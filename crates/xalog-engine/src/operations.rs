@@ -12,7 +12,7 @@ use crate::{
     admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
     branch_id::BranchId,
     engine::Node,
-    keys::{KeyRange, describe_key, to_row_key},
+    keys::{describe_key, to_row_key},
     locks::{Acquisition, LockMode},
     reads::ReadPriority,
     records::ReplacedValue,
@@ -207,7 +207,7 @@ impl<'a> Runner<'a> {
         )
     }
 
-    fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), Refusal> {
+    pub fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), Refusal> {
         self.add_branch_bytes(workspace, key_length)?;
         self.charge_memory(workspace, 2 * key_length + LOCK_OVERHEAD)
     }
@@ -282,44 +282,16 @@ impl<'a> Runner<'a> {
         Ok(key)
     }
 
-    pub async fn lock_range(&mut self, range: KeyRange) -> Result<(), Refusal> {
-        self.charge_lock(&mut *self.lock_workspace()?, range.start.len() + 2 * range.end.len())?;
-        let locks = &self.node.locks;
-        loop {
-            let (key, acquisition) = {
-                let mut workspace = self.lock_workspace()?;
-                let has_key_lock = |key: &Key| {
-                    workspace.keys.contains_key(key) || workspace.range_wait_key.as_ref() == Some(key)
-                };
-                let result = locks.try_acquire_range(&range, self.owner, has_key_lock);
-                // The key that was waited for is held only across that one attempt.
-                if let Some(key) = workspace.range_wait_key.take() {
-                    locks.release_key(&key, self.owner, 0);
-                }
-                match result {
-                    Ok(fence) => {
-                        self.durable_at = self.durable_at.max(fence);
-                        workspace.ranges.push(range);
-                        return Ok(());
-                    }
-                    Err(key) if !self.may_wait() => (key, Acquisition::Refused),
-                    Err(key) => {
-                        let acquisition = locks.acquire_key(&key, self.owner, LockMode::Shared, true);
-                        workspace.range_wait_key = Some(key.clone());
-                        self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout);
-                        (key, acquisition)
-                    }
-                }
-            };
-            self.wait_for_lock(&key, LockMode::Shared, acquisition).await?;
-        }
+    /// Starts the lock timeout, unless an earlier wait of this request has, and returns its deadline.
+    pub fn start_lock_timeout(&mut self) -> Instant {
+        *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout)
     }
 
-    fn may_wait(&self) -> bool {
+    pub fn may_wait(&self) -> bool {
         !self.lock_timeout.is_zero() && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
     }
 
-    async fn wait_for_lock(
+    pub async fn wait_for_lock(
         &mut self,
         key: &Key,
         mode: LockMode,
@@ -330,7 +302,7 @@ impl<'a> Runner<'a> {
             Acquisition::Refused => None,
             Acquisition::Queued(grant) => {
                 self.node.counters.add_lock_wait();
-                let deadline = *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout);
+                let deadline = self.start_lock_timeout();
                 Box::pin(timeout_at(deadline, grant)).await.ok().and_then(Result::ok)
             }
         };

@@ -111,6 +111,7 @@ impl Branch {
             lock_timeout_ms: self.lock_timeout_ms,
             branch_timeout_ms: self.branch_timeout_ms,
             coordinator_context,
+            ..ExecuteRequest::default()
         };
         let response = self.client.execute(request).await?;
         self.is_rollback_only = false;

@@ -1,17 +1,22 @@
 //! Constructors for [`Operation`]. `xalog.proto` defines what each one does.
 
-use xalog_proto::{Add, Check, Delete, Get, Operation, Put, Scan, operation::Kind};
+use xalog_proto::{Add, Check, Delete, Get, Increment, Operation, Put, Scan, operation::Kind};
 
 fn wrap_kind(kind: Kind) -> Operation {
     Operation { kind: Some(kind) }
 }
 
 pub fn get(key: impl Into<Vec<u8>>) -> Operation {
-    wrap_kind(Kind::Get(Get { key: key.into(), for_update: false }))
+    wrap_kind(Kind::Get(Get { key: key.into(), ..Get::default() }))
 }
 
 pub fn get_for_update(key: impl Into<Vec<u8>>) -> Operation {
-    wrap_kind(Kind::Get(Get { key: key.into(), for_update: true }))
+    wrap_kind(Kind::Get(Get { key: key.into(), for_update: true, ..Get::default() }))
+}
+
+/// Takes no lock, so this read alone is not serializable.
+pub fn get_committed(key: impl Into<Vec<u8>>) -> Operation {
+    wrap_kind(Kind::Get(Get { key: key.into(), read_committed: true, ..Get::default() }))
 }
 
 pub fn put(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Operation {
@@ -24,6 +29,16 @@ pub fn delete(key: impl Into<Vec<u8>>) -> Operation {
 
 pub fn add(key: impl Into<Vec<u8>>, delta: i64, minimum: Option<i64>) -> Operation {
     wrap_kind(Kind::Add(Add { key: key.into(), delta, minimum }))
+}
+
+/// Unlike [`add`], it shares the key with other branches' increments, and returns nothing.
+pub fn increment(
+    key: impl Into<Vec<u8>>,
+    delta: i64,
+    minimum: Option<i64>,
+    maximum: Option<i64>,
+) -> Operation {
+    wrap_kind(Kind::Increment(Increment { key: key.into(), delta, minimum, maximum }))
 }
 
 /// `None` expects the key to be absent.

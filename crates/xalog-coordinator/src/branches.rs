@@ -292,6 +292,7 @@ impl BranchSet {
                     } else {
                         Vec::new()
                     },
+                    ..ExecuteRequest::default()
                 };
                 this.handles[handle_index].status = BranchStatus::Open;
                 this.send_request(handle_index, &Request::Execute(request));

@@ -12,6 +12,7 @@ fn get_key(operation: &Operation) -> Option<&[u8]> {
         Kind::Get(get) => Some(&get.key),
         Kind::Put(put) => Some(&put.key),
         Kind::Delete(delete) => Some(&delete.key),
+        Kind::Increment(increment) => Some(&increment.key),
         Kind::Add(add) => Some(&add.key),
         Kind::Check(check) => Some(&check.key),
         Kind::Scan(_) => None,

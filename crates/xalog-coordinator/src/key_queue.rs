@@ -105,6 +105,8 @@ pub(crate) enum KeyClaims {
 /// advance, so it counts as a read of its first key.
 pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
     Some(match operation.kind.as_ref()? {
+        Kind::Get(get) if get.read_committed => return None,
+        Kind::Increment(_) => return None,
         Kind::Get(get) => (&get.key[..], !get.for_update),
         Kind::Put(put) => (&put.key[..], false),
         Kind::Delete(delete) => (&delete.key[..], false),

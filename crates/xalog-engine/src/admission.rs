@@ -84,7 +84,10 @@ fn estimate_vote_memory(vote: &Vote) -> usize {
     let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
     let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
     let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
-    BRANCH_OVERHEAD + vote.coordinator_context.len() + lock_bytes
+    BRANCH_OVERHEAD
+        + vote.coordinator_context.len()
+        + lock_bytes
+        + vote.list_increments().count() * crate::increment::COUNTER_OVERHEAD
 }
 
 /// A prepare writes all of these, so they share one cache line.

@@ -9,6 +9,7 @@ use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_index::Key;
 use xalog_log::{Location, spinning::lock_after_spinning};
@@ -16,10 +17,12 @@ use xalog_proto::{BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
     branch_id::BranchId,
+    escrow::SharedCounter,
     keys::HEURISTIC_SPACE,
     lazy_order_map::LazyOrderMap,
     records::{HeuristicDetails, Outcome, Vote},
     segments::UsageChanges,
+    update::HeldIncrement,
     workspace::Workspace,
 };
 
@@ -44,6 +47,9 @@ pub struct PreparedBranch {
     /// Unknown after a restart.
     #[serde(skip)]
     pub client: Option<Arc<str>>,
+    /// One for each increment of `vote`, once its locks are held.
+    #[serde(skip)]
+    pub counters: SmallVec<[SharedCounter; 2]>,
 }
 
 impl PreparedBranch {
@@ -55,7 +61,13 @@ impl PreparedBranch {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length(),
             client: None,
+            counters: SmallVec::new(),
         }
+    }
+
+    pub fn list_increments(&self) -> impl Iterator<Item = HeldIncrement<'_>> {
+        let increments = self.counters.iter().zip(self.vote.list_increments());
+        increments.map(|(counter, (key, increment))| (key, increment.reservation, counter))
     }
 
     pub fn get_payload_location(&self) -> Location {

@@ -22,6 +22,7 @@ use xalog_log::{
 
 use crate::{
     branches::PreparedBranch,
+    counter_recovery::HeldCounters,
     engine::Node,
     error::StoreError,
     released::ReleasedRanges,
@@ -45,7 +46,7 @@ const MIN_INTERVAL_PER_FILE_BYTE: u64 = 8;
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpoint<P = Vec<PreparedBranch>> {
+pub struct Checkpoint<P = (Vec<PreparedBranch>, HeldCounters)> {
     pub store_id: StoreId,
     /// With `position`, a point that the log's history must contain.
     pub incarnation: u64,
@@ -74,11 +75,14 @@ impl Checkpoint<EncodedBranches> {
 }
 
 impl EncodedBranches {
-    pub fn decode_branches(self) -> Result<Vec<PreparedBranch>, StoreError> {
-        let Some((path, bytes, range)) = self.file else { return Ok(Vec::new()) };
-        let (branches, _) = metadata_file::decode_fields(&bytes[range], &path)
-            .map_err(|error| StoreError::IndexDamaged(error.to_string()))?;
-        Ok(branches)
+    pub fn decode_branches(self) -> Result<(Vec<PreparedBranch>, HeldCounters), StoreError> {
+        let Some((path, bytes, range)) = self.file else { return Ok(Default::default()) };
+        let decode = || match metadata_file::decode_fields(&bytes[range], &path)? {
+            // Format version 1 ends after the branches.
+            (branches, []) => Ok((branches, HeldCounters::default())),
+            (branches, rest) => Ok((branches, metadata_file::decode_fields(rest, &path)?.0)),
+        };
+        decode().map_err(|error: LogError| StoreError::IndexDamaged(error.to_string()))
     }
 }
 
@@ -207,7 +211,7 @@ impl Node {
     async fn write_checkpoint(&self) -> Result<(), StoreError> {
         let state = &self.state;
         self.environment.yield_at("checkpoint.before_cut").await;
-        let (position, log_bytes, segments, released, prepared) = {
+        let (position, log_bytes, segments, released, prepared, counters) = {
             // The table is held across the freeze. So every swap of a retired victim is in the frozen
             // memtable, and every segment that the frozen memtable points at is in the table.
             let (mut segments, shards) = state.lock_segments_and_shards();
@@ -216,8 +220,9 @@ impl Node {
             let prepared: Vec<_> = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
             let (position, released) = (self.log.get_end_position(), state.read_released().clone());
             let log_bytes = self.get_log_bytes();
+            let counters = HeldCounters::from_live_branches(&prepared);
             segments.collect_changes(shards);
-            (position, log_bytes, segments.to_snapshot(), released, prepared)
+            (position, log_bytes, segments.to_snapshot(), released, prepared, counters)
         };
         let previous_sequence =
             self.checkpointer.get_published().position.map_or(0, |position| position.sequence);
@@ -240,7 +245,7 @@ impl Node {
             index: index_pin.get_state(),
             segments,
             released: released.clone(),
-            prepared,
+            prepared: (prepared, counters),
         };
         let bytes = metadata_file::encode(&checkpoint);
         metadata_file::replace(

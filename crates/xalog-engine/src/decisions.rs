@@ -3,7 +3,6 @@
 use std::{ops::Bound, sync::Arc};
 
 use xalog_index::Key;
-use xalog_log::{Appended, Location, RecordBuffer};
 use xalog_proto::{
     BranchState, CommitRequest, CommitResponse, ErrorCode, ForgetRequest, ForgetResponse,
     ReleaseOutcomesRequest, ReleaseOutcomesResponse, Response, RollbackRequest, RollbackResponse,
@@ -15,14 +14,14 @@ use crate::{
     engine::{Node, Reply},
     keys::KeyRange,
     reads::ReadPriority,
-    records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, compute_value_checksum},
+    records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
     refusal::Refusal,
+    update::Update,
 };
 
 const MAX_REASON_LENGTH: usize = 1 << 10;
 /// A bound that follows the longest ID is one byte longer than it.
 const MAX_RELEASE_BOUND_LENGTH: usize = 65;
-const SMALL_RECORD_CAPACITY: usize = 160;
 
 fn check_reason(reason: Option<&String>) -> Result<(), Refusal> {
     Refusal::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
@@ -37,12 +36,6 @@ fn take_in_range<'a, T: 'a>(
 }
 
 impl Node {
-    pub fn append_record(&self, shard: &mut BranchShard, record: &RecordBuffer) -> Appended {
-        let appended = self.log.append(record);
-        shard.usage_changes.add_record(appended.location.segment, appended.sequence);
-        appended
-    }
-
     pub fn create_decision(
         &self,
         id: &BranchId,
@@ -53,52 +46,6 @@ impl Node {
         Decision { id: id.clone(), outcome, time_unix_s, prepare_sequence }
     }
 
-    /// Appends and applies `record`, the encoding of the update `content`. Returns its sequence number
-    /// and the location of its payload.
-    pub fn log_update(
-        &self,
-        shard: &mut BranchShard,
-        content: &LogRecord,
-        record: &RecordBuffer,
-    ) -> (u64, Location) {
-        let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
-        let Appended { sequence, location } = self.append_record(shard, record);
-        let payload = location.advance_by(record.get_payload_offset());
-        self.state.apply_writes(shard, writes, payload, sequence);
-        if !writes.is_empty() {
-            shard.usage_changes.add_commit(location, 0);
-        }
-        if let Some(decision) = decision {
-            shard.outcome_counts[decision.outcome as usize] += 1;
-            if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
-                if decision.outcome == Outcome::Committed {
-                    shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
-                }
-                self.release_prepared_locks(&branch, decision.outcome, sequence);
-            }
-        }
-        (sequence, payload)
-    }
-
-    pub fn log_decision(&self, shard: &mut BranchShard, decision: Decision) -> u64 {
-        let content = LogRecord::Update { decision: Some(decision), writes: Vec::new() };
-        self.log_update(shard, &content, &RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY)).0
-    }
-
-    /// The decision is ordered in the log but not synced yet. Releasing now takes one sync out of
-    /// the time for which a hot key is held.
-    fn release_prepared_locks(&self, branch: &PreparedBranch, outcome: Outcome, sequence: u64) {
-        let vote = &*branch.vote;
-        for LockedKey { key, access } in &vote.keys {
-            // The version in the index already makes the next holder of a written key wait.
-            let is_written =
-                outcome == Outcome::Committed && matches!(access, Access::Put { .. } | Access::Delete { .. });
-            self.locks.release_key(key, &vote.id, if is_written { 0 } else { sequence });
-        }
-        self.locks.release_ranges(&vote.ranges, &vote.id, sequence);
-        self.admission.remove_prepared(vote);
-    }
-
     /// Returns the sequence number of the decision and whether it is heuristic.
     fn decide_prepared(
         &self,
@@ -106,9 +53,17 @@ impl Node {
         decision: Decision,
         heuristic_reason: Option<String>,
     ) -> (u64, bool) {
-        self.prefetch_decision(&shard.prepared[&decision.id].vote);
-        let Some(reason) = heuristic_reason else { return (self.log_decision(shard, decision), false) };
         let (id, outcome) = (decision.id.clone(), decision.outcome);
+        let branch = &shard.prepared[&id];
+        self.prefetch_decision(&branch.vote);
+        let escrow_holder =
+            (outcome == Outcome::Committed && !branch.counters.is_empty()).then(|| branch.clone());
+        let (decision, list_increments) =
+            (Some(decision), || escrow_holder.iter().flat_map(PreparedBranch::list_increments));
+        let Some(reason) = heuristic_reason else {
+            let update = Update { decision, increments: list_increments().collect(), ..Update::default() };
+            return (self.log_update(shard, update), false);
+        };
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
         let details = HeuristicDetails {
             reason,
@@ -117,13 +72,14 @@ impl Node {
         };
         let key = Heuristic::to_row_key(&id, outcome);
         let value = postcard::to_allocvec(&details).expect("encoding into memory cannot fail");
-        let checksum = compute_value_checksum(&key, &value);
         let write = LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } };
-        let content = LogRecord::Update { decision: Some(decision), writes: vec![write] };
-        let mut record = RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY);
-        record.extend_payload(&checksum);
-        record.extend_payload(&value);
-        let (sequence, _) = self.log_update(shard, &content, &record);
+        let update = Update {
+            decision,
+            writes: vec![write],
+            values: vec![&value],
+            increments: list_increments().collect(),
+        };
+        let sequence = self.log_update(shard, update);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
         (sequence, true)
     }
@@ -192,9 +148,7 @@ impl Node {
                     key: Heuristic::to_row_key(&id, outcome),
                     access: Access::Delete { replaced: None },
                 };
-                let content = LogRecord::Update { decision: None, writes: vec![write] };
-                let (sequence, _) =
-                    self.log_update(shard, &content, &RecordBuffer::encode(&content, SMALL_RECORD_CAPACITY));
+                let sequence = self.log_update(shard, Update { writes: vec![write], ..Update::default() });
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);
             }
@@ -231,7 +185,7 @@ impl Node {
 
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), Refusal> {
         self.check_storage(false)?;
-        let record = RecordBuffer::encode(&LogRecord::Release(range.clone()), SMALL_RECORD_CAPACITY);
+        let record = encode_record(&LogRecord::Release(range.clone()), &[]);
         let mut shards = self.state.branches.lock_sorted_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);
         for shard in &shards {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, ExecuteResponse, PrepareRequest, PrepareResponse,
@@ -17,10 +18,12 @@ use crate::{
     branch_id::BranchId,
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
     engine::{Node, Reply},
+    escrow::SharedCounter,
     operations::{Runner, estimate_request_memory, stores_values},
     reads::ReadPriority,
-    records::{Access, LogRecord, Outcome, Vote},
+    records::{LogRecord, Outcome, Vote, encode_record},
     refusal::Refusal,
+    update::Update,
     workspace::Workspace,
 };
 
@@ -216,12 +219,19 @@ impl Node {
     ) -> Result<u64, Refusal> {
         Refusal::check_limit("coordinator_context length", coordinator_context.len(), MAX_CONTEXT_LENGTH)?;
         let mut workspace = branch.workspace.lock();
-        self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
+        self.reserve_storage(workspace.has_puts(), workspace.byte_count + workspace.counter_write_bytes)?;
+        let counters: SmallVec<_> =
+            workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
+        // Locked until the append, so that no commit precedes the record and is missing from its values.
+        let locked_counters: SmallVec<[_; 2]> =
+            counters.iter().map(|counter: &SharedCounter| counter.lock()).collect();
         let vote = Arc::new(Vote {
             id: branch.id.clone(),
             time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
             coordinator_context,
-            keys: workspace.list_locked_keys().collect(),
+            keys: workspace
+                .list_locked_keys(locked_counters.iter().map(|counter| counter.get_committed()))
+                .collect(),
             ranges: workspace.ranges.clone(),
         });
         self.admission.add_prepared(
@@ -229,10 +239,12 @@ impl Node {
             workspace.memory.get_reserved_bytes(),
             self.options.limits.max_prepared_count,
         )?;
-        let record = workspace.encode_record(&LogRecord::Prepare(vote.clone()));
+        let values = workspace.list_values();
+        let record = encode_record(&LogRecord::Prepare(vote.clone()), &values);
         let appended = self.append_record(shard, &record);
+        drop(locked_counters);
         let payload = appended.location.advance_by(record.get_payload_offset());
-        workspace.cache_values(&vote.keys, payload, &self.state.index);
+        self.state.cache_values(&vote.keys, payload, &values);
         *workspace = Workspace { is_finished: true, ..Workspace::default() };
         shard.active.remove(&branch.id);
         let prepared = PreparedBranch {
@@ -242,6 +254,7 @@ impl Node {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length() as u32,
             client: Some(branch.client.clone()),
+            counters,
         };
         self.state.apply_prepare(shard, prepared);
         Ok(appended.sequence)
@@ -250,17 +263,16 @@ impl Node {
     fn log_one_phase_commit(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> Result<u64, Refusal> {
         let mut workspace = branch.workspace.lock();
         self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
-        let writes = workspace
-            .list_locked_keys()
-            .filter(|locked| matches!(locked.access, Access::Put { .. } | Access::Delete { .. }));
-        let content = LogRecord::Update {
+        let keys = workspace.list_locked_keys(std::iter::empty());
+        let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
-            writes: writes.collect(),
+            writes: keys.filter(|locked| locked.access.get_stored_row().is_some()).collect(),
+            values: workspace.list_values(),
+            increments: workspace.list_increments().collect(),
         };
-        let (sequence, payload) = self.log_update(shard, &content, &workspace.encode_record(&content));
-        if let LogRecord::Update { writes, .. } = &content {
-            workspace.cache_values(writes, payload, &self.state.index);
-        }
+        let sequence = self.log_update(shard, update);
+        // The commit has released their reservations.
+        workspace.escrow_holds.clear();
         shard.active.remove(&branch.id);
         workspace.release(&branch.id, &self.locks, &self.admission);
         Ok(sequence)

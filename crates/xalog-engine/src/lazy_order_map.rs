@@ -46,6 +46,10 @@ impl<K: Clone + Hash + Ord, V> LazyOrderMap<K, V> {
         self.entries.get_mut(key)
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
+        self.entries.values_mut()
+    }
+
     pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
         match self.entries.entry(key) {
             Entry::Occupied(entry) => entry.into_mut(),

@@ -3,7 +3,7 @@
 //! `docs/architecture.md` explains how the parts fit together.
 //!
 //! Mutexes are taken in this order: the segment table, branch shards (ascending), a branch's
-//! workspace, the lock table's sweep, one of its buckets, its range table, its partitions
+//! workspace, escrow counters (by key), the lock table's sweep, one of its buckets, its range table, its partitions
 //! (ascending), its wide ranges.
 //! None is held across a wait for the disk.
 
@@ -12,10 +12,13 @@ mod branch_id;
 mod branches;
 mod checkpoint;
 mod cleaner;
+mod counter_recovery;
 mod decisions;
 mod engine;
 mod error;
+mod escrow;
 mod execute;
+mod increment;
 mod keys;
 mod lazy_order_map;
 mod liveness;
@@ -43,6 +46,7 @@ mod space_needs;
 mod state;
 mod status;
 mod trigger;
+mod update;
 mod warm_up;
 mod workspace;
 

@@ -8,11 +8,13 @@ use std::{
 
 use crate::{
     admission::Admission,
-    branches::BranchTable,
+    branches::{BranchTable, PreparedBranch},
     checkpoint::EncodedBranches,
+    counter_recovery::HeldCounters,
     error::StoreError,
-    locks::{Acquisition, LockMode, LockTable},
-    records::{Access, Vote},
+    keys::describe_key,
+    locks::{Acquisition, LockTable},
+    records::Vote,
     recovery::RecoveredState,
 };
 
@@ -30,8 +32,7 @@ impl RestoredLocks {
         let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
         let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
         let has_keys = vote.keys.iter().all(|locked| {
-            let mode =
-                if let Access::Shared = locked.access { LockMode::Shared } else { LockMode::Exclusive };
+            let mode = locked.access.get_lock_mode();
             matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
         });
         if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
@@ -39,6 +40,30 @@ impl RestoredLocks {
                 "the locks of branch {} conflict with another branch's",
                 vote.id
             )));
+        }
+        Ok(())
+    }
+
+    /// The branch has its locks. Its reservations were granted beside the others, or beside more.
+    fn add_reservations(
+        &self,
+        branch: &mut PreparedBranch,
+        counters: &HeldCounters,
+    ) -> Result<(), StoreError> {
+        for (key, increment) in branch.vote.list_increments() {
+            let shared_counter = self.locks.get_counter(key);
+            branch.counters.push(shared_counter.clone());
+            let mut counter = shared_counter.lock();
+            counter.committed = counters.get_committed(key);
+            if counter.committed.is_none() || counter.reserve_increment(None, increment.reservation).is_err()
+            {
+                return Err(StoreError::IndexDamaged(format!(
+                    "counter {} with {:?} does not permit the increment of branch {}",
+                    describe_key(key),
+                    counter.committed,
+                    branch.vote.id
+                )));
+            }
         }
         Ok(())
     }
@@ -55,15 +80,20 @@ impl RestoredLocks {
 /// with the locks of every branch that is prepared in it.
 pub fn recover_with_locks(
     encoded_branches: EncodedBranches,
-    recover_state: impl FnOnce(&dyn Fn() -> Result<BranchTable, StoreError>) -> Result<RecoveredState, StoreError>,
+    recover_state: impl FnOnce(
+        &dyn Fn() -> Result<(BranchTable, HeldCounters), StoreError>,
+    ) -> Result<RecoveredState, StoreError>,
 ) -> Result<(RecoveredState, RestoredLocks), StoreError> {
     let restored = RestoredLocks::default();
     let (sender, receiver) = mpsc::channel();
     let restore_branches = || {
         let branches = encoded_branches.decode_branches();
-        let votes: Vec<Arc<Vote>> = branches.iter().flatten().map(|branch| branch.vote.clone()).collect();
+        let votes: Vec<Arc<Vote>> =
+            branches.iter().flat_map(|(branches, _)| branches).map(|branch| branch.vote.clone()).collect();
         // Moved here, so that a panic of this thread ends the wait.
-        { sender }.send(branches.map(BranchTable::from_prepared)).expect("the receiver outlives this thread");
+        { sender }
+            .send(branches.map(|(branches, counters)| (BranchTable::from_prepared(branches), counters)))
+            .expect("the receiver outlives this thread");
         votes.iter().try_for_each(|vote| restored.add_branch(vote))
     };
     let (recovered, lock_result) = thread::scope(|scope| {
@@ -76,10 +106,18 @@ pub fn recover_with_locks(
 
     recovered.decided_votes.iter().for_each(|vote| restored.remove_branch(vote));
     let checkpoint_sequence = recovered.checkpoint_position.map(|position| position.sequence);
-    for shard in recovered.state.branches.lock_each_shard() {
-        let mut replayed_branches =
-            shard.prepared.values().filter(|branch| Some(branch.sequence) > checkpoint_sequence);
-        replayed_branches.try_for_each(|branch| restored.add_branch(&branch.vote))?;
+    for mut shard in recovered.state.branches.lock_each_shard() {
+        shard
+            .prepared
+            .values()
+            .filter(|branch| Some(branch.sequence) > checkpoint_sequence)
+            .try_for_each(|branch| restored.add_branch(&branch.vote))?;
+        if !recovered.counters.is_empty() {
+            shard
+                .prepared
+                .values_mut()
+                .try_for_each(|branch| restored.add_reservations(branch, &recovered.counters))?;
+        }
     }
     Ok((recovered, restored))
 }

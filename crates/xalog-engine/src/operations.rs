@@ -3,17 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, timeout_at};
-use xalog_index::{Key, MAX_PREFETCHED_KEY_COUNT, Value};
-use xalog_log::SegmentId;
-use xalog_proto::{Add, Check, ErrorCode, Operation, OperationResult, operation::Kind};
+use tokio::time::{Instant, timeout, timeout_at};
+use xalog_index::{Entry, Generation, Key, MAX_PREFETCHED_KEY_COUNT};
+use xalog_proto::{Add, Check, ErrorCode, Get, Operation, OperationResult, operation::Kind};
 
 use crate::{
     admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
     branch_id::BranchId,
     engine::Node,
     keys::{describe_key, to_row_key},
-    locks::{Acquisition, LockMode},
+    locks::{Acquisition, LockMode, STALLED_HOLD_TIME},
     reads::ReadPriority,
     records::ReplacedValue,
     refusal::Refusal,
@@ -25,7 +24,9 @@ const DEFAULT_LOCK_TIMEOUT_MS: u32 = 1000;
 const YIELD_INTERVAL: usize = 256;
 
 pub fn stores_values(operations: &[Operation]) -> bool {
-    operations.iter().any(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Add(_))))
+    operations
+        .iter()
+        .any(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Add(_) | Kind::Increment(_))))
 }
 
 /// The memory that a request takes until it is answered, without the values that it reads.
@@ -35,6 +36,7 @@ pub fn estimate_request_memory(operations: &[Operation]) -> usize {
         Some(Kind::Put(put)) => put.key.len() + put.value.len(),
         Some(Kind::Delete(delete)) => delete.key.len(),
         Some(Kind::Add(add)) => add.key.len(),
+        Some(Kind::Increment(increment)) => increment.key.len(),
         Some(Kind::Check(check)) => check.key.len() + check.expected_value.as_ref().map_or(0, Vec::len),
         Some(Kind::Scan(scan)) => scan.start_key.len() + scan.end_key.len(),
         None => 0,
@@ -114,13 +116,7 @@ impl<'a> Runner<'a> {
     async fn run_operation(&mut self, operation: Operation) -> Result<OperationResult, Refusal> {
         let value =
             match operation.kind.ok_or_else(|| Refusal::from_invalid_argument("operation has no kind"))? {
-                Kind::Get(get) => {
-                    let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
-                    let key = self.lock_key(&get.key, mode).await?;
-                    let value = self.read_key(&key, true).await?;
-                    self.add_response_bytes(value.as_ref().map_or(0, Vec::len))?;
-                    value
-                }
+                Kind::Get(get) => self.run_get(get).await?,
                 Kind::Put(put) => {
                     Refusal::check_limit(
                         "value length",
@@ -133,10 +129,43 @@ impl<'a> Runner<'a> {
                 }
                 Kind::Delete(delete) => self.run_write(&delete.key, None).await?,
                 Kind::Add(add) => Some(self.run_add(add).await?),
+                Kind::Increment(increment) => Box::pin(self.run_increment(increment)).await.map(|()| None)?,
                 Kind::Check(check) => self.run_check(check).await.map(|()| None)?,
                 Kind::Scan(scan) => return Box::pin(self.run_scan(scan)).await,
             };
         Ok(OperationResult { value, ..OperationResult::default() })
+    }
+
+    async fn run_get(&mut self, get: Get) -> Result<Option<Vec<u8>>, Refusal> {
+        if get.for_update && get.read_committed {
+            return Err(Refusal::from_invalid_argument("for_update and read_committed are both set"));
+        }
+        let value =
+            if get.read_committed && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
+                Box::pin(self.read_without_lock(to_row_key(&get.key))).await?
+            } else {
+                let mode = if get.for_update { LockMode::Exclusive } else { LockMode::Shared };
+                let key = self.lock_key(&get.key, mode).await?;
+                self.read_key(&key, true).await?
+            };
+        self.add_response_bytes(value.as_ref().map_or(0, Vec::len))?;
+        Ok(value)
+    }
+
+    async fn read_without_lock(&mut self, key: Key) -> Result<Option<Vec<u8>>, Refusal> {
+        self.wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key)).await?;
+        let generation = self.node.state.index.get_generation();
+        let (_, value) = self.read_committed_row(&key, true).await?;
+        self.cover_repeated_lookups(generation);
+        Ok(value)
+    }
+
+    /// Ends a read without locks that began at `generation`. If a value's segment was removed meanwhile, the
+    /// read looked its key up again and may have found a newer commit. A removal follows a new generation.
+    pub fn cover_repeated_lookups(&mut self, generation: Generation) {
+        if self.node.state.index.get_generation() != generation {
+            self.durable_at = self.node.log.get_end_position().sequence;
+        }
     }
 
     async fn run_write(
@@ -194,7 +223,7 @@ impl<'a> Runner<'a> {
         Ok(workspace)
     }
 
-    fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
+    pub fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
         workspace.memory.add_bytes(byte_count, &self.node.admission, &self.node.options.limits)
     }
 
@@ -224,7 +253,7 @@ impl<'a> Runner<'a> {
     }
 
     /// The caller has charged the value's memory.
-    fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), Refusal> {
+    pub fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), Refusal> {
         let mut workspace = self.lock_workspace()?;
         let length = value.as_ref().map_or(0, Vec::len);
         let state = workspace.keys.get_mut(key).expect("the key is locked");
@@ -236,7 +265,7 @@ impl<'a> Runner<'a> {
 
     /// Returns the value that the branch sees at a locked key. Without `needs_value`, only records
     /// where the committed value is.
-    async fn read_key(&mut self, key: &Key, needs_value: bool) -> Result<Option<Vec<u8>>, Refusal> {
+    pub async fn read_key(&mut self, key: &Key, needs_value: bool) -> Result<Option<Vec<u8>>, Refusal> {
         {
             let workspace = self.lock_workspace()?;
             let state = &workspace.keys[key];
@@ -246,6 +275,17 @@ impl<'a> Runner<'a> {
                 _ => {}
             }
         }
+        let (entry, value) = self.read_committed_row(key, needs_value).await?;
+        let committed = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
+        self.lock_workspace()?.keys.get_mut(key).expect("the key is locked").committed = Some(committed);
+        Ok(value)
+    }
+
+    pub async fn read_committed_row(
+        &mut self,
+        key: &Key,
+        needs_value: bool,
+    ) -> Result<(Option<Entry>, Option<Vec<u8>>), Refusal> {
         let owned_key = key.clone();
         let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
             match node.state.index.get(&owned_key, mode)? {
@@ -255,30 +295,31 @@ impl<'a> Runner<'a> {
         });
         let (entry, value) = read.await?;
         self.durable_at = self.durable_at.max(entry.map_or(0, |entry| entry.version));
-        let committed = entry.and_then(|entry| match entry.value {
-            Value::Location { segment, offset, length } => {
-                Some(ReplacedValue { segment: SegmentId(segment), length, offset: offset.try_into().ok() })
-            }
-            _ => None,
-        });
-        self.lock_workspace()?.keys.get_mut(key).expect("the key is locked").committed = Some(committed);
-        Ok(value)
+        Ok((entry, value))
     }
 
-    async fn lock_key(&mut self, user_key: &[u8], mode: LockMode) -> Result<Key, Refusal> {
+    fn check_key(&self, user_key: &[u8]) -> Result<Key, Refusal> {
         Refusal::check_limit("key length", user_key.len(), self.node.options.limits.max_key_bytes)?;
-        let key = to_row_key(user_key);
+        Ok(to_row_key(user_key))
+    }
+
+    pub async fn lock_key(&mut self, user_key: &[u8], mut mode: LockMode) -> Result<Key, Refusal> {
+        let key = self.check_key(user_key)?;
+        let mut had_escrow = false;
         let acquisition = {
             let mut workspace = self.lock_workspace()?;
             match workspace.keys.get(&key) {
-                Some(state) if state.mode >= mode => return Ok(key),
-                Some(_) => {}
+                Some(state) if state.mode.combine_with(mode) == state.mode => return Ok(key),
+                Some(state) => (mode, had_escrow) = (LockMode::Exclusive, state.mode == LockMode::Escrow),
                 None => self.charge_lock(&mut workspace, user_key.len())?,
             }
             workspace.keys.entry(key.clone()).or_default().mode = mode;
             self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
         };
         self.wait_for_lock(&key, mode, acquisition).await?;
+        if had_escrow {
+            self.convert_increments(&key)?;
+        }
         Ok(key)
     }
 
@@ -300,10 +341,22 @@ impl<'a> Runner<'a> {
         let fence = match acquisition {
             Acquisition::Granted(fence) => Some(fence),
             Acquisition::Refused => None,
-            Acquisition::Queued(grant) => {
+            Acquisition::Queued(_) if !self.may_wait() => None,
+            Acquisition::Queued(mut grant) => {
                 self.node.counters.add_lock_wait();
-                let deadline = self.start_lock_timeout();
-                Box::pin(timeout_at(deadline, grant)).await.ok().and_then(Result::ok)
+                let locks = &self.node.locks;
+                let wait = async {
+                    if mode != LockMode::Escrow {
+                        return grant.await;
+                    }
+                    loop {
+                        match timeout(STALLED_HOLD_TIME, &mut grant).await {
+                            Ok(result) => return result,
+                            Err(_) => locks.grant_stalled_escrow(key),
+                        }
+                    }
+                };
+                Box::pin(self.wait_until_lock_deadline(wait)).await.and_then(Result::ok)
             }
         };
         let Some(fence) = fence else {
@@ -314,7 +367,12 @@ impl<'a> Runner<'a> {
         Ok(())
     }
 
-    fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
+    /// Returns `None` if the request's lock timeout ends first.
+    pub async fn wait_until_lock_deadline<T>(&mut self, future: impl Future<Output = T>) -> Option<T> {
+        timeout_at(self.start_lock_timeout(), future).await.ok()
+    }
+
+    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
         self.node.counters.add_lock_conflict();
         let blocker = self.node.locks.find_blocker(key, self.owner, mode);
         let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));

@@ -5,12 +5,7 @@ use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
 use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
 use xalog_proto::{Operation, operation::Kind};
 
-use crate::{
-    branch_id::BranchId,
-    engine::Node,
-    keys::to_row_key,
-    records::{Access, Vote},
-};
+use crate::{branch_id::BranchId, engine::Node, keys::to_row_key, records::Vote};
 
 impl Node {
     /// Covers the leading `operations`, and the outcome of `id`.
@@ -20,6 +15,7 @@ impl Node {
             let (key, key_use) = match &operation.kind {
                 Some(Kind::Get(get)) => (&get.key, KeyUse::GetValue),
                 Some(Kind::Add(add)) => (&add.key, KeyUse::GetValue),
+                Some(Kind::Increment(increment)) => (&increment.key, KeyUse::GetValue),
                 Some(Kind::Check(check)) => (&check.key, KeyUse::GetValue),
                 Some(Kind::Put(put)) => (&put.key, KeyUse::GetEntry),
                 Some(Kind::Delete(delete)) => (&delete.key, KeyUse::GetEntry),
@@ -41,8 +37,7 @@ impl Node {
         let keys = &vote.keys[..vote.keys.len().min(MAX_PREFETCHED_KEY_COUNT)];
         prefetch_for_read(keys);
         keys.iter().for_each(|locked| self.locks.prefetch_key(&locked.key));
-        let writes =
-            keys.iter().filter(|locked| matches!(locked.access, Access::Put { .. } | Access::Delete { .. }));
+        let writes = keys.iter().filter(|locked| locked.access.is_write());
         let written_keys = writes.map(|locked| &*locked.key).chain([vote.id.as_key()]);
         self.state.index.prefetch_keys(written_keys.map(|key| (key, KeyUse::Insert)));
         keys.iter().for_each(|locked| self.locks.prefetch_held_lock(&locked.key));

@@ -18,6 +18,7 @@ use xalog_log::{
 use crate::{
     branches::{BranchTable, PreparedBranch},
     checkpoint::remove_checkpoint,
+    counter_recovery::HeldCounters,
     error::StoreError,
     options::EngineOptions,
     records::{
@@ -280,6 +281,7 @@ pub(crate) fn rebuild_state(
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
     Ok(RecoveredState {
+        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory)?,
         state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
         checkpoint_position: None,
         replayed_bytes: 0,

@@ -8,11 +8,14 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Entry, Key, Value};
-use xalog_log::{Location, LogError, Record, SegmentId};
+use xalog_log::{Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::BranchState;
 
-use crate::branch_id::BranchId;
-pub use crate::keys::{KeyRange, ROW_SPACE};
+use crate::{branch_id::BranchId, escrow::COUNTER_LENGTH, locks::LockMode};
+pub use crate::{
+    escrow::{CommittedValue, Reservation},
+    keys::{KeyRange, ROW_SPACE},
+};
 
 pub const VALUE_CHECKSUM_SIZE: u32 = 4;
 /// An upper bound for the decompressed size of one [`LogRecord::Decisions`].
@@ -21,8 +24,8 @@ const MAX_DECISIONS_LENGTH: usize = 1 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord {
     Prepare(Arc<Vote>),
-    /// Takes effect at once. A commit marker has a decision and no writes. A one-phase commit and a
-    /// heuristic decision have both. `Forget` has one write only.
+    /// Takes effect at once. A commit has a decision, and writes only its counters. A one-phase commit and a
+    /// heuristic decision have other writes too. `Forget` has one write only.
     Update {
         decision: Option<Decision>,
         writes: Vec<LockedKey>,
@@ -48,18 +51,85 @@ pub struct Vote {
     pub ranges: Vec<KeyRange>,
 }
 
+impl Vote {
+    pub fn list_increments(&self) -> impl Iterator<Item = (&Key, &PreparedIncrement)> {
+        self.keys.iter().filter_map(|LockedKey { key, access }| match access {
+            Access::Increment(increment) => Some((key, &**increment)),
+            _ => None,
+        })
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LockedKey<K = Key> {
     pub key: K,
     pub access: Access,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Access {
     Shared,
     Exclusive,
-    Put { length: u32, replaced: Option<ReplacedValue> },
-    Delete { replaced: Option<ReplacedValue> },
+    Put {
+        length: u32,
+        replaced: Option<ReplacedValue>,
+    },
+    Delete {
+        replaced: Option<ReplacedValue>,
+    },
+    /// Only in a prepare record.
+    Increment(Box<PreparedIncrement>),
+    /// The put that commits increments. It repeats its payload, which a replay cannot rely on.
+    Counter {
+        value: i64,
+        replaced: Option<ReplacedValue>,
+    },
+}
+
+impl Access {
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::Shared => "shared",
+            Self::Exclusive => "exclusive",
+            Self::Put { .. } | Self::Counter { .. } => "put",
+            Self::Delete { .. } => "delete",
+            Self::Increment(_) => "increment",
+        }
+    }
+
+    pub(crate) fn get_lock_mode(&self) -> LockMode {
+        match self {
+            Self::Shared => LockMode::Shared,
+            Self::Exclusive | Self::Put { .. } | Self::Delete { .. } => LockMode::Exclusive,
+            Self::Increment(_) | Self::Counter { .. } => LockMode::Escrow,
+        }
+    }
+
+    /// Whether a commit gives the key a new version.
+    pub fn is_write(&self) -> bool {
+        !matches!(self, Self::Shared | Self::Exclusive)
+    }
+
+    /// For a row that this record stores: the length of its value, unless it is a tombstone, and what it replaces.
+    pub fn get_stored_row(&self) -> Option<(Option<u32>, Option<ReplacedValue>)> {
+        match *self {
+            Self::Shared | Self::Exclusive | Self::Increment(_) => None,
+            Self::Put { length, replaced } => Some((Some(length), replaced)),
+            Self::Counter { replaced, .. } => Some((Some(COUNTER_LENGTH), replaced)),
+            Self::Delete { replaced } => Some((None, replaced)),
+        }
+    }
+
+    pub(crate) fn get_value_length(&self) -> Option<u32> {
+        self.get_stored_row()?.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PreparedIncrement {
+    pub reservation: Reservation,
+    /// As of the prepare record's position in the log.
+    pub committed: CommittedValue,
 }
 
 /// The value that a write makes dead. It lets a replay update segment utilization without reading
@@ -71,6 +141,13 @@ pub struct ReplacedValue {
     /// Not logged. The cleaner relies on every write of a row to name it; see [`crate::liveness`].
     #[serde(skip)]
     pub offset: Option<NonZeroU32>,
+}
+
+impl ReplacedValue {
+    pub(crate) fn from_value(value: Value) -> Option<Self> {
+        let Value::Location { segment, offset, length } = value else { return None };
+        Some(Self { segment: SegmentId(segment), length, offset: offset.try_into().ok() })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,11 +258,7 @@ fn advance_past_value(next_value: &mut Location, length: Option<u32>) -> Value {
 /// Lists the writes among `keys`, for a record whose payload starts at `payload`.
 pub fn list_writes<K>(keys: &[LockedKey<K>], mut payload: Location) -> impl Iterator<Item = Write<'_, K>> {
     keys.iter().filter_map(move |LockedKey { key, access }| {
-        let (length, replaced) = match *access {
-            Access::Shared | Access::Exclusive => return None,
-            Access::Put { length, replaced } => (Some(length), replaced),
-            Access::Delete { replaced } => (None, replaced),
-        };
+        let (length, replaced) = access.get_stored_row()?;
         Some(Write { key, value: advance_past_value(&mut payload, length), replaced })
     })
 }
@@ -204,6 +277,29 @@ pub fn get_payload_location(record: &Record<'_>) -> Location {
     record.location.advance_by(record.get_payload_offset())
 }
 
+/// `values` has one value for each put of `content`.
+pub(crate) fn encode_record(content: &LogRecord, values: &[&[u8]]) -> RecordBuffer {
+    let keys: &[LockedKey] = match content {
+        LogRecord::Prepare(vote) => &vote.keys,
+        LogRecord::Update { writes, .. } => writes,
+        _ => &[],
+    };
+    let get_size =
+        |locked: &LockedKey| locked.key.len() + locked.access.get_value_length().unwrap_or(0) as usize + 32;
+    let mut record = RecordBuffer::encode(content, keys.iter().map(get_size).sum::<usize>() + 256);
+    let mut values = values.iter();
+    for LockedKey { key, access } in keys {
+        let value: &[u8] = match access {
+            Access::Put { .. } => values.next().expect("each put has a value"),
+            Access::Counter { value, .. } => &value.to_be_bytes(),
+            _ => continue,
+        };
+        record.extend_payload(&compute_value_checksum(key, value));
+        record.extend_payload(value);
+    }
+    record
+}
+
 /// Decodes the metadata, and checks that the values that it lists fill the payload exactly.
 pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
     let content: LogRecord = record.decode()?;
@@ -213,8 +309,7 @@ pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
         length.map_or(0, |length| u64::from(length) + u64::from(VALUE_CHECKSUM_SIZE))
     };
     let mut measure_keys = |keys: &[LockedKey]| {
-        let get_length = |access| if let Access::Put { length, .. } = access { Some(length) } else { None };
-        keys.iter().map(|locked| measure(&locked.key, get_length(locked.access))).sum()
+        keys.iter().map(|locked| measure(&locked.key, locked.access.get_value_length())).sum()
     };
     let expected_length: u64 = match &content {
         LogRecord::Prepare(vote) => measure_keys(&vote.keys),
@@ -248,6 +343,11 @@ pub fn verify_value<'a>(key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
 pub(crate) fn get_row_size(key: &[u8], value_length: u32) -> i64 {
     const ROW_OVERHEAD: i64 = 12;
     key.len() as i64 + i64::from(value_length) + ROW_OVERHEAD
+}
+
+/// An upper bound for the bytes that the counter at `key` adds to a commit record.
+pub(crate) fn get_counter_write_size(key: &[u8]) -> usize {
+    key.len() + 39
 }
 
 /// Compresses decisions with their sequence numbers. XIDs of one manager differ in a few bytes only.

@@ -19,6 +19,7 @@ use xalog_log::{
 use crate::{
     branches::{BranchTable, Heuristic, PreparedBranch},
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
+    counter_recovery::HeldCounters,
     engine::Node,
     error::StoreError,
     keys::HEURISTIC_SPACE,
@@ -84,6 +85,7 @@ pub(crate) struct RecoveredState {
     pub replayed_bytes: u64,
     /// Of the checkpoint's prepared branches that the replay decided.
     pub decided_votes: Vec<Arc<Vote>>,
+    pub counters: HeldCounters,
 }
 
 pub(crate) fn recover_node(
@@ -265,7 +267,7 @@ pub(crate) fn replay_tail(
     options: &EngineOptions,
     log: &mut RecoveringLog,
     checkpoint: Checkpoint<EncodedBranches>,
-    get_branches: impl FnOnce() -> Result<BranchTable, StoreError>,
+    get_branches: impl FnOnce() -> Result<(BranchTable, HeldCounters), StoreError>,
 ) -> Result<RecoveredState, StoreError> {
     let Checkpoint { position, index, mut segments, released, .. } = checkpoint;
     // A sealed segment that the checkpoint does not know is the output of an unfinished pass. Its
@@ -283,10 +285,11 @@ pub(crate) fn replay_tail(
         Index::open(environment.file_system.clone(), index_directory, options.to_index_options(), index)?;
     // Only now, because the index's directory operations would wait behind these reads.
     log.prefetch_tail(position)?;
-    let state = State::new(index, segments, released, get_branches()?);
+    let (branches, mut counters) = get_branches()?;
+    let state = State::new(index, segments, released, branches);
     let mut decided_votes = Vec::new();
     let end = log.replay(Some(position), |record| {
-        let decided_branch = replay_record(&state, &record)?;
+        let decided_branch = replay_record(&state, &mut counters, &record)?;
         decided_votes.extend(
             decided_branch.filter(|branch| branch.sequence <= position.sequence).map(|branch| branch.vote),
         );
@@ -297,11 +300,16 @@ pub(crate) fn replay_tail(
         checkpoint_position: Some(position),
         replayed_bytes: end.replayed_bytes,
         decided_votes,
+        counters,
     })
 }
 
 /// Returns the prepared branch that `record` decides.
-fn replay_record(state: &State, record: &Record<'_>) -> Result<Option<PreparedBranch>, StoreError> {
+fn replay_record(
+    state: &State,
+    counters: &mut HeldCounters,
+    record: &Record<'_>,
+) -> Result<Option<PreparedBranch>, StoreError> {
     let content = decode_record(record)?;
     let mut shard = match &content {
         LogRecord::Prepare(vote) => state.branches.lock_shard(&vote.id),
@@ -311,10 +319,12 @@ fn replay_record(state: &State, record: &Record<'_>) -> Result<Option<PreparedBr
     shard.usage_changes.add_record(record.location.segment, record.sequence);
     match content {
         LogRecord::Prepare(vote) => {
+            counters.add_holder(&vote);
             state.apply_prepare(&mut shard, PreparedBranch::from_record(vote, record))
         }
         LogRecord::Update { decision, writes } => {
             state.apply_writes(&mut shard, &writes, get_payload_location(record), record.sequence);
+            counters.apply_writes(&writes, get_payload_location(record), record.sequence);
             let Some(decision) = decision else { return Ok(None) };
             let branch = state.apply_decision(&mut shard, &decision, record.sequence);
             if branch.as_ref().map(|branch| branch.sequence) != decision.prepare_sequence {
@@ -324,6 +334,7 @@ fn replay_record(state: &State, record: &Record<'_>) -> Result<Option<PreparedBr
                 );
                 return Err(StoreError::IndexDamaged(reason));
             }
+            branch.iter().for_each(|branch| counters.remove_holder(&branch.vote));
             return Ok(branch);
         }
         LogRecord::Release(range) => state.apply_release(range),

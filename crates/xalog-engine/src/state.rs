@@ -84,6 +84,15 @@ impl State {
         }
     }
 
+    /// Keeps cached keys cached across their update. `values` are those of the puts among `keys`, whose
+    /// payload starts at `payload`. The locks keep readers from needing the old values before the decision.
+    pub fn cache_values(&self, keys: &[LockedKey], payload: Location, values: &[&[u8]]) {
+        let puts = list_writes(keys, payload).filter(|write| write.value != Value::Tombstone);
+        for (value, write) in values.iter().zip(puts).filter(|(_, write)| write.replaced.is_some()) {
+            self.index.replace_cached_value(write.key, write.value, value);
+        }
+    }
+
     pub fn apply_release(&self, range: KeyRange) {
         Arc::make_mut(&mut self.released.write().expect("a panic aborts the process")).insert(range);
     }

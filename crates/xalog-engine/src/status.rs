@@ -18,7 +18,7 @@ use crate::{
     cleaner::measure_space,
     engine::Node,
     keys::{KeyRange, to_user_key},
-    records::{Access, LockedKey, Outcome},
+    records::{LockedKey, Outcome},
     segments::Availability,
 };
 
@@ -33,6 +33,7 @@ pub struct RecoveryReport {
 pub(crate) struct Counters {
     lock_wait_count: AtomicU64,
     lock_conflict_count: AtomicU64,
+    escrow_wait_count: AtomicU64,
     damaged_read_count: AtomicU64,
     throttle_count: AtomicU64,
     checkpoint_count: AtomicU64,
@@ -48,6 +49,10 @@ impl Counters {
 
     pub fn add_lock_conflict(&self) {
         self.lock_conflict_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_escrow_wait(&self) {
+        self.escrow_wait_count.fetch_add(1, Ordering::Relaxed);
     }
 
     pub fn add_damaged_read(&self) {
@@ -92,6 +97,8 @@ pub struct EngineStatus {
     pub branch_memory_bytes: u64,
     pub lock_wait_count: u64,
     pub lock_conflict_count: u64,
+    /// Waits of increments whose bounds depended on undecided branches.
+    pub escrow_wait_count: u64,
 
     /// Every segment file, including spares and those that await removal or reuse.
     pub log_bytes: u64,
@@ -205,14 +212,8 @@ impl BranchSummary {
                 self.awaited_key = Some(to_user_key(key).to_vec());
                 continue;
             }
-            self.write_count += usize::from(matches!(access, Access::Put { .. } | Access::Delete { .. }));
-            let access = match access {
-                Access::Shared => "shared",
-                Access::Exclusive => "exclusive",
-                Access::Put { .. } => "put",
-                Access::Delete { .. } => "delete",
-            };
-            self.add_lock(lock_limit, access, key_waiters.len(), || {
+            self.write_count += usize::from(access.is_write());
+            self.add_lock(lock_limit, access.get_name(), key_waiters.len(), || {
                 LockTarget::Key(to_user_key(key).to_vec())
             });
         }
@@ -281,6 +282,7 @@ impl Node {
             released_range_count: filter.released.get_range_count() as u64,
             branch_memory_bytes: self.admission.usage.memory_bytes.load(Ordering::Relaxed) as u64,
             lock_wait_count: load(&counters.lock_wait_count),
+            escrow_wait_count: load(&counters.escrow_wait_count),
             lock_conflict_count: load(&counters.lock_conflict_count),
             log_bytes: manifest.segments.values().map(|length| u64::from(*length)).sum::<u64>()
                 + self.log.get_recyclable_bytes(),
@@ -342,7 +344,7 @@ impl Node {
                 summary.awaited_key = workspace.range_wait_key.as_ref().map(|key| to_user_key(key).to_vec());
                 summary.add_locks(
                     &branch.id,
-                    workspace.list_locked_keys(),
+                    workspace.list_locked_keys(std::iter::empty()),
                     &workspace.ranges,
                     &waiters,
                     lock_limit,

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use xalog_index::{Index, Key};
-use xalog_log::{Location, RecordBuffer};
+use xalog_index::Key;
 
 use crate::{
     admission::{Admission, MemoryCharge},
     branch_id::BranchId,
+    escrow::{CommittedValue, Reservation, SharedCounter},
     keys::KeyRange,
     locks::{LockMode, LockTable},
-    records::{Access, LockedKey, LogRecord, ReplacedValue, compute_value_checksum, list_writes},
+    records::{Access, LockedKey, PreparedIncrement, ReplacedValue},
+    update::HeldIncrement,
 };
 
 #[derive(Default)]
@@ -23,9 +24,25 @@ pub struct KeyState {
     pub write: Option<Option<Vec<u8>>>,
 }
 
+pub struct EscrowHold {
+    pub counter: SharedCounter,
+    /// `None` only while the branch's first increment of the key is running.
+    pub reservation: Option<Reservation>,
+}
+
+impl EscrowHold {
+    pub fn get_reservation(&self) -> Reservation {
+        self.reservation.unwrap_or_default()
+    }
+}
+
 #[derive(Default)]
 pub struct Workspace {
     pub keys: BTreeMap<Key, KeyState>,
+    /// One for each of `keys` whose mode is [`LockMode::Escrow`].
+    pub escrow_holds: BTreeMap<Key, EscrowHold>,
+    /// What the counters add to the commit record.
+    pub counter_write_bytes: usize,
     pub ranges: Vec<KeyRange>,
     /// The key on which a range request is queued; see [`crate::locks`].
     pub range_wait_key: Option<Key>,
@@ -41,52 +58,55 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn has_writes(&self) -> bool {
-        self.keys.values().any(|state| state.write.is_some())
+        !self.escrow_holds.is_empty() || self.keys.values().any(|state| state.write.is_some())
     }
 
     pub fn has_puts(&self) -> bool {
-        self.keys.values().any(|state| matches!(state.write, Some(Some(_))))
+        !self.escrow_holds.is_empty() || self.keys.values().any(|state| matches!(state.write, Some(Some(_))))
     }
 
-    pub fn list_locked_keys(&self) -> impl Iterator<Item = LockedKey> {
-        self.keys.iter().map(|(key, state)| {
+    /// `committed_values` are those of [`Self::list_increments`]. Only a record needs them.
+    pub fn list_locked_keys(
+        &self,
+        mut committed_values: impl Iterator<Item = CommittedValue>,
+    ) -> impl Iterator<Item = LockedKey> {
+        self.keys.iter().map(move |(key, state)| {
             let replaced = state.committed.flatten();
             let access = match (&state.write, state.mode) {
                 (Some(Some(value)), _) => Access::Put { length: value.len() as u32, replaced },
                 (Some(None), _) => Access::Delete { replaced },
                 (None, LockMode::Exclusive) => Access::Exclusive,
                 (None, LockMode::Shared) => Access::Shared,
+                (None, LockMode::Escrow) => Access::Increment(Box::new(PreparedIncrement {
+                    reservation: self
+                        .escrow_holds
+                        .get(key)
+                        .map(EscrowHold::get_reservation)
+                        .unwrap_or_default(),
+                    committed: committed_values.next().unwrap_or_default(),
+                })),
             };
             LockedKey { key: key.clone(), access }
         })
     }
 
-    /// Encodes `content`, which lists this workspace's writes, with their values as the payload.
-    pub fn encode_record(&self, content: &LogRecord) -> RecordBuffer {
-        let mut record = RecordBuffer::encode(content, self.byte_count + 24 * self.keys.len() + 256);
-        for (key, state) in &self.keys {
-            if let Some(Some(value)) = &state.write {
-                record.extend_payload(&compute_value_checksum(key, value));
-                record.extend_payload(value);
-            }
-        }
-        record
+    /// The value of each put, in key order.
+    pub fn list_values(&self) -> Vec<&[u8]> {
+        let mut values = Vec::with_capacity(self.keys.len());
+        values.extend(self.keys.values().filter_map(|state| state.write.as_ref()?.as_deref()));
+        values
     }
 
-    /// Keeps cached keys cached across their update. `keys` are those of the record whose payload starts
-    /// at `payload`. The locks keep every reader from needing the old values before the decision.
-    pub fn cache_values(&self, keys: &[LockedKey], payload: Location, index: &Index) {
-        let values = self.keys.values().filter_map(|state| state.write.as_ref());
-        for (write, value) in list_writes(keys, payload).zip(values) {
-            if let Some(value) = value.as_ref().filter(|_| write.replaced.is_some()) {
-                index.replace_cached_value(write.key, write.value, value);
-            }
-        }
+    pub fn list_increments(&self) -> impl Iterator<Item = HeldIncrement<'_>> {
+        self.escrow_holds.iter().map(|(key, hold)| (key, hold.get_reservation(), &hold.counter))
     }
 
     /// Releases everything, and wakes a request that is waiting for a lock. May be repeated.
     pub fn release(&mut self, owner: &BranchId, locks: &LockTable, admission: &Admission) {
         let finished = std::mem::replace(self, Self { is_finished: true, ..Self::default() });
+        for hold in finished.escrow_holds.values() {
+            hold.counter.lock().release_reservation(hold.reservation, 0);
+        }
         // No fence: a crash releases these locks too, so their release reveals nothing.
         for key in finished.keys.keys().chain(&finished.range_wait_key) {
             locks.release_key(key, owner, 0);

@@ -33,10 +33,21 @@ async fn write_fixture() {
         node.start(&name("load"), vec![put(&name("kept"), prefix), put(&name("deleted"), "")], Commit)
             .await
             .unwrap();
-        node.start(&name("delete"), vec![delete(&name("deleted"))], Prepare).await.unwrap();
-        node.commit(&name("delete")).await.unwrap();
-        let operations = vec![put(&name("pending"), prefix), scan(&name("r1"), &name("r9"), 0)];
+        node.start(&name("stock"), vec![increment(&name("counter"), 100)], Commit).await.unwrap();
+        node.start(
+            &name("delete"),
+            vec![delete(&name("deleted")), increment(&name("counter"), -10)],
+            Prepare,
+        )
+        .await
+        .unwrap();
+        let operations = vec![
+            put(&name("pending"), prefix),
+            scan(&name("r1"), &name("r9"), 0),
+            increment(&name("counter"), -60),
+        ];
         node.start(&name("in doubt"), operations, Prepare).await.unwrap();
+        node.commit(&name("delete")).await.unwrap();
         node.start(&name("heuristic"), vec![put(&name("undone"), "")], Prepare).await.unwrap();
         node.roll_back(&name("heuristic"), Some("reason")).await.unwrap();
         node.release(&name("y"), &name("z")).await.unwrap();
@@ -89,7 +100,15 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
                 );
                 assert_eq!(get_code(node.roll_back(&name("delete"), None).await), ErrorCode::AlreadyDecided);
                 assert_eq!(get_code(node.commit(&name("y1")).await), ErrorCode::OutcomeReleased);
+                if version >= 2 {
+                    let sale =
+                        node.start(&name("sale"), vec![increment(&name("counter"), -31)], Commit).await;
+                    assert_eq!(get_code(sale), ErrorCode::LockConflict);
+                }
                 node.commit(&name("in doubt")).await.unwrap();
+                if version >= 2 {
+                    assert_eq!(node.read_counter(&name("counter")).await, 30);
+                }
                 assert_eq!(node.read_value(&name("pending")).await.unwrap(), prefix.as_bytes());
             }
         }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The version of everything in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -71,6 +71,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         released_ranges = status.released_range_count, "XID ranges whose outcomes are released";
         branch_memory_bytes = status.branch_memory_bytes, "Memory for buffered writes, locks and waiting requests";
         lock_waits_total = status.lock_wait_count, "Lock requests that had to wait";
+        escrow_waits_total = status.escrow_wait_count, "Waits of increments for the decisions of other increments";
         lock_conflicts_total = status.lock_conflict_count, "Lock requests that were refused";
         log_bytes = status.log_bytes, "Size of all segment files";
         live_bytes = status.live_bytes, "Estimated values, in-doubt prepare records and outcomes in the log";

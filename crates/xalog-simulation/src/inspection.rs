@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::Result;
 use xalog_engine::{
     BranchId, LOG_DIRECTORY_NAME,
-    records::{Access, LockedKey, LogRecord, decode_record, unpack_decisions},
+    records::{LockedKey, LogRecord, decode_record, unpack_decisions},
 };
 use xalog_log::{
     LogError, LogOptions, Record, RecoveringLog,
@@ -57,8 +57,8 @@ impl LogContents {
 
     fn add_writes(&mut self, keys: &[LockedKey]) {
         for LockedKey { key, access } in keys {
-            if matches!(access, Access::Put { .. } | Access::Delete { .. }) {
-                self.add_row(key, matches!(access, Access::Put { .. }));
+            if let Some((length, _)) = access.get_stored_row() {
+                self.add_row(key, length.is_some());
             }
         }
     }

@@ -6,7 +6,7 @@ use xalog_proto::{
 };
 
 pub fn build_get(key: &[u8], for_update: bool) -> Operation {
-    Operation { kind: Some(Kind::Get(Get { key: key.into(), for_update })) }
+    Operation { kind: Some(Kind::Get(Get { key: key.into(), for_update, ..Get::default() })) }
 }
 
 pub fn build_put(key: &[u8], value: &[u8]) -> Operation {

@@ -244,6 +244,7 @@ impl Workload {
                 Vec::new()
             },
             branch_token,
+            ..ExecuteRequest::default()
         })
     }
 

@@ -3,7 +3,7 @@
 use serde_bytes::Bytes;
 use xalog_log::Record;
 
-use crate::records::{Access, LockedKey, LogRecord, RelocatedRow, VALUE_CHECKSUM_SIZE};
+use crate::records::{LockedKey, LogRecord, RelocatedRow, VALUE_CHECKSUM_SIZE};
 
 pub type BorrowedRow<'a> = RelocatedRow<&'a Bytes>;
 
@@ -24,7 +24,7 @@ pub fn decode_prepared_keys<'a>(record: &Record<'a>, keys: &mut Vec<LockedKey<&'
     for _ in 0..key_count {
         let locked: LockedKey<&[u8]>;
         (locked, rest) = postcard::take_from_bytes(rest).ok()?;
-        if let Access::Put { length, .. } = locked.access {
+        if let Some(length) = locked.access.get_value_length() {
             payload_length += u64::from(length) + u64::from(VALUE_CHECKSUM_SIZE);
         }
         keys.push(Some(locked).filter(|locked| !locked.key.is_empty())?);
@@ -84,7 +84,10 @@ mod tests {
     use xalog_log::LogPosition;
 
     use super::*;
-    use crate::{branch_id::BranchId, records::Vote};
+    use crate::{
+        branch_id::BranchId,
+        records::{Access, Vote},
+    };
 
     #[test]
     fn encoded_rows_equal_the_encoding_of_their_record() {

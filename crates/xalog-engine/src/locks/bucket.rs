@@ -46,13 +46,13 @@ impl Fences {
     pub fn get_fence(&self, requested_mode: LockMode) -> Fence {
         match requested_mode {
             LockMode::Shared => self.shared_request_fence,
-            LockMode::Exclusive => self.exclusive_request_fence,
+            LockMode::Escrow | LockMode::Exclusive => self.exclusive_request_fence,
         }
     }
 
     pub fn raise_fence(&mut self, released_mode: LockMode, fence: Fence) {
         self.exclusive_request_fence = self.exclusive_request_fence.max(fence);
-        if released_mode == LockMode::Exclusive {
+        if released_mode.is_write() {
             self.shared_request_fence = self.shared_request_fence.max(fence);
         }
     }

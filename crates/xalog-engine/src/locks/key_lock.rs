@@ -1,29 +1,47 @@
 //! The holders and waiters of one key.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
-use super::{Fence, LockMode};
-use crate::branch_id::BranchId;
+use super::{Fence, Grant, LockMode, STALLED_HOLD_TIME};
+use crate::{branch_id::BranchId, escrow::SharedCounter};
 
 pub struct Waiter {
     pub owner: BranchId,
     pub mode: LockMode,
-    /// The owner already has a shared lock on the key, so it waits at the front.
+    /// The owner already has a weaker lock on the key, so it waits at the front.
     pub is_upgrade: bool,
     pub grant: oneshot::Sender<Fence>,
+}
+
+struct Holder {
+    owner: BranchId,
+    /// Counts the grants of this lock.
+    grant_number: u64,
+    grant_time: Instant,
+}
+
+/// What only a key that several requests use needs. A sole holder costs no allocation.
+#[derive(Default)]
+struct Sharing {
+    /// The holders after the oldest, by grant number. Every prepared branch of a node may share one key.
+    later_holders: BTreeMap<u64, Holder>,
+    grant_numbers: BTreeMap<BranchId, u64>,
+    /// Each waits until no holder has a grant number below its own. They are in the order of that number.
+    observers: VecDeque<(u64, oneshot::Sender<Fence>)>,
 }
 
 pub struct KeyLock {
     pub key: Key,
     /// Meaningful only while there is a holder.
     pub mode: LockMode,
-    /// `None` only if `other_holders` is empty. A sole holder costs no allocation.
-    first_holder: Option<BranchId>,
-    /// Every prepared branch of a node may share one key.
-    other_holders: BTreeSet<BranchId>,
+    oldest_holder: Option<Holder>,
+    grant_count: u64,
+    sharing: Option<Box<Sharing>>,
+    /// Dropped with the last escrow lock, because other writers do not update it.
+    pub counter: Option<SharedCounter>,
     pub waiters: VecDeque<Waiter>,
 }
 
@@ -32,48 +50,109 @@ impl KeyLock {
         Self {
             key,
             mode: LockMode::Shared,
-            first_holder: None,
-            other_holders: BTreeSet::new(),
+            oldest_holder: None,
+            grant_count: 0,
+            sharing: None,
+            counter: None,
             waiters: VecDeque::new(),
         }
     }
 
     pub fn is_unused(&self) -> bool {
-        self.first_holder.is_none() && self.waiters.is_empty()
+        self.oldest_holder.is_none() && self.waiters.is_empty()
     }
 
-    /// Whether an exclusive lock is held or awaited. A shared request waits only for one of those,
+    fn is_held_for_writing(&self) -> bool {
+        self.mode.is_write() && self.oldest_holder.is_some()
+    }
+
+    /// Whether a write lock is held or awaited. A shared request waits only for one of those,
     /// so any waiter implies one.
     pub fn has_writer(&self) -> bool {
-        (self.mode == LockMode::Exclusive && self.first_holder.is_some()) || !self.waiters.is_empty()
+        self.is_held_for_writing() || !self.waiters.is_empty()
     }
 
+    /// Whether the waiters wait for an escrow holder that may stay undecided for hours.
+    pub fn has_stalled_escrow(&self) -> bool {
+        self.mode == LockMode::Escrow
+            && self
+                .oldest_holder
+                .as_ref()
+                .is_some_and(|holder| holder.grant_time.elapsed() >= STALLED_HOLD_TIME)
+    }
+
+    /// Oldest first.
     pub fn list_holders(&self) -> impl Iterator<Item = &BranchId> {
-        self.first_holder.iter().chain(&self.other_holders)
+        let later_holders = self.sharing.iter().flat_map(|sharing| sharing.later_holders.values());
+        self.oldest_holder.iter().chain(later_holders).map(|holder| &holder.owner)
+    }
+
+    fn is_oldest_holder(&self, owner: &BranchId) -> bool {
+        self.oldest_holder.as_ref().is_some_and(|holder| holder.owner == *owner)
     }
 
     pub fn has_holder(&self, owner: &BranchId) -> bool {
-        self.first_holder.as_ref() == Some(owner) || self.other_holders.contains(owner)
+        self.is_oldest_holder(owner)
+            || self.sharing.as_ref().is_some_and(|sharing| sharing.grant_numbers.contains_key(owner))
     }
 
     pub fn has_other_holder(&self, owner: &BranchId) -> bool {
-        self.first_holder.as_ref().is_some_and(|holder| holder != owner || !self.other_holders.is_empty())
+        self.list_holders().any(|holder| holder != owner)
     }
 
+    /// `mode` is compatible with every other holder's.
     pub fn add_holder(&mut self, owner: &BranchId, mode: LockMode) {
-        match &self.first_holder {
-            None => (self.first_holder, self.mode) = (Some(owner.clone()), mode),
-            Some(holder) if holder == owner => self.mode = self.mode.max(mode),
-            Some(_) => drop(self.other_holders.insert(owner.clone())),
+        if self.has_holder(owner) {
+            self.mode = self.mode.combine_with(mode);
+            self.counter.take_if(|_| self.mode != LockMode::Escrow);
+            return;
+        }
+        let holder =
+            Holder { owner: owner.clone(), grant_number: self.grant_count, grant_time: Instant::now() };
+        self.grant_count += 1;
+        if self.oldest_holder.is_none() {
+            (self.oldest_holder, self.mode) = (Some(holder), mode);
+        } else {
+            let sharing = self.sharing.get_or_insert_default();
+            sharing.grant_numbers.insert(owner.clone(), holder.grant_number);
+            sharing.later_holders.insert(holder.grant_number, holder);
         }
     }
 
     /// Returns whether `owner` was a holder.
     pub fn remove_holder(&mut self, owner: &BranchId) -> bool {
-        if self.first_holder.as_ref() != Some(owner) {
-            return self.other_holders.remove(owner);
+        if !self.is_oldest_holder(owner) {
+            let remove =
+                |sharing: &mut Sharing| sharing.later_holders.remove(&sharing.grant_numbers.remove(owner)?);
+            return self.sharing.as_deref_mut().and_then(remove).is_some();
         }
-        self.first_holder = self.other_holders.pop_first();
+        self.oldest_holder = self.sharing.as_mut().and_then(|sharing| {
+            let (_, holder) = sharing.later_holders.pop_first()?;
+            sharing.grant_numbers.remove(&holder.owner);
+            Some(holder)
+        });
+        self.counter.take_if(|_| self.oldest_holder.is_none());
         true
+    }
+
+    /// Returns `None` unless the key is held for writing. The grant arrives once its present holders are gone.
+    pub fn add_observer(&mut self) -> Option<Grant> {
+        let (sender, grant) = self.is_held_for_writing().then(oneshot::channel)?;
+        let observers = &mut self.sharing.get_or_insert_default().observers;
+        // Those of a stalled holder time out. This removes them in amortized constant time.
+        if observers.len() == observers.capacity() {
+            observers.retain(|(_, sender)| !sender.is_closed());
+            observers.reserve(observers.len());
+        }
+        observers.push_back((self.grant_count, sender));
+        Some(grant)
+    }
+
+    pub fn wake_observers(&mut self, fence: Fence) {
+        let Some(sharing) = &mut self.sharing else { return };
+        let oldest_number = self.oldest_holder.as_ref().map_or(u64::MAX, |holder| holder.grant_number);
+        while let Some((_, sender)) = sharing.observers.pop_front_if(|(number, _)| *number <= oldest_number) {
+            let _ = sender.send(fence);
+        }
     }
 }

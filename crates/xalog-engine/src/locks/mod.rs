@@ -1,4 +1,4 @@
-//! The lock table: shared and exclusive key locks, and shared range locks.
+//! The lock table: shared, escrow and exclusive key locks, and shared range locks.
 //!
 //! Waiters queue first in, first out for each key. A range request never queues as a range: it
 //! waits for a shared lock on one conflicting key and then tries again, so it delays no other key.
@@ -16,7 +16,10 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
@@ -29,16 +32,37 @@ use self::{
     key_lock::{KeyLock, Waiter},
     range_table::{KeyView, RangeTable},
 };
-use crate::{branch_id::BranchId, keys::KeyRange};
+use crate::{branch_id::BranchId, escrow::SharedCounter, keys::KeyRange};
 
 /// About the number of locks that a saturated node holds.
 const BUCKET_COUNT: usize = 4096;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
+/// oldest holder has had its lock for this long, they pass that request instead.
+pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LockMode {
     #[default]
     Shared,
+    /// Shared among increments; see [`crate::escrow`].
+    Escrow,
     Exclusive,
+}
+
+impl LockMode {
+    pub fn is_compatible_with(self, other: Self) -> bool {
+        self == other && self != Self::Exclusive
+    }
+
+    /// The weakest mode that permits what both modes permit.
+    pub fn combine_with(self, other: Self) -> Self {
+        if self == other { self } else { Self::Exclusive }
+    }
+
+    pub fn is_write(self) -> bool {
+        self != Self::Shared
+    }
 }
 
 /// A decision releases its locks before it is durable. Whoever then gets a conflicting lock must
@@ -74,12 +98,9 @@ impl Default for LockTable {
 }
 
 fn is_compatible(ranges: &KeyView<'_>, lock: &KeyLock, owner: &BranchId, mode: LockMode) -> bool {
-    match mode {
-        LockMode::Shared => lock.mode == LockMode::Shared || !lock.has_other_holder(owner),
-        LockMode::Exclusive => {
-            !lock.has_other_holder(owner) && ranges.find_owner(&lock.key, |other| other != owner).is_none()
-        }
-    }
+    let mode = if lock.has_holder(owner) { mode.combine_with(lock.mode) } else { mode };
+    (mode.is_compatible_with(lock.mode) || !lock.has_other_holder(owner))
+        && !(mode.is_write() && ranges.find_owner(&lock.key, |other| other != owner).is_some())
 }
 
 /// Whether `owner` has a lock on the key, directly or through a range. The key's waiters may then
@@ -117,8 +138,7 @@ impl LockTable {
 
     /// Must follow the request's check of the range locks.
     fn get_fence(&self, fences: &Fences, mode: LockMode) -> Fence {
-        let range_fence =
-            if mode == LockMode::Exclusive { self.range_release_fence.load(Ordering::Acquire) } else { 0 };
+        let range_fence = if mode.is_write() { self.range_release_fence.load(Ordering::Acquire) } else { 0 };
         fences.get_fence(mode).max(range_fence)
     }
 
@@ -128,8 +148,10 @@ impl LockTable {
         let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
         let lock = locks.find_or_insert_lock(hash, key);
         let had_writer = lock.has_writer();
-        self.ranges.visit_key(key, had_writer || mode == LockMode::Exclusive, |ranges| {
-            let is_first_in_line = lock.waiters.is_empty() || is_holder(ranges, lock, owner);
+        self.ranges.visit_key(key, had_writer || mode.is_write(), |ranges| {
+            let is_first_in_line = lock.waiters.is_empty()
+                || is_holder(ranges, lock, owner)
+                || (mode == LockMode::Escrow && lock.has_stalled_escrow());
             let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode) {
                 lock.add_holder(owner, mode);
                 Acquisition::Granted(self.get_fence(fences, mode))
@@ -151,6 +173,12 @@ impl LockTable {
         })
     }
 
+    fn grant_waiter(&self, fences: &Fences, lock: &mut KeyLock, waiter: Waiter) {
+        lock.add_holder(&waiter.owner, waiter.mode);
+        // A waiter that timed out is about to release the key.
+        let _ = waiter.grant.send(self.get_fence(fences, waiter.mode));
+    }
+
     /// Grants what the holders and range locks of a key that had a writer now permit.
     fn grant_waiters(&self, ranges: &mut KeyView<'_>, fences: &Fences, lock: &mut KeyLock) {
         while lock
@@ -159,13 +187,44 @@ impl LockTable {
             .is_some_and(|waiter| is_compatible(ranges, lock, &waiter.owner, waiter.mode))
         {
             let waiter = lock.waiters.pop_front().expect("the queue has a front");
-            lock.add_holder(&waiter.owner, waiter.mode);
-            // A waiter that timed out is about to release the key.
-            let _ = waiter.grant.send(self.get_fence(fences, waiter.mode));
+            self.grant_waiter(fences, lock, waiter);
         }
         if !lock.has_writer() {
             ranges.remove_writer_key(&lock.key, fences.get_fence(LockMode::Shared));
         }
+    }
+
+    /// Grants the queued escrow locks of `key` if its oldest holder has stalled since they were queued.
+    pub fn grant_stalled_escrow(&self, key: &Key) {
+        let hash = KeyHash::from_key(key);
+        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_escrow()) else { return };
+        self.ranges.visit_key(key, true, |ranges| {
+            for waiter in std::mem::take(&mut lock.waiters) {
+                if waiter.mode == LockMode::Escrow && is_compatible(ranges, lock, &waiter.owner, waiter.mode)
+                {
+                    self.grant_waiter(fences, lock, waiter);
+                } else {
+                    lock.waiters.push_back(waiter);
+                }
+            }
+        });
+    }
+
+    /// The caller has an escrow lock on `key`.
+    pub fn get_counter(&self, key: &Key) -> SharedCounter {
+        let hash = KeyHash::from_key(key);
+        let mut bucket = self.lock_bucket(hash);
+        let lock = bucket.locks.find_lock(hash, key).filter(|lock| lock.mode == LockMode::Escrow);
+        lock.expect("the key has an escrow lock").counter.get_or_insert_default().clone()
+    }
+
+    /// Waits for the branches that now hold `key` for writing. Takes no lock, so there is nothing to release.
+    pub fn observe_writers(&self, key: &Key) -> Acquisition {
+        let hash = KeyHash::from_key(key);
+        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let grant = locks.find_lock(hash, key).and_then(KeyLock::add_observer);
+        grant.map_or(Acquisition::Granted(fences.get_fence(LockMode::Shared)), Acquisition::Queued)
     }
 
     /// Releases the owner's lock on the key and cancels its wait for it.
@@ -177,6 +236,7 @@ impl LockTable {
         let was_holder = lock.remove_holder(owner);
         if was_holder {
             fences.raise_fence(lock.mode, fence);
+            lock.wake_observers(fences.get_fence(LockMode::Shared));
         }
         if had_writer {
             // A holder can be waiting only at the front, so a long queue is not searched for it.

@@ -19,12 +19,18 @@ impl Request {
     fn generate(random: &mut StdRng, range_ratio: f64) -> Self {
         let (start, is_range) = (random.random_range(0..KEY_COUNT), random.random_bool(range_ratio));
         let end = KEY_COUNT.min(start + if is_range { random.random_range(1..5) } else { 1 });
-        let mode = if is_range || random.random_bool(0.4) { LockMode::Shared } else { LockMode::Exclusive };
+        let mode = if is_range || random.random_bool(0.4) {
+            LockMode::Shared
+        } else if random.random_bool(0.4) {
+            LockMode::Escrow
+        } else {
+            LockMode::Exclusive
+        };
         Self { start, end, mode, is_range }
     }
 
     fn conflicts_with(&self, other: &Self) -> bool {
-        self.start < other.end && other.start < self.end && self.mode.max(other.mode) == LockMode::Exclusive
+        self.start < other.end && other.start < self.end && !self.mode.is_compatible_with(other.mode)
     }
 
     fn get_range(&self) -> KeyRange {
@@ -125,7 +131,7 @@ fn range_lock_blocks_and_then_wakes_a_writer_after_the_order_has_lapsed() {
 #[test]
 fn concurrent_requests_exclude_each_other_and_every_waiter_is_woken() {
     let locks = LockTable::with_bucket_count(4);
-    // The number of shared holders of each key, or -1 for an exclusive one.
+    // The number of shared holders of each key, or the negated number of its writers.
     let holder_counts: [AtomicI32; KEY_COUNT as usize] = Default::default();
     let run_requests = |seed: u64| {
         let (owner, mut random) = (BranchId::from_read_number(seed), StdRng::seed_from_u64(seed));
@@ -140,9 +146,11 @@ fn concurrent_requests_exclude_each_other_and_every_waiter_is_woken() {
                 Acquisition::Granted(_) => {}
             }
             let counts = &holder_counts[request.start.into()..request.end.into()];
-            let increment = if request.mode == LockMode::Exclusive { -1 } else { 1 };
+            let increment = if request.mode.is_write() { -1 } else { 1 };
             let previous_counts = counts.iter().map(|count| count.fetch_add(increment, Ordering::SeqCst));
-            let conflict_count = previous_counts.filter(|&count| count < 0 || count * increment < 0).count();
+            let conflict_count = previous_counts
+                .filter(|&count| count * increment < 0 || (count < 0 && request.mode == LockMode::Exclusive))
+                .count();
             counts.iter().for_each(|count| _ = count.fetch_sub(increment, Ordering::SeqCst));
             request.release_lock(&locks, &owner, 0);
             assert_eq!(conflict_count, 0, "{request:?}");

@@ -9,19 +9,20 @@ use crate::{
     branches::Heuristic,
     keys::{ROW_SPACE, to_user_key},
     records::{
-        Access, Decision, HeuristicDetails, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, get_payload_location,
-        list_row_entries, list_writes, unpack_decisions, verify_value,
+        Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
+        get_payload_location, list_row_entries, list_writes, unpack_decisions, verify_value,
     },
 };
 
 #[derive(Default)]
 pub struct DumpedKey<'a> {
-    /// `put`, `delete`, `shared`, `exclusive` or `range`.
+    /// `put`, `delete`, `increment`, `shared`, `exclusive` or `range`.
     pub action: &'static str,
     pub key: &'a [u8],
     /// Of a range lock. Empty means no upper bound.
     pub end_key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    pub increment: Option<Reservation>,
     pub is_damaged: bool,
     /// Of a row that the cleaner copied: the sequence number of its commit.
     pub version: Option<u64>,
@@ -81,6 +82,7 @@ impl<'a> DumpedRecord<'a> {
                 key: to_user_key(key),
                 end_key: None,
                 value,
+                increment: None,
                 is_damaged: stored.is_some_and(|stored| verify_value(key, stored).is_none()),
                 version,
             });
@@ -97,13 +99,16 @@ impl<'a> DumpedRecord<'a> {
         for write in list_writes(keys, get_payload_location(record)) {
             self.add_write(record, write.key, write.value, None);
         }
-        for LockedKey { key, access } in keys {
-            let action = match access {
-                Access::Shared => "shared",
-                Access::Exclusive => "exclusive",
-                Access::Put { .. } | Access::Delete { .. } => continue,
-            };
-            self.keys.push(DumpedKey { action, key: to_user_key(key), ..Default::default() });
+        for LockedKey { key, access } in keys.iter().filter(|locked| locked.access.get_stored_row().is_none())
+        {
+            let increment =
+                if let Access::Increment(increment) = access { Some(increment.reservation) } else { None };
+            self.keys.push(DumpedKey {
+                action: access.get_name(),
+                key: to_user_key(key),
+                increment,
+                ..Default::default()
+            });
         }
     }
 }

@@ -64,11 +64,10 @@ impl OfflineStore {
             .and_then(|checkpoint| {
                 let Some(mut checkpoint) = checkpoint else { return Ok(None) };
                 position = Some(checkpoint.position);
-                let branches =
-                    BranchTable::from_prepared(std::mem::take(&mut checkpoint.prepared).decode_branches()?);
+                let (branches, counters) = std::mem::take(&mut checkpoint.prepared).decode_branches()?;
                 let recovered =
                     replay_tail(&environment, &index_directory, &options, &mut log, checkpoint, || {
-                        Ok(branches)
+                        Ok((BranchTable::from_prepared(branches), counters))
                     });
                 Ok(Some(recovered?.state))
             })

@@ -14,7 +14,18 @@ pub fn to_xid(name: &str) -> Option<Xid> {
 }
 
 pub fn get(key: &str) -> Operation {
-    Operation { kind: Some(Kind::Get(Get { key: key.into(), for_update: false })) }
+    Operation { kind: Some(Kind::Get(Get { key: key.into(), ..Get::default() })) }
+}
+
+pub fn get_committed(key: &str) -> Operation {
+    Operation { kind: Some(Kind::Get(Get { key: key.into(), read_committed: true, ..Get::default() })) }
+}
+
+/// The counter may not fall below zero.
+pub fn increment(key: &str, delta: i64) -> Operation {
+    Operation {
+        kind: Some(Kind::Increment(Increment { key: key.into(), delta, minimum: Some(0), maximum: None })),
+    }
 }
 
 pub fn put(key: &str, value: impl Into<Vec<u8>>) -> Operation {
@@ -180,6 +191,10 @@ impl TestNode {
 
     pub async fn read_value(&self, key: &str) -> Option<Vec<u8>> {
         self.read(get(key)).await.unwrap().value
+    }
+
+    pub async fn read_counter(&self, key: &str) -> i64 {
+        i64::from_be_bytes(self.read_value(key).await.unwrap().try_into().unwrap())
     }
 
     /// Overwrites ten unrelated keys with about `byte_count` bytes, and releases the outcomes.

@@ -72,6 +72,9 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         }
         Kind::Put(put) => write!(formatter, " put({}, {})", put.key.escape_ascii(), put.value.escape_ascii()),
         Kind::Delete(delete) => write!(formatter, " delete({})", delete.key.escape_ascii()),
+        Kind::Increment(increment) => {
+            write!(formatter, " increment({}, {})", increment.key.escape_ascii(), increment.delta)
+        }
         Kind::Add(add) => write!(formatter, " add({}, {})", add.key.escape_ascii(), add.delta),
         Kind::Check(check) => {
             let expected = format_value(check.expected_value.as_deref());

@@ -18,6 +18,7 @@ impl Lock {
             Kind::Check(check) => (&check.key, false),
             Kind::Put(put) => (&put.key, true),
             Kind::Delete(delete) => (&delete.key, true),
+            Kind::Increment(increment) => (&increment.key, true),
             Kind::Add(add) => (&add.key, true),
             Kind::Scan(scan) => {
                 let end_key = resume_key.unwrap_or(&scan.end_key).clone();

@@ -115,6 +115,7 @@ impl<'a> Evaluation<'a> {
                 result.value = Some(counter.to_vec());
                 self.writes.insert(add.key.clone(), Some(value.into()));
             }
+            Kind::Increment(_) => unreachable!("the workload has no increments"),
             Kind::Scan(_) => {
                 result.rows = self.scan_rows(&Lock::from_operation(operation, resume_key));
                 result.resume_key = resume_key.cloned();

@@ -65,6 +65,11 @@ fn format_json_key(dumped: &DumpedKey<'_>) -> Value {
         bytes.inspect(|bytes| insert_json_bytes(&mut object, name, bytes));
     }
     dumped.version.inspect(|version| object["version"] = json!(version));
+    if let Some(increment) = dumped.increment {
+        // As text, because a sum of deltas may exceed the integers of JSON readers.
+        object["delta"] = increment.delta.to_string().into();
+        (object["minimum"], object["maximum"]) = (increment.minimum.into(), increment.maximum.into());
+    }
     if dumped.is_damaged {
         object["damaged"] = true.into();
     }
@@ -123,6 +128,12 @@ fn write_text_record(output: &mut impl Write, record: &DumpedRecord<'_>) -> io::
             )?,
             Some(value) => write!(output, " = {}", escape_bytes(value))?,
             None => {}
+        }
+        if let Some(increment) = dumped.increment {
+            write!(output, " by {}", increment.delta)?;
+            for (name, bound) in [("minimum", increment.minimum), ("maximum", increment.maximum)] {
+                bound.map_or(Ok(()), |bound| write!(output, ", {name} {bound}"))?;
+            }
         }
         if let Some(version) = dumped.version {
             write!(output, " (from #{version})")?;

@@ -73,12 +73,14 @@ class Xid(_message.Message):
     def __init__(self, format_id: _Optional[int] = ..., global_transaction_id: _Optional[bytes] = ..., branch_qualifier: _Optional[bytes] = ...) -> None: ...
 
 class Get(_message.Message):
-    __slots__ = ("key", "for_update")
+    __slots__ = ("key", "for_update", "read_committed")
     KEY_FIELD_NUMBER: _ClassVar[int]
     FOR_UPDATE_FIELD_NUMBER: _ClassVar[int]
+    READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     for_update: bool
-    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ...) -> None: ...
+    read_committed: bool
+    def __init__(self, key: _Optional[bytes] = ..., for_update: _Optional[bool] = ..., read_committed: _Optional[bool] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("key", "value")
@@ -104,6 +106,18 @@ class Add(_message.Message):
     minimum: int
     def __init__(self, key: _Optional[bytes] = ..., delta: _Optional[int] = ..., minimum: _Optional[int] = ...) -> None: ...
 
+class Increment(_message.Message):
+    __slots__ = ("key", "delta", "minimum", "maximum")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    MINIMUM_FIELD_NUMBER: _ClassVar[int]
+    MAXIMUM_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    delta: int
+    minimum: int
+    maximum: int
+    def __init__(self, key: _Optional[bytes] = ..., delta: _Optional[int] = ..., minimum: _Optional[int] = ..., maximum: _Optional[int] = ...) -> None: ...
+
 class Check(_message.Message):
     __slots__ = ("key", "expected_value")
     KEY_FIELD_NUMBER: _ClassVar[int]
@@ -123,20 +137,22 @@ class Scan(_message.Message):
     def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("get", "put", "delete", "add", "check", "scan")
+    __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")
     GET_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
     CHECK_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
+    INCREMENT_FIELD_NUMBER: _ClassVar[int]
     get: Get
     put: Put
     delete: Delete
     add: Add
     check: Check
     scan: Scan
-    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ...) -> None: ...
+    increment: Increment
+    def __init__(self, get: _Optional[_Union[Get, _Mapping]] = ..., put: _Optional[_Union[Put, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., increment: _Optional[_Union[Increment, _Mapping]] = ...) -> None: ...
 
 class KeyValue(_message.Message):
     __slots__ = ("key", "value")
@@ -157,7 +173,7 @@ class OperationResult(_message.Message):
     def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
-    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context")
+    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms")
     XID_FIELD_NUMBER: _ClassVar[int]
     BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -165,6 +181,8 @@ class ExecuteRequest(_message.Message):
     LOCK_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     BRANCH_TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     branch_token: bytes
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
@@ -172,7 +190,9 @@ class ExecuteRequest(_message.Message):
     lock_timeout_ms: int
     branch_timeout_ms: int
     coordinator_context: bytes
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ...) -> None: ...
+    transaction_age_ms: int
+    remaining_time_ms: int
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., transaction_age_ms: _Optional[int] = ..., remaining_time_ms: _Optional[int] = ...) -> None: ...
 
 class ExecuteResponse(_message.Message):
     __slots__ = ("results", "state", "branch_token")
@@ -365,7 +385,7 @@ class ForgetResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -373,6 +393,7 @@ class Error(_message.Message):
     BLOCKING_XID_FIELD_NUMBER: _ClassVar[int]
     OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_US_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -380,7 +401,8 @@ class Error(_message.Message):
     blocking_xid: Xid
     operation_index: int
     heuristic: bool
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ...) -> None: ...
+    retry_after_us: int
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget")

@@ -188,6 +188,7 @@ impl<'h> Collector<'h, '_> {
                         access.written = Some(encode_counter(sum));
                     }
                 }
+                Kind::Increment(_) => unreachable!("no recorded workload has increments"),
                 Kind::Scan(scan) => {
                     result.into_iter().for_each(|result| self.add_scan(node, scan, result, template))
                 }
@@ -285,6 +286,7 @@ pub fn get_key(kind: &Kind) -> Option<&[u8]> {
         Kind::Get(get) => Some(&get.key),
         Kind::Put(put) => Some(&put.key),
         Kind::Delete(delete) => Some(&delete.key),
+        Kind::Increment(increment) => Some(&increment.key),
         Kind::Add(add) => Some(&add.key),
         Kind::Check(check) => Some(&check.key),
         Kind::Scan(_) => None,
@@ -294,7 +296,7 @@ pub fn get_key(kind: &Kind) -> Option<&[u8]> {
 pub fn is_exclusive(kind: &Kind) -> bool {
     match kind {
         Kind::Get(get) => get.for_update,
-        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => true,
+        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_) => true,
         Kind::Check(_) | Kind::Scan(_) => false,
     }
 }

@@ -1,0 +1,109 @@
+//! Recovers the committed value of each counter that a prepared branch holds.
+//!
+//! A prepare record and a checkpoint each have the values as of their position in the log, and every
+//! later commit has the new value in its metadata. So a restart reads no old segment for them.
+
+use std::collections::{BTreeMap, btree_map};
+
+use serde::{Deserialize, Serialize};
+use xalog_index::{Index, Key, Value};
+use xalog_log::{Location, LogDirectory, file_system::ReadMode};
+
+use crate::{
+    branches::PreparedBranch,
+    error::StoreError,
+    escrow::CommittedValue,
+    increment::parse_counter,
+    keys::describe_key,
+    reads::{ReadFailure, read_stored_value},
+    records::{Access, LockedKey, ReplacedValue, Vote, list_writes},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+struct HeldCounter {
+    committed: CommittedValue,
+    holder_count: u64,
+}
+
+/// The counters of the prepared branches, at one position in the log.
+#[derive(Default, Serialize, Deserialize)]
+pub struct HeldCounters(BTreeMap<Key, HeldCounter>);
+
+impl HeldCounters {
+    /// Every branch shard must be locked.
+    pub fn from_live_branches(branches: &[PreparedBranch]) -> Self {
+        let mut counters = BTreeMap::new();
+        for (key, _, counter) in branches.iter().flat_map(PreparedBranch::list_increments) {
+            let read_counter = || HeldCounter { committed: counter.lock().get_committed(), holder_count: 0 };
+            counters.entry(key.clone()).or_insert_with(read_counter).holder_count += 1;
+        }
+        Self(counters)
+    }
+
+    /// A rebuild reads records in any order, so it takes the values from the finished `index`.
+    pub fn from_rebuilt_index(
+        branches: &[PreparedBranch],
+        index: &Index,
+        directory: &LogDirectory,
+    ) -> Result<Self, StoreError> {
+        let mut counters = Self::default();
+        branches.iter().for_each(|branch| counters.add_holder(&branch.vote));
+        for (key, HeldCounter { committed, .. }) in &mut counters.0 {
+            // Nothing deletes a held key, so an absent one was absent at every prepare too.
+            let entry = index.get(key, ReadMode::Blocking)?;
+            let Some(entry) = entry.filter(|entry| entry.value != Value::Tombstone) else { continue };
+            if entry.version != committed.version {
+                let stored = read_stored_value(directory, key, entry.value, ReadMode::Blocking);
+                let stored = stored.map_err(|failure| match failure {
+                    ReadFailure::DamagedValue(error) => error.into(),
+                    ReadFailure::Store(error) => error,
+                    _ => StoreError::IndexDamaged(format!(
+                        "counter {} is in a removed segment",
+                        describe_key(key)
+                    )),
+                })?;
+                committed.value = parse_counter(key, Some(stored)).map_err(StoreError::IndexDamaged)?;
+            }
+            (committed.version, committed.location) = (entry.version, ReplacedValue::from_value(entry.value));
+        }
+        Ok(counters)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_committed(&self, key: &Key) -> Option<CommittedValue> {
+        self.0.get(key).map(|counter| counter.committed)
+    }
+
+    pub fn add_holder(&mut self, vote: &Vote) {
+        for (key, increment) in vote.list_increments() {
+            let counter = self.0.entry(key.clone()).or_default();
+            *counter = HeldCounter { committed: increment.committed, holder_count: counter.holder_count + 1 };
+        }
+    }
+
+    pub fn remove_holder(&mut self, vote: &Vote) {
+        for (key, _) in vote.list_increments() {
+            if let btree_map::Entry::Occupied(mut entry) = self.0.entry(key.clone()) {
+                entry.get_mut().holder_count -= 1;
+                if entry.get().holder_count == 0 {
+                    entry.remove();
+                }
+            }
+        }
+    }
+
+    /// `writes` are those of the update with the sequence number `version`, whose payload starts at `payload`.
+    pub fn apply_writes(&mut self, writes: &[LockedKey], payload: Location, version: u64) {
+        for (locked, write) in writes.iter().zip(list_writes(writes, payload)) {
+            if let Access::Counter { value, .. } = locked.access
+                && let Some(counter) = self.0.get_mut(write.key)
+            {
+                counter.committed =
+                    CommittedValue { value, version, location: ReplacedValue::from_value(write.value) };
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Escrow counters: the undecided increments of one key, and which further ones they permit.
+//!
+//! The invariant: **whichever holders commit, in whichever order, each commit leaves the counter within
+//! that holder's bounds.** A yes vote can therefore always commit. See `journal/escrow.md`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::records::ReplacedValue;
+
+pub const COUNTER_LENGTH: u32 = 8;
+/// Every decision wakes all waiting increments, so their number bounds its work.
+const MAX_WAITER_COUNT: usize = 16;
+
+/// All increments of one counter by one branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// A sum of deltas may need 65 bits.
+    pub delta: i128,
+    /// Bounds for the value that the branch's commit leaves.
+    pub minimum: Option<i64>,
+    pub maximum: Option<i64>,
+}
+
+impl Reservation {
+    fn get_bounds(self) -> (i128, i128) {
+        (self.minimum.unwrap_or(i64::MIN).into(), self.maximum.unwrap_or(i64::MAX).into())
+    }
+
+    /// Equals `self` followed by `next`, each within its bounds. Returns `None` if no value permits both.
+    fn append_increment(self, next: Self) -> Option<Self> {
+        let ((minimum, maximum), (next_minimum, next_maximum)) = (self.get_bounds(), next.get_bounds());
+        let minimum = i64::try_from(next_minimum.max(minimum + next.delta)).ok()?;
+        let maximum = i64::try_from(next_maximum.min(maximum + next.delta)).ok()?;
+        (minimum <= maximum).then_some(Self {
+            delta: self.delta + next.delta,
+            minimum: (minimum > i64::MIN).then_some(minimum),
+            maximum: (maximum < i64::MAX).then_some(maximum),
+        })
+    }
+
+    /// Returns the sum, unless it is outside the bounds.
+    pub(crate) fn add_to(self, value: i64) -> Option<i64> {
+        let ((minimum, maximum), sum) = (self.get_bounds(), i128::from(value) + self.delta);
+        (minimum..=maximum).contains(&sum).then_some(sum as i64)
+    }
+}
+
+/// The committed state of a counter.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CommittedValue {
+    pub value: i64,
+    pub version: u64,
+    /// What the next commit replaces. `None` if the key is absent.
+    pub location: Option<ReplacedValue>,
+}
+
+/// The counter of a key exists for as long as any branch has an escrow lock on it.
+pub type SharedCounter = Arc<Mutex<Counter>>;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ReserveError {
+    /// No outcome of the other holders satisfies the increment.
+    Unsatisfiable,
+    /// Some outcome violates its bounds or another holder's.
+    Undecided,
+}
+
+#[derive(Default)]
+pub struct Counter {
+    /// `None` until a holder has read it. Afterwards only commits of holders change it.
+    pub committed: Option<CommittedValue>,
+    /// The newest decision of a prepared holder. A grant may reveal it.
+    decision_sequence: u64,
+    negative_sum: i128,
+    positive_sum: i128,
+    /// Multisets: what each holder requires of the lowest and of the highest outcome.
+    floors: BTreeMap<i128, i32>,
+    ceilings: BTreeMap<i128, i32>,
+    waiters: Vec<oneshot::Sender<()>>,
+}
+
+fn update_count(multiset: &mut BTreeMap<i128, i32>, element: i128, change: i32) {
+    let count = multiset.entry(element).or_default();
+    *count += change;
+    if *count == 0 {
+        multiset.remove(&element);
+    }
+}
+
+impl Counter {
+    pub fn get_committed(&self) -> CommittedValue {
+        self.committed.expect("a counter is read before its first reservation")
+    }
+
+    /// The newest record on which a grant may depend.
+    pub fn get_revealed_sequence(&self) -> u64 {
+        self.get_committed().version.max(self.decision_sequence)
+    }
+
+    /// `change` is 1 to add `reservation`, and -1 to remove it.
+    fn count_reservation(&mut self, reservation: Reservation, change: i32) {
+        let (negative, positive) = (reservation.delta.min(0), reservation.delta.max(0));
+        let (minimum, maximum) = reservation.get_bounds();
+        self.negative_sum += negative * i128::from(change);
+        self.positive_sum += positive * i128::from(change);
+        // A holder's bounds apply only to the outcomes that include its own delta.
+        update_count(&mut self.floors, minimum - positive, change);
+        update_count(&mut self.ceilings, maximum - negative, change);
+    }
+
+    fn check_reservation(&self, reservation: Reservation) -> Result<Reservation, ReserveError> {
+        let (value, delta) = (i128::from(self.get_committed().value), reservation.delta);
+        let (lowest, highest) = (value + self.negative_sum, value + self.positive_sum);
+        let (minimum, maximum) = reservation.get_bounds();
+        if minimum.max(lowest + delta) > maximum.min(highest + delta) {
+            return Err(ReserveError::Unsatisfiable);
+        }
+        let keeps_bounds = lowest + delta >= minimum
+            && highest + delta <= maximum
+            && self.floors.keys().next_back().is_none_or(|floor| lowest + delta.min(0) >= *floor)
+            && self.ceilings.keys().next().is_none_or(|ceiling| highest + delta.max(0) <= *ceiling);
+        if keeps_bounds { Ok(reservation) } else { Err(ReserveError::Undecided) }
+    }
+
+    /// Extends the caller's `held` reservation by `increment`. An error changes nothing.
+    pub fn reserve_increment(
+        &mut self,
+        held: Option<Reservation>,
+        increment: Reservation,
+    ) -> Result<Reservation, ReserveError> {
+        let combined = held.map_or(Some(increment), |held| held.append_increment(increment));
+        let combined = combined.ok_or(ReserveError::Unsatisfiable)?;
+        held.into_iter().for_each(|held| self.count_reservation(held, -1));
+        let result = self.check_reservation(combined);
+        result.as_ref().ok().or(held.as_ref()).into_iter().for_each(|kept| self.count_reservation(*kept, 1));
+        if held.is_some() && result.is_ok() {
+            // The sum may be nearer to zero than `held` was.
+            self.waiters.clear();
+        }
+        result
+    }
+
+    /// Returns a channel that closes at the next release, or `None` if too many increments are waiting.
+    pub fn subscribe_to_release(&mut self) -> Option<oneshot::Receiver<()>> {
+        let (sender, receiver) = (self.waiters.len() < MAX_WAITER_COUNT).then(oneshot::channel)?;
+        self.waiters.push(sender);
+        Some(receiver)
+    }
+
+    /// `decision_sequence` is 0 for a branch that was not prepared, because a crash releases that too.
+    pub fn release_reservation(&mut self, reservation: Option<Reservation>, decision_sequence: u64) {
+        reservation.into_iter().for_each(|reservation| self.count_reservation(reservation, -1));
+        self.decision_sequence = self.decision_sequence.max(decision_sequence);
+        self.waiters.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    fn apply_increments<'a>(
+        value: i64,
+        mut increments: impl Iterator<Item = &'a Reservation>,
+    ) -> Option<i64> {
+        increments.try_fold(value, |value, increment| increment.add_to(value))
+    }
+
+    /// The results of every subset of `branches`, in every order.
+    fn list_outcomes(value: i64, branches: &[Vec<Reservation>]) -> Vec<Option<i64>> {
+        let orders = (0..=branches.len()).flat_map(|length| branches.iter().permutations(length));
+        orders.map(|order| apply_increments(value, order.into_iter().flatten())).collect()
+    }
+
+    #[test]
+    fn grants_and_refusals_match_an_enumeration_of_all_outcomes() {
+        let (mut random, mut result_counts) = (StdRng::seed_from_u64(1), [0; 3]);
+        for origin in [0, i64::MIN + 12, i64::MAX - 12] {
+            let committed = Some(CommittedValue { value: origin, ..CommittedValue::default() });
+            let mut counter = Counter { committed, ..Counter::default() };
+            let (mut branches, mut held) = (vec![Vec::new(); 4], [None; 4]);
+            for _ in 0..10_000 {
+                let (index, value) = (random.random_range(0..4), counter.get_committed().value);
+                if random.random_bool(0.3) {
+                    let sum = apply_increments(value, std::mem::take(&mut branches[index]).iter());
+                    assert_eq!(held[index].unwrap_or(Reservation::default()).add_to(value), sum);
+                    counter.release_reservation(held[index].take(), 0);
+                    let value = if random.random_bool(0.5) { sum.unwrap() } else { value };
+                    counter.committed = Some(CommittedValue { value, ..CommittedValue::default() });
+                    continue;
+                }
+                let increment = Reservation {
+                    delta: random.random_range(-6..=6),
+                    minimum: random.random_bool(0.5).then(|| origin + random.random_range(-12..3)),
+                    maximum: random.random_bool(0.5).then(|| origin - random.random_range(-12..3)),
+                };
+                branches[index].push(increment);
+                let is_safe = !list_outcomes(value, &branches).contains(&None);
+                let result = counter.reserve_increment(held[index], increment);
+                assert_eq!(result.is_ok(), is_safe, "value {value}, branch {index} of {branches:?}");
+                match result {
+                    Ok(reservation) => {
+                        (held[index], result_counts[0]) = (Some(reservation), result_counts[0] + 1)
+                    }
+                    Err(error) => {
+                        let mut own = std::mem::take(&mut branches[index]);
+                        let mut bases = list_outcomes(value, &branches).into_iter().flatten();
+                        let is_satisfiable = bases.any(|base| apply_increments(base, own.iter()).is_some());
+                        assert!(error == ReserveError::Undecided || !is_satisfiable, "{own:?}, {branches:?}");
+                        let is_alone = branches.iter().all(Vec::is_empty);
+                        assert!(
+                            error == ReserveError::Unsatisfiable || !is_alone,
+                            "{own:?} waits for nobody"
+                        );
+                        result_counts[1 + error as usize] += 1;
+                        own.pop();
+                        branches[index] = own;
+                    }
+                }
+            }
+        }
+        assert!(result_counts.iter().all(|count| *count > 1000), "{result_counts:?}");
+    }
+}

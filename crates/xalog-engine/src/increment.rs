@@ -1,0 +1,129 @@
+//! The `Increment` operation. [`crate::escrow`] has its rules.
+
+use xalog_index::Key;
+use xalog_proto::{ErrorCode, Increment};
+
+use crate::{
+    escrow::{COUNTER_LENGTH, CommittedValue, Reservation, ReserveError},
+    keys::describe_key,
+    locks::LockMode,
+    operations::Runner,
+    records::{ReplacedValue, get_counter_write_size},
+    refusal::Refusal,
+    workspace::EscrowHold,
+};
+
+/// Estimated bytes of a counter that one branch holds alone.
+pub const COUNTER_OVERHEAD: usize = 768;
+/// Keeps a commit record small enough for the spare segments of a full volume.
+const MAX_COUNTER_WRITE_BYTES: usize = 512 << 10;
+
+pub fn parse_counter(key: &[u8], value: Option<Vec<u8>>) -> Result<i64, String> {
+    value.map_or(Ok(0), |value| value.try_into().map(i64::from_be_bytes)).map_err(|value| {
+        format!("key {} has a value of {} bytes, but a counter has 8", describe_key(key), value.len())
+    })
+}
+
+fn refuse_increment(key: &Key, increment: Reservation) -> Refusal {
+    let message = format!(
+        "cannot increment key {} by {}: the sum would be outside minimum {} and maximum {}",
+        describe_key(key),
+        increment.delta,
+        increment.minimum.unwrap_or(i64::MIN),
+        increment.maximum.unwrap_or(i64::MAX),
+    );
+    Refusal::new(ErrorCode::ConditionFailed, message)
+}
+
+impl Runner<'_> {
+    pub async fn run_increment(&mut self, increment: Increment) -> Result<(), Refusal> {
+        let Increment { key, delta, minimum, maximum } = increment;
+        if let Some((minimum, maximum)) = minimum.zip(maximum).filter(|(minimum, maximum)| minimum > maximum)
+        {
+            return Err(Refusal::from_invalid_argument(format!(
+                "minimum {minimum} exceeds maximum {maximum}"
+            )));
+        }
+        let increment = Reservation { delta: delta.into(), minimum, maximum };
+        let key = self.lock_key(&key, LockMode::Escrow).await?;
+        if self.lock_workspace()?.keys[&key].mode == LockMode::Escrow {
+            self.load_counter(&key).await?;
+            return self.reserve_increment(&key, increment).await;
+        }
+        let value =
+            parse_counter(&key, self.read_key(&key, true).await?).map_err(Refusal::from_invalid_argument)?;
+        self.buffer_counter(&key, increment.add_to(value).ok_or_else(|| refuse_increment(&key, increment))?)
+    }
+
+    /// Adds the counter of `key`, on which the branch has an escrow lock, to the workspace.
+    async fn load_counter(&mut self, key: &Key) -> Result<(), Refusal> {
+        let counter = {
+            let mut workspace = self.lock_workspace()?;
+            if workspace.escrow_holds.contains_key(key) {
+                return Ok(());
+            }
+            workspace.counter_write_bytes += get_counter_write_size(key);
+            Refusal::check_limit(
+                "size of the branch's counters in bytes",
+                workspace.counter_write_bytes,
+                MAX_COUNTER_WRITE_BYTES,
+            )?;
+            self.charge_memory(&mut workspace, COUNTER_OVERHEAD)?;
+            let counter = self.node.locks.get_counter(key);
+            workspace
+                .escrow_holds
+                .insert(key.clone(), EscrowHold { counter: counter.clone(), reservation: None });
+            counter
+        };
+        if counter.lock().committed.is_none() {
+            // Another holder can commit during this read only after it has set the value itself.
+            let (entry, value) = self.read_committed_row(key, true).await?;
+            let value = parse_counter(key, value).map_err(Refusal::from_invalid_argument)?;
+            let version = entry.map_or(0, |entry| entry.version);
+            let location = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
+            counter.lock().committed.get_or_insert(CommittedValue { value, version, location });
+        }
+        Ok(())
+    }
+
+    async fn reserve_increment(&mut self, key: &Key, increment: Reservation) -> Result<(), Refusal> {
+        loop {
+            let release = {
+                let mut workspace = self.lock_workspace()?;
+                let hold = workspace.escrow_holds.get_mut(key).expect("the counter is loaded");
+                let mut counter = hold.counter.lock();
+                match counter.reserve_increment(hold.reservation, increment) {
+                    Ok(reservation) => {
+                        hold.reservation = Some(reservation);
+                        self.durable_at = self.durable_at.max(counter.get_revealed_sequence());
+                        return Ok(());
+                    }
+                    Err(ReserveError::Unsatisfiable) => return Err(refuse_increment(key, increment)),
+                    Err(ReserveError::Undecided) => {
+                        self.may_wait().then(|| counter.subscribe_to_release()).flatten()
+                    }
+                }
+            };
+            let Some(release) = release else { return Err(self.refuse_lock_conflict(key, LockMode::Escrow)) };
+            self.node.counters.add_escrow_wait();
+            self.wait_until_lock_deadline(release).await;
+        }
+    }
+
+    /// Turns the branch's increments of `key`, if any, into a write. It has just locked `key` exclusively.
+    pub fn convert_increments(&mut self, key: &Key) -> Result<(), Refusal> {
+        let Some(hold) = self.lock_workspace()?.escrow_holds.remove(key) else { return Ok(()) };
+        // The lock table has dropped the counter, so nobody else can reach the reservation.
+        let committed = hold.counter.lock().get_committed();
+        self.durable_at = self.durable_at.max(committed.version);
+        self.buffer_counter(
+            key,
+            hold.get_reservation().add_to(committed.value).expect("the reservation was granted"),
+        )
+    }
+
+    fn buffer_counter(&self, key: &Key, value: i64) -> Result<(), Refusal> {
+        self.charge_memory(&mut *self.lock_workspace()?, COUNTER_LENGTH as usize)?;
+        self.buffer_write(key, Some(value.to_be_bytes().into()))
+    }
+}

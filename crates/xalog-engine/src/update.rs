@@ -1,0 +1,102 @@
+//! Appends and applies an update record: a decision, writes, or both.
+
+use smallvec::SmallVec;
+use xalog_index::Key;
+use xalog_log::{Appended, RecordBuffer};
+
+use crate::{
+    branches::{BranchShard, PreparedBranch},
+    engine::Node,
+    escrow::{CommittedValue, Reservation, SharedCounter},
+    records::{Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes},
+};
+
+/// A granted reservation, with its key and its counter.
+pub type HeldIncrement<'a> = (&'a Key, Reservation, &'a SharedCounter);
+
+#[derive(Default)]
+pub struct Update<'a> {
+    pub decision: Option<Decision>,
+    pub writes: Vec<LockedKey>,
+    /// One for each put in `writes`.
+    pub values: Vec<&'a [u8]>,
+    /// Those that the decision commits, in key order, which is the order of the counters' mutexes.
+    pub increments: SmallVec<[HeldIncrement<'a>; 2]>,
+}
+
+impl Node {
+    pub fn append_record(&self, shard: &mut BranchShard, record: &RecordBuffer) -> Appended {
+        let appended = self.log.append(record);
+        shard.usage_changes.add_record(appended.location.segment, appended.sequence);
+        appended
+    }
+
+    /// Returns the sequence number of the record.
+    pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
+        let Update { decision, mut writes, values, increments } = update;
+        // Holders of one counter commit under different shards. Each counter stays locked until its new
+        // value is in the index, so that the log, the index and the counter have the commits in one order.
+        let mut counters = SmallVec::<[_; 2]>::new();
+        for (key, reservation, counter) in increments {
+            let counter = counter.lock();
+            let committed = counter.get_committed();
+            let value = reservation.add_to(committed.value).expect("a granted reservation can always commit");
+            writes.push(LockedKey {
+                key: key.clone(),
+                access: Access::Counter { value, replaced: committed.location },
+            });
+            counters.push((counter, reservation, value));
+        }
+        let content = LogRecord::Update { decision, writes };
+        let record = encode_record(&content, &values);
+        let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
+        let Appended { sequence, location } = self.append_record(shard, &record);
+        let payload = location.advance_by(record.get_payload_offset());
+        self.state.apply_writes(shard, &writes, payload, sequence);
+        self.state.cache_values(&writes, payload, &values);
+        let counter_writes = list_writes(&writes, payload).skip(writes.len() - counters.len());
+        for ((mut counter, reservation, value), write) in counters.into_iter().zip(counter_writes) {
+            assert!(counter.get_committed().version < sequence, "the versions of a counter must ascend");
+            let location = ReplacedValue::from_value(write.value);
+            counter.committed = Some(CommittedValue { value, version: sequence, location });
+            counter.release_reservation(Some(reservation), sequence);
+            self.state.index.replace_cached_value(write.key, write.value, &value.to_be_bytes());
+        }
+        if !writes.is_empty() {
+            shard.usage_changes.add_commit(location, 0);
+        }
+        if let Some(decision) = &decision {
+            shard.outcome_counts[decision.outcome as usize] += 1;
+            if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
+                if decision.outcome == Outcome::Committed {
+                    shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
+                }
+                self.release_prepared_locks(&branch, decision.outcome, sequence);
+            }
+        }
+        sequence
+    }
+
+    /// `decision` commits no increment.
+    pub fn log_decision(&self, shard: &mut BranchShard, decision: Decision) -> u64 {
+        self.log_update(shard, Update { decision: Some(decision), ..Update::default() })
+    }
+
+    /// The decision is ordered in the log but not synced yet. Releasing now takes one sync out of
+    /// the time for which a hot key is held.
+    fn release_prepared_locks(&self, branch: &PreparedBranch, outcome: Outcome, sequence: u64) {
+        let vote = &*branch.vote;
+        if outcome != Outcome::Committed {
+            for (_, reservation, counter) in branch.list_increments() {
+                counter.lock().release_reservation(Some(reservation), sequence);
+            }
+        }
+        for LockedKey { key, access } in &vote.keys {
+            // The version in the index already makes the next holder of a written key wait.
+            let is_written = outcome == Outcome::Committed && access.is_write();
+            self.locks.release_key(key, &vote.id, if is_written { 0 } else { sequence });
+        }
+        self.locks.release_ranges(&vote.ranges, &vote.id, sequence);
+        self.admission.remove_prepared(vote);
+    }
+}

@@ -69,6 +69,7 @@ impl Runner<'_> {
                 MAX_COUNTER_WRITE_BYTES,
             )?;
             self.charge_memory(&mut workspace, COUNTER_OVERHEAD)?;
+            workspace.exclude_from_scan_gaps(key);
             let counter = self.node.locks.get_counter(key);
             workspace
                 .escrow_holds

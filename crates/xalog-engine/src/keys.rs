@@ -1,7 +1,7 @@
 //! The index's key spaces. The first byte of an index key is its space.
 
 use serde::{Deserialize, Serialize};
-use xalog_index::Key;
+use xalog_index::{Direction, Key};
 
 pub const ROW_SPACE: u8 = 0;
 /// Heuristic decisions that are not forgotten. They are stored, cleaned and rebuilt as rows are.
@@ -18,7 +18,7 @@ pub fn to_user_key(key: &[u8]) -> &[u8] {
 
 /// The smallest key that is greater than `key`.
 pub fn to_successor(key: &[u8]) -> Key {
-    Key::from_parts(&[key, &[0]])
+    Direction::Ascending.get_bound_after(key)
 }
 
 /// Quotes a user's key for a message, with its unprintable bytes escaped.
@@ -41,6 +41,16 @@ impl KeyRange {
     pub fn from_user_keys(start_key: &[u8], end_key: &[u8]) -> Self {
         let end = if end_key.is_empty() { Key::from(&[ROW_SPACE + 1][..]) } else { to_row_key(end_key) };
         Self { start: to_row_key(start_key), end }
+    }
+
+    pub fn from_bounds(first_bound: &Key, last_bound: &Key, direction: Direction) -> Self {
+        let (start, end) = direction.orient_pair(first_bound, last_bound);
+        Self { start: start.clone(), end: end.clone() }
+    }
+
+    /// The bounds at which a scan in `direction` starts and ends.
+    pub fn get_bounds(&self, direction: Direction) -> (&Key, &Key) {
+        direction.orient_pair(&self.start, &self.end)
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {

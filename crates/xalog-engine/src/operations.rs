@@ -255,6 +255,9 @@ impl<'a> Runner<'a> {
     /// The caller has charged the value's memory.
     pub fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), Refusal> {
         let mut workspace = self.lock_workspace()?;
+        if value.is_some() {
+            workspace.exclude_from_scan_gaps(key);
+        }
         let length = value.as_ref().map_or(0, Vec::len);
         let state = workspace.keys.get_mut(key).expect("the key is locked");
         let replaced_length = state.write.replace(value).flatten().map_or(0, |value| value.len());

@@ -1,34 +1,20 @@
 //! The scan operation. It locks exactly the range that its rows cover.
 
-use std::{ops::Bound, sync::Arc};
+use std::sync::Arc;
 
-use itertools::{EitherOrBoth, Itertools};
-use xalog_index::{Entry, Key, ScanWitness, Value};
+use xalog_index::Direction;
 use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
-    keys::{KeyRange, to_successor, to_user_key},
+    keys::{KeyRange, to_user_key},
     operations::Runner,
     refusal::Refusal,
+    scan_plan::{ScanPlan, ScanQuery},
     scan_values::PlannedRow,
 };
 
-const MAX_PAGE_ROW_COUNT: usize = 1024;
 /// Values that miss the cache are read this many to one hand-off to a blocking thread.
 const READ_ROW_COUNT: usize = 128;
-/// Framing bytes of one row in a response.
-const ROW_OVERHEAD: usize = 16;
-
-/// The rows that a scan would return, without their values.
-#[derive(Default)]
-struct ScanPlan {
-    rows: Vec<PlannedRow>,
-    byte_count: usize,
-    /// Set if a limit ended the scan: the end of the range that it covered.
-    resume_key: Option<Key>,
-    max_version: u64,
-    witnesses: Vec<ScanWitness>,
-}
 
 impl Runner<'_> {
     pub async fn run_scan(&mut self, scan: Scan) -> Result<OperationResult, Refusal> {
@@ -40,26 +26,37 @@ impl Runner<'_> {
         if range.start >= range.end {
             return Ok(OperationResult::default());
         }
-        let row_limit = if scan.limit == 0 { usize::MAX } else { scan.limit as usize };
-        // A plan is only a guess until the range that it covers was locked before it was made,
-        // or is found unchanged under the lock.
-        let mut locked_end = range.start.clone();
-        let plan = loop {
-            let plan = self.plan_scan(&range, row_limit).await?;
-            let covered_end = plan.resume_key.as_ref().unwrap_or(&range.end);
-            if *covered_end <= locked_end {
-                break plan;
-            }
-            let start = std::mem::replace(&mut locked_end, covered_end.clone());
-            self.lock_range(KeyRange { start, end: locked_end.clone() }).await?;
-            if plan.witnesses.iter().all(|witness| self.node.state.index.is_scan_current(witness)) {
-                break plan;
-            }
+        let query = ScanQuery {
+            range,
+            direction: Direction::Ascending,
+            row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
+            byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
+        let plan = self.plan_locked_scan(&query).await?;
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
-        let mut rows = Vec::with_capacity(plan.rows.len());
-        let planned_rows = Arc::new(plan.rows);
+        let rows = self.read_planned_rows(plan.rows).await?;
+        let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec());
+        Ok(OperationResult { value: None, rows, resume_key })
+    }
+
+    /// A plan is only a guess until the range that it covers was locked before it was made, or is
+    /// found unchanged under the lock.
+    async fn plan_locked_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
+        loop {
+            let mut plan = self.plan_scan(query).await?;
+            let has_new_lock = self.lock_range(&query.get_covered_range(&plan)).await?;
+            let index = &self.node.state.index;
+            if !has_new_lock || plan.witnesses.iter().all(|witness| index.is_scan_current(witness)) {
+                self.lock_workspace()?.scan_gaps.add_gaps(std::mem::take(&mut plan.new_gaps));
+                return Ok(plan);
+            }
+        }
+    }
+
+    async fn read_planned_rows(&mut self, planned_rows: Vec<PlannedRow>) -> Result<Vec<KeyValue>, Refusal> {
+        let mut rows = Vec::with_capacity(planned_rows.len());
+        let planned_rows = Arc::new(planned_rows);
         for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
@@ -75,61 +72,6 @@ impl Runner<'_> {
                 rows.extend(row);
             }
         }
-        Ok(OperationResult {
-            value: None,
-            rows,
-            resume_key: plan.resume_key.map(|key| to_user_key(&key).to_vec()),
-        })
-    }
-
-    async fn plan_scan(&mut self, range: &KeyRange, row_limit: usize) -> Result<ScanPlan, Refusal> {
-        let byte_limit = self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes);
-        let mut plan = ScanPlan::default();
-        let mut start = range.start.clone();
-        while start < range.end {
-            let page_row_count = (row_limit - plan.rows.len()).min(MAX_PAGE_ROW_COUNT);
-            let rest = KeyRange { start: start.clone(), end: range.end.clone() };
-            let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-                Ok(node.state.index.scan(&rest.start, &rest.end, page_row_count, mode)?)
-            });
-            let page = read.await?;
-            plan.max_version = plan.max_version.max(page.max_version);
-            plan.witnesses.push(page.witness);
-            plan.rows.reserve(page.entries.len());
-            let page_end = match page.entries.last() {
-                Some((key, _)) if page.entries.len() == page_row_count => to_successor(key),
-                _ => range.end.clone(),
-            };
-            let workspace = self.lock_workspace()?;
-            let own_keys =
-                workspace.keys.range::<Key, _>((Bound::Included(&start), Bound::Excluded(&page_end)));
-            let own_writes = own_keys.filter_map(|(key, state)| Some((key, state.write.as_ref()?)));
-            for row in page
-                .entries
-                .into_iter()
-                .merge_join_by(own_writes, |(committed, _), (own, _)| committed.cmp(own))
-            {
-                let (key, entry, length) = match row {
-                    EitherOrBoth::Left((
-                        key,
-                        entry @ Entry { value: Value::Location { length, .. }, .. },
-                    )) => (key, Some(entry), length as usize),
-                    EitherOrBoth::Right((key, Some(value))) | EitherOrBoth::Both(_, (key, Some(value))) => {
-                        (key.clone(), None, value.len())
-                    }
-                    _ => continue,
-                };
-                plan.byte_count += key.len() + length + ROW_OVERHEAD;
-                if plan.rows.len() + 1 == row_limit || plan.byte_count >= byte_limit {
-                    plan.resume_key = Some(to_successor(&key));
-                }
-                plan.rows.push((key, entry));
-                if plan.resume_key.is_some() {
-                    return Ok(plan);
-                }
-            }
-            start = page_end;
-        }
-        Ok(plan)
+        Ok(rows)
     }
 }

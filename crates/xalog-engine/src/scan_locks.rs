@@ -3,14 +3,42 @@
 use xalog_index::Key;
 
 use crate::{
-    keys::KeyRange,
+    keys::{KeyRange, to_user_key},
     locks::{Acquisition, LockMode},
     operations::Runner,
     refusal::Refusal,
 };
 
 impl Runner<'_> {
-    pub async fn lock_range(&mut self, range: KeyRange) -> Result<(), Refusal> {
+    /// Locks the parts of `range` that the branch has not locked yet, and returns whether there was one.
+    /// A branch's range locks are therefore disjoint, so the lock table visits each of its keys once.
+    pub async fn lock_range(&mut self, range: &KeyRange) -> Result<bool, Refusal> {
+        self.upgrade_escrow_locks(range).await?;
+        let mut has_new_lock = false;
+        loop {
+            let Some(missing_range) = self.lock_workspace()?.merged_ranges.find_missing_range(range) else {
+                return Ok(has_new_lock);
+            };
+            self.acquire_range(missing_range).await?;
+            has_new_lock = true;
+        }
+    }
+
+    /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.
+    async fn upgrade_escrow_locks(&mut self, range: &KeyRange) -> Result<(), Refusal> {
+        let keys: Vec<Key> = self
+            .lock_workspace()?
+            .escrow_holds
+            .range::<Key, _>(&range.start..&range.end)
+            .map(|(key, _)| key.clone())
+            .collect();
+        for key in keys {
+            Box::pin(self.lock_key(to_user_key(&key), LockMode::Exclusive)).await?;
+        }
+        Ok(())
+    }
+
+    async fn acquire_range(&mut self, range: KeyRange) -> Result<(), Refusal> {
         self.charge_lock(&mut *self.lock_workspace()?, range.start.len() + 2 * range.end.len())?;
         let locks = &self.node.locks;
         loop {
@@ -27,6 +55,7 @@ impl Runner<'_> {
                 match result {
                     Ok(fence) => {
                         self.durable_at = self.durable_at.max(fence);
+                        workspace.merged_ranges.insert(range.clone());
                         workspace.ranges.push(range);
                         return Ok(());
                     }

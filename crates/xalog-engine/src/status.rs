@@ -35,6 +35,7 @@ pub(crate) struct Counters {
     lock_conflict_count: AtomicU64,
     escrow_wait_count: AtomicU64,
     damaged_read_count: AtomicU64,
+    scan_skipped_key_count: AtomicU64,
     throttle_count: AtomicU64,
     checkpoint_count: AtomicU64,
     checkpoint_written_bytes: AtomicU64,
@@ -53,6 +54,13 @@ impl Counters {
 
     pub fn add_escrow_wait(&self) {
         self.escrow_wait_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_scan_skipped_keys(&self, key_count: usize) {
+        // Most scans skip none, and must not contend for the cache line.
+        if key_count > 0 {
+            self.scan_skipped_key_count.fetch_add(key_count as u64, Ordering::Relaxed);
+        }
     }
 
     pub fn add_damaged_read(&self) {
@@ -109,6 +117,8 @@ pub struct EngineStatus {
     pub segment_count: u64,
     pub damaged_segment_count: u64,
     pub damaged_read_count: u64,
+    /// Keys that scans examined without returning them: their branch had deleted them, or found them absent.
+    pub scan_skipped_key_count: u64,
     pub available_bytes: u64,
     pub reserve_bytes: u64,
     pub is_storage_full: bool,
@@ -291,6 +301,7 @@ impl Node {
             segment_count: manifest.segments.len() as u64,
             damaged_segment_count,
             damaged_read_count: load(&counters.damaged_read_count),
+            scan_skipped_key_count: load(&counters.scan_skipped_key_count),
             available_bytes: load(&self.admission.available_bytes),
             reserve_bytes: self.reserve.get_length(),
             is_storage_full: self.check_storage(true).is_err(),

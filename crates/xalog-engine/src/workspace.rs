@@ -10,7 +10,9 @@ use crate::{
     escrow::{CommittedValue, Reservation, SharedCounter},
     keys::KeyRange,
     locks::{LockMode, LockTable},
+    range_set::RangeSet,
     records::{Access, LockedKey, PreparedIncrement, ReplacedValue},
+    scan_gaps::ScanGaps,
     update::HeldIncrement,
 };
 
@@ -43,7 +45,11 @@ pub struct Workspace {
     pub escrow_holds: BTreeMap<Key, EscrowHold>,
     /// What the counters add to the commit record.
     pub counter_write_bytes: usize,
+    /// The range locks as the lock table has them. They are disjoint.
     pub ranges: Vec<KeyRange>,
+    /// The union of `ranges`.
+    pub merged_ranges: RangeSet,
+    pub scan_gaps: ScanGaps,
     /// The key on which a range request is queued; see [`crate::locks`].
     pub range_wait_key: Option<Key>,
     pub memory: MemoryCharge,
@@ -57,6 +63,11 @@ pub struct Workspace {
 }
 
 impl Workspace {
+    /// Must be called whenever the branch writes a value to `key` or increments it.
+    pub fn exclude_from_scan_gaps(&mut self, key: &Key) {
+        self.scan_gaps.exclude_key(key, &self.keys);
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.escrow_holds.is_empty() || self.keys.values().any(|state| state.write.is_some())
     }

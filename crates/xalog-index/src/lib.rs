@@ -8,6 +8,7 @@ mod cache;
 mod compaction;
 mod cursor;
 mod deleted_ranges;
+mod direction;
 mod empty_ranges;
 mod entry;
 mod index;
@@ -31,6 +32,7 @@ mod verify;
 use std::{io, path::PathBuf};
 
 pub use builder::IndexBuilder;
+pub use direction::Direction;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;

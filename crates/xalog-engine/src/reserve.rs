@@ -57,6 +57,10 @@ impl Reserve {
 
     /// Adopts the existing file. The caller must hold the store's lock.
     pub fn load(&self) -> Result<(), LogError> {
+        // Two stores cannot spend the same space. The monitor creates a new file.
+        if self.file_system.is_hard_linked(&self.path) {
+            self.file_system.remove_file(&self.path).with_path("delete", &self.path)?;
+        }
         let length = match self.file_system.open_for_reading(&self.path).and_then(|file| file.get_length()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
             result => result.with_path("open", &self.path)?,
@@ -225,6 +229,10 @@ impl FileSystem for ReservedFileSystem {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let _guard = self.0.change_lock.lock();
         Ok(self.0.file_system.get_available_bytes(path)? + self.0.get_length())
+    }
+
+    fn is_hard_linked(&self, path: &Path) -> bool {
+        self.0.file_system.is_hard_linked(path)
     }
 
     fn get_max_cached_file_count(&self) -> usize {

@@ -20,6 +20,7 @@ use quick_cache::sync::Cache;
 use crate::{
     error::{IoContext, LogError, is_resource_exhausted},
     file_system::{File, FileSystem, ReadMode},
+    hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
     pin::Pins,
@@ -102,6 +103,8 @@ pub struct LogDirectory {
     open_segments: Cache<SegmentId, Arc<dyn File>>,
     /// Grows after a segment leaves `open_segments`, and before its file can be recycled.
     removal_count: AtomicU64,
+    /// Grows when a listed segment gets another file, while `manifest` is write-locked.
+    replacement_count: AtomicU64,
     pub(crate) recyclable_files: Mutex<RecyclableFiles>,
     /// Segment files that the manifest did not list at startup.
     unlisted_files: Mutex<Vec<SegmentId>>,
@@ -155,6 +158,7 @@ impl LogDirectory {
             is_manifest_dirty: Mutex::new(false),
             open_segments: Cache::new(MAX_OPEN_FILE_COUNT.min(file_system.get_max_cached_file_count())),
             removal_count: AtomicU64::new(0),
+            replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
             unlisted_files: Mutex::new(unlisted_files),
             pins: Mutex::default(),
@@ -239,11 +243,20 @@ impl LogDirectory {
             let Some((segment, file_length)) = self.recyclable_files.lock().take_longest_file() else {
                 return Ok(None);
             };
-            if (length / 2..=length.saturating_mul(2)).contains(&file_length) {
+            if (length / 2..=length.saturating_mul(2)).contains(&file_length) && !self.is_hard_linked(segment)
+            {
                 return Ok(Some((segment, file_length)));
             }
             self.delete_file(segment)?;
         }
+    }
+
+    /// Makes later reads open the file of [`COPY_SEGMENT`], which has been renamed to `segment`.
+    pub(crate) fn record_replaced_file(&self, segment: SegmentId) {
+        self.unlisted_files.lock().retain(|unlisted_segment| *unlisted_segment != COPY_SEGMENT);
+        let _manifest = self.manifest.write();
+        self.replacement_count.fetch_add(1, Ordering::SeqCst);
+        self.open_segments.remove(&segment);
     }
 
     /// Gives the file of `old_segment`, which is removed, to `segment`, which is not listed yet. After an
@@ -336,12 +349,16 @@ impl LogDirectory {
 
     /// Only a listed segment enters the cache, so a removal's eviction is final.
     fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
+        let replacement_count = self.replacement_count.load(Ordering::SeqCst);
         let file = self.environment.file_system.open_for_reading(&self.get_segment_path(segment))?;
         let manifest = self.manifest.read();
         if !manifest.segments.contains_key(&segment) {
             return Err(io::ErrorKind::NotFound.into());
         }
-        self.open_segments.insert(segment, file.clone());
+        // A replaced file has the bytes that this caller needs, but lacks later batches.
+        if self.replacement_count.load(Ordering::SeqCst) == replacement_count {
+            self.open_segments.insert(segment, file.clone());
+        }
         Ok(file)
     }
 

@@ -13,7 +13,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use rustix::{
-    fs::{Advice, FallocateFlags},
+    fs::{Advice, AtFlags, CWD, FallocateFlags, StatxFlags},
     io::{Errno, ReadWriteFlags},
     process::{Resource, getrlimit},
 };
@@ -70,7 +70,8 @@ pub trait File: Send + Sync {
 
 /// Creations, renames and removals are volatile until their directory is synced.
 pub trait FileSystem: Send + Sync {
-    /// Creates an empty file for reading and writing, truncating any existing one.
+    /// Creates an empty file for reading and writing, in place of any existing one. Other hard links of
+    /// that file keep its contents.
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Opens a file for reads at random offsets, without read-ahead.
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>>;
@@ -91,6 +92,10 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     /// Returns the free bytes of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// Whether the file exists and has another name, under which a write would be visible too.
+    fn is_hard_linked(&self, _path: &Path) -> bool {
+        false
+    }
     /// The most files that one cache may keep open, so that other opens do not fail.
     fn get_max_cached_file_count(&self) -> usize {
         usize::MAX
@@ -180,6 +185,9 @@ fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
 
 impl FileSystem for OsFileSystem {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        if self.is_hard_linked(path) {
+            fs::remove_file(path)?;
+        }
         Ok(Arc::new(open_with_retries(
             OpenOptions::new().read(true).write(true).create(true).truncate(true),
             path,
@@ -244,6 +252,15 @@ impl FileSystem for OsFileSystem {
         Ok(statistics.f_bavail * statistics.f_frsize)
     }
 
+    fn is_hard_linked(&self, path: &Path) -> bool {
+        // Since Linux 6.13, a query of the timestamps makes the next write update the inode.
+        match rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::NLINK) {
+            Ok(status) => status.stx_nlink > 1,
+            Err(Errno::NOENT) => false,
+            Err(_) => fs::metadata(path).is_ok_and(|metadata| metadata.nlink() > 1),
+        }
+    }
+
     fn get_max_cached_file_count(&self) -> usize {
         getrlimit(Resource::Nofile)
             .current
@@ -276,6 +293,16 @@ mod tests {
         OsFileSystem.remove_file(&link).unwrap();
         assert_eq!((link.exists(), file.get_length().unwrap()), (false, 0));
         assert_eq!(OsFileSystem.remove_file(&link).unwrap_err().kind(), io::ErrorKind::NotFound);
+    }
+
+    #[test]
+    fn creating_a_file_leaves_other_hard_links_of_its_path_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, link] = ["file", "link"].map(|name| directory.path().join(name));
+        fs::write(&path, "old").unwrap();
+        fs::hard_link(&path, &link).unwrap();
+        OsFileSystem.create_file(&path).unwrap().write_at(b"new", 0).unwrap();
+        assert_eq!([path, link].map(|path| fs::read_to_string(path).unwrap()), ["new", "old"]);
     }
 
     #[test]

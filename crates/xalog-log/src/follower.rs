@@ -194,7 +194,11 @@ impl FollowerLog {
         let directory = self.get_directory().clone();
         let path = directory.get_segment_path(segment);
         let (file, mut file_length) = match self.head.take() {
-            Some((open_segment, file, file_length)) if open_segment == segment => (file, file_length),
+            Some((open_segment, file, file_length))
+                if open_segment == segment && !directory.is_hard_linked(segment) =>
+            {
+                (file, file_length)
+            }
             _ => {
                 let allocator = self.allocator.clone();
                 let size = segment_size
@@ -207,8 +211,7 @@ impl FollowerLog {
                     // next append reports any other error.
                     let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, u32::MAX);
                 }));
-                let file =
-                    directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+                let file = directory.open_head_for_writing(segment)?;
                 let file_length = file.get_length().with_path("open", &path)?;
                 (file, file_length)
             }
@@ -227,7 +230,9 @@ impl FollowerLog {
         let group: Group =
             (start.segment.0.to_le_bytes(), start.offset.to_le_bytes(), end_offset.to_le_bytes());
         let bytes = metadata_file::encode(&group);
-        if let Some(file) = &self.group_file {
+        if let Some(file) = &self.group_file
+            && !file_system.is_hard_linked(&path)
+        {
             file.write_at(&bytes, 0).with_path("write", &path)?;
             return file.sync().with_path("sync", &path);
         }

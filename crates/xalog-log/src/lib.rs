@@ -7,6 +7,7 @@ mod error;
 pub mod file_system;
 mod follower;
 mod free_space;
+mod hard_links;
 mod head_allocation;
 mod inline_sync;
 mod log;

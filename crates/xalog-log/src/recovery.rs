@@ -185,7 +185,7 @@ impl LogDirectory {
     pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
         let file_system = &*self.environment.file_system;
         let path = self.get_segment_path(location.segment);
-        let file = file_system.open_for_writing(&path).with_path("open", &path)?;
+        let file = self.open_head_for_writing(location.segment)?;
         let mut bytes = vec![0; length as usize];
         file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking).with_path("read", &path)?;
         let copy_path =

@@ -30,6 +30,10 @@ impl SealedWriter {
         let file_system = &*directory.environment.file_system;
         let surplus_file = directory.recyclable_files.lock().take_surplus_file();
         let file = match surplus_file {
+            Some((old_segment, _)) if directory.is_hard_linked(old_segment) => {
+                directory.delete_file(old_segment)?;
+                file_system.create_file(&path).with_path("create", &path)
+            }
             Some((old_segment, _)) => {
                 directory.recycle_file(old_segment, segment)?;
                 file_system.open_for_writing(&path).with_path("open", &path)

@@ -41,8 +41,7 @@ pub(crate) struct HeadFile {
 impl HeadFile {
     fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
-        let file =
-            shared.directory.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
+        let file = shared.directory.open_head_for_writing(segment)?;
         Ok(Self { segment, length: file.get_length().with_path("open", &path)?, path, file })
     }
 }
@@ -188,6 +187,9 @@ pub(crate) async fn write_batch(
     last_sequence: u64,
     is_inline: bool,
 ) -> Result<(), LogError> {
+    if shared.directory.environment.file_system.is_hard_linked(&head.path) {
+        *head = HeadFile::open(shared, head.segment)?;
+    }
     let yield_at =
         |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
     let (offset, body_length, end_offset) =

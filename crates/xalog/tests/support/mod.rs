@@ -4,7 +4,9 @@
 #![allow(dead_code)]
 
 use std::{
+    collections::BTreeMap,
     fmt::Debug,
+    path::{Path, PathBuf},
     process::{Command, Output},
     time::{Duration, Instant},
 };
@@ -62,6 +64,19 @@ impl TestNode {
 
 pub fn create_directory() -> TempDir {
     TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+/// The CRC-32C of every file under `directory`.
+pub fn compute_file_checksums(directory: &Path) -> BTreeMap<PathBuf, u32> {
+    let mut checksums = BTreeMap::new();
+    for path in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            checksums.extend(compute_file_checksums(&path));
+        } else {
+            checksums.insert(path.clone(), crc32c::crc32c(&std::fs::read(path).unwrap()));
+        }
+    }
+    checksums
 }
 
 pub fn build_client_options() -> ClientOptions {

@@ -42,7 +42,7 @@ impl Node {
         outcome: Outcome,
         prepare_sequence: Option<u64>,
     ) -> Decision {
-        let time_unix_s = (self.environment.scheduler.get_unix_time_ms() / 1000) as u32;
+        let time_unix_s = self.retention_clock.get_timestamp();
         Decision { id: id.clone(), outcome, time_unix_s, prepare_sequence }
     }
 

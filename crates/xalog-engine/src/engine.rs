@@ -25,6 +25,7 @@ use crate::{
     refusal::Refusal,
     released::{OutcomeFilter, ReleasedRanges},
     reserve::Reserve,
+    retention::RetentionClock,
     state::State,
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
     warm_up::WarmUp,
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub warm_up: WarmUp,
+    pub retention_clock: RetentionClock,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
     pub stale_reason: OnceLock<String>,
@@ -142,7 +144,7 @@ impl Node {
 
     /// Outcomes from before this time, in Unix seconds, count as unknown.
     pub fn get_outcome_expiry(&self) -> u32 {
-        self.options.get_outcome_expiry(&self.environment)
+        self.retention_clock.get_expiry_timestamp()
     }
 
     pub fn create_outcome_filter(&self, released: Arc<ReleasedRanges>) -> OutcomeFilter {

@@ -39,6 +39,7 @@ mod recovery;
 mod refusal;
 mod released;
 mod reserve;
+mod retention;
 mod scan;
 mod scan_gaps;
 mod scan_locks;

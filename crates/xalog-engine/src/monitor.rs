@@ -39,6 +39,7 @@ impl Node {
                 (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
                 self.roll_back_expired_branches();
                 self.persist_stale_mark().await;
+                self.advance_retention_clock().await;
             }
             if let Err(error) = self.update_storage(needs) {
                 self.report_background_error(error.into());

@@ -43,7 +43,7 @@ pub struct EngineOptions {
     pub cache_size: usize,
     /// See [`xalog_index::IndexOptions::has_fixed_shares`].
     pub has_fixed_cache_shares: bool,
-    /// Discards outcomes after this time, which limits the idempotence of decisions to it. It
+    /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
     pub outcome_retention: Option<Duration>,
     pub limits: Limits,
@@ -109,14 +109,6 @@ impl EngineOptions {
     /// The memory limit of [`crate::liveness::Histories`].
     pub(crate) fn get_history_bytes(&self) -> usize {
         (self.cache_size / 16).min(BASE_HISTORY_BYTES).max(self.cache_size / 64)
-    }
-
-    /// Outcomes from before this time, in Unix seconds, have expired.
-    pub(crate) fn get_outcome_expiry(&self, environment: &xalog_log::Environment) -> u32 {
-        self.outcome_retention.map_or(0, |retention| {
-            let now = Duration::from_millis(environment.scheduler.get_unix_time_ms().max(0) as u64);
-            now.saturating_sub(retention).as_secs() as u32
-        })
     }
 
     pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {

@@ -27,6 +27,7 @@ use crate::{
     },
     recovery::{RecoveredState, RecoveryProgress},
     released::{OutcomeFilter, ReleasedRanges},
+    retention::RetentionClock,
     segments::SegmentTable,
     state::State,
 };
@@ -268,10 +269,8 @@ pub(crate) fn rebuild_state(
     for branch in &prepared {
         segments.add_live_bytes(branch.location.segment, branch.record_length.into());
     }
-    let filter = OutcomeFilter {
-        released: Arc::new(released),
-        expiry_unix_s: options.get_outcome_expiry(environment),
-    };
+    let clock = RetentionClock::new(&manifest, options.outcome_retention, environment.scheduler.clone());
+    let filter = OutcomeFilter { released: Arc::new(released), expiry_unix_s: clock.get_expiry_timestamp() };
     let index_state = rows.finish(&mut |key, entry| {
         if let Value::Location { segment, length, .. } = entry.value {
             segments.add_live_bytes(SegmentId(segment), get_row_size(key, length));

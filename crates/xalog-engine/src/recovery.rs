@@ -31,6 +31,7 @@ use crate::{
     rebuild::rebuild_state,
     records::{HeuristicDetails, LogRecord, Vote, decode_record, get_payload_location},
     reserve::{Reserve, ReservedFileSystem},
+    retention::RetentionClock,
     space_needs::SpaceNeeds,
     state::State,
     status::RecoveryReport,
@@ -184,6 +185,8 @@ fn assemble_node(
         released: state.read_released().clone(),
         index_pin: state.index.pin_state(),
     };
+    let retention_clock =
+        RetentionClock::new(&log.get_manifest(), options.outcome_retention, environment.scheduler.clone());
     Ok(Node {
         environment: environment.clone(),
         options: options.clone(),
@@ -196,6 +199,7 @@ fn assemble_node(
         checkpointer: Checkpointer::new(published),
         cleaner: Default::default(),
         warm_up: Default::default(),
+        retention_clock,
         counters: Default::default(),
         recovery_report: RecoveryReport {
             replayed_bytes,

@@ -87,7 +87,8 @@ async fn outcomes_outlive_cleaning_until_they_are_released_or_expire() {
     assert_eq!(get_code(node.commit("x0007").await), ErrorCode::AlreadyDecided);
     node.release("x", "x1").await.unwrap();
     assert_eq!(get_code(node.start("x0007", vec![], Prepare).await), ErrorCode::OutcomeReleased);
-    node.scheduler.adjust_unix_time(7_200_000);
+    tokio::time::advance(Duration::from_secs(7200)).await;
+    sleep(Duration::from_secs(1)).await;
     assert_eq!(get_code(node.commit("x1007").await), ErrorCode::UnknownXid);
     node.engine.clean_log().await.unwrap();
     node.engine.close().await;

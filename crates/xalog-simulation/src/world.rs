@@ -147,13 +147,22 @@ impl World {
         self.print_trace(format_args!("{:?}", self.options));
     }
 
-    /// Leaves the node stopped for longer than its outcome retention, unless a heuristic decision is
+    /// Leaves the node idle for longer than its outcome retention, unless a heuristic decision is
     /// pending. The XIDs of the expired outcomes can then start again.
     pub(crate) fn expire_outcomes(&mut self) -> Result<()> {
         self.run_process(async |_, _| Ok(()))?;
         if self.model.list_branches(|phase| phase.is_listed() && !phase.holds_locks()).is_empty() {
             self.print_trace(format_args!("outcomes expire"));
-            self.unix_time_offset_ms += 2 * OUTCOME_RETENTION.as_millis() as i64;
+            // After downtime or a clock step, an outcome may last until the end of a third period.
+            const PERIOD_COUNT: i64 = 3;
+            self.run_process(async |_, _| {
+                for _ in 0..PERIOD_COUNT {
+                    tokio::time::advance(OUTCOME_RETENTION).await;
+                    tokio::time::sleep(Duration::from_secs(2)).await;
+                }
+                Ok(())
+            })?;
+            self.unix_time_offset_ms += PERIOD_COUNT * OUTCOME_RETENTION.as_millis() as i64;
             self.coverage.add_count("process", "starts with expired outcomes", 1);
             self.model.expire_outcomes();
         }

@@ -82,6 +82,25 @@ impl TestNode {
 
     pub fn open(disk: Arc<SimulatedDisk>, options: EngineOptions) -> Self {
         let scheduler = SimulatedScheduler::new(disk.get_crash_count());
+        Self::open_with_scheduler(disk, options, scheduler)
+    }
+
+    /// The wall clock continues from its current value plus `step_ms`.
+    pub async fn restart_with_clock_step(self, step_ms: i64) -> Self {
+        use xalog_log::scheduler::Scheduler;
+        self.disk.lose_power();
+        self.engine.close().await;
+        let scheduler = SimulatedScheduler::new(self.disk.get_crash_count());
+        scheduler
+            .adjust_unix_time(self.scheduler.get_unix_time_ms() + step_ms - scheduler.get_unix_time_ms());
+        Self::open_with_scheduler(self.disk, self.options, scheduler)
+    }
+
+    fn open_with_scheduler(
+        disk: Arc<SimulatedDisk>,
+        options: EngineOptions,
+        scheduler: Arc<SimulatedScheduler>,
+    ) -> Self {
         let environment = scheduler.create_environment(&disk);
         let engine = Engine::open(
             environment,

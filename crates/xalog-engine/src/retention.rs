@@ -1,0 +1,152 @@
+//! When outcomes expire. Only a node's running time counts, so no step of the wall clock shortens
+//! `outcome_retention`. See `journal/outcome-retention.md`.
+//!
+//! The *uptime* is the monotonic time for which the store has been served, over all its starts. A
+//! decision's timestamp is the wall clock, but at least `uptime + timestamp_offset`. It expires once it
+//! is below `uptime + expiry_offset - retention`. `expiry_offset` takes the value of `timestamp_offset`
+//! only after that has applied for a whole retention period. So an expired outcome either was decided
+//! before that period, or has a timestamp that proves its age.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use xalog_log::{Manifest, scheduler::Scheduler};
+
+use crate::engine::Node;
+
+/// The manifest property with a [`ClockState`]. Mirrors and backups get it with the manifest. An old or
+/// missing value only delays expiry.
+const CLOCK_PROPERTY: &str = "retention-clock";
+/// A restart loses the uptime since the last save.
+const MAX_SAVE_INTERVAL_MS: u64 = 600_000;
+const MIN_SAVE_INTERVAL_MS: u64 = 1000;
+const SAVES_PER_RETENTION: u64 = 16;
+
+#[derive(Clone, Copy)]
+struct ClockState {
+    uptime_ms: u64,
+    /// Never decreases.
+    timestamp_offset_ms: u64,
+    /// The uptime since which `timestamp_offset_ms` applies.
+    period_start_ms: u64,
+    /// An earlier value of `timestamp_offset_ms`, or 0.
+    expiry_offset_ms: u64,
+}
+
+impl ClockState {
+    fn parse_property(text: &str) -> Option<Self> {
+        let fields: Vec<u64> = text.split(' ').map(|field| field.parse().ok()).collect::<Option<_>>()?;
+        let [uptime_ms, timestamp_offset_ms, period_start_ms, expiry_offset_ms] = fields.try_into().ok()?;
+        Some(Self { uptime_ms, timestamp_offset_ms, period_start_ms, expiry_offset_ms })
+    }
+
+    fn format_property(self) -> String {
+        let Self { uptime_ms, timestamp_offset_ms, period_start_ms, expiry_offset_ms } = self;
+        format!("{uptime_ms} {timestamp_offset_ms} {period_start_ms} {expiry_offset_ms}")
+    }
+}
+
+/// It also runs without a retention period, so that one which is set later applies at once.
+pub(crate) struct RetentionClock {
+    scheduler: Arc<dyn Scheduler>,
+    retention_ms: u64,
+    start_time: Instant,
+    start_uptime_ms: u64,
+    /// Its `uptime_ms` is that of the last save.
+    state: Mutex<ClockState>,
+    /// A copy that requests read without the lock.
+    timestamp_offset_ms: AtomicU64,
+    expiry_timestamp: AtomicU32,
+}
+
+impl RetentionClock {
+    pub fn new(manifest: &Manifest, retention: Option<Duration>, scheduler: Arc<dyn Scheduler>) -> Self {
+        let saved_state = manifest.properties.get(CLOCK_PROPERTY);
+        let state = saved_state.and_then(|text| ClockState::parse_property(text)).unwrap_or(ClockState {
+            uptime_ms: 0,
+            timestamp_offset_ms: get_wall_time_ms(&*scheduler),
+            period_start_ms: 0,
+            expiry_offset_ms: 0,
+        });
+        let clock = Self {
+            scheduler,
+            retention_ms: retention.and_then(|period| period.as_millis().try_into().ok()).unwrap_or(u64::MAX),
+            start_time: Instant::now(),
+            start_uptime_ms: state.uptime_ms,
+            state: Mutex::new(state),
+            timestamp_offset_ms: state.timestamp_offset_ms.into(),
+            expiry_timestamp: 0.into(),
+        };
+        clock.publish_state(state);
+        clock
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        self.start_uptime_ms + self.start_time.elapsed().as_millis() as u64
+    }
+
+    /// For a decision that is made now, in Unix seconds.
+    pub fn get_timestamp(&self) -> u32 {
+        let minimum_ms = self.get_uptime_ms() + self.timestamp_offset_ms.load(Ordering::Relaxed);
+        to_timestamp(get_wall_time_ms(&*self.scheduler).max(minimum_ms))
+    }
+
+    /// Outcomes with a lower timestamp have expired.
+    pub fn get_expiry_timestamp(&self) -> u32 {
+        self.expiry_timestamp.load(Ordering::Relaxed)
+    }
+
+    fn publish_state(&self, state: ClockState) {
+        self.timestamp_offset_ms.store(state.timestamp_offset_ms, Ordering::Relaxed);
+        let expiry_ms = (state.uptime_ms + state.expiry_offset_ms).saturating_sub(self.retention_ms);
+        self.expiry_timestamp.store(to_timestamp(expiry_ms), Ordering::Relaxed);
+    }
+
+    /// Returns the state if a save is due.
+    fn advance_state(&self) -> Option<ClockState> {
+        let mut saved_state = self.state.lock();
+        let mut state = ClockState { uptime_ms: self.get_uptime_ms(), ..*saved_state };
+        let is_period_over = state.uptime_ms - state.period_start_ms >= self.retention_ms;
+        if is_period_over {
+            let wall_offset_ms = get_wall_time_ms(&*self.scheduler).saturating_sub(state.uptime_ms);
+            state.expiry_offset_ms = state.timestamp_offset_ms;
+            state.timestamp_offset_ms = state.timestamp_offset_ms.max(wall_offset_ms);
+            state.period_start_ms = state.uptime_ms;
+            *saved_state = ClockState { uptime_ms: saved_state.uptime_ms, ..state };
+        }
+        self.publish_state(state);
+        let save_interval_ms =
+            (self.retention_ms / SAVES_PER_RETENTION).clamp(MIN_SAVE_INTERVAL_MS, MAX_SAVE_INTERVAL_MS);
+        (state.uptime_ms - saved_state.uptime_ms >= save_interval_ms).then(|| {
+            *saved_state = state;
+            state
+        })
+    }
+}
+
+fn get_wall_time_ms(scheduler: &dyn Scheduler) -> u64 {
+    scheduler.get_unix_time_ms().max(0) as u64
+}
+
+/// Saturates, so that an outcome from a clock beyond the year 2106 does not look old.
+fn to_timestamp(time_ms: u64) -> u32 {
+    (time_ms / 1000).try_into().unwrap_or(u32::MAX)
+}
+
+impl Node {
+    pub async fn advance_retention_clock(self: &Arc<Self>) {
+        let Some(state) = self.retention_clock.advance_state() else { return };
+        let node = self.clone();
+        let job = move || node.log.set_property(CLOCK_PROPERTY, Some(&state.format_property()));
+        if let Some(Err(error)) = self.run_disk_job(job).await {
+            self.report_background_error(error.into());
+        }
+    }
+}

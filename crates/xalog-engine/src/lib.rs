@@ -29,6 +29,7 @@ mod monitor;
 pub mod offline;
 mod operations;
 mod options;
+pub mod ownership;
 mod prefetch;
 mod queries;
 mod range_set;

@@ -12,8 +12,8 @@ use std::{
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
-    Environment, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record, RecoveringLog,
-    SegmentId, StoreId, create_log, file_system::ReadMode,
+    Environment, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
+    Record, RecoveringLog, SegmentId, StoreId, create_log, file_system::ReadMode,
 };
 
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
     lock_recovery::{RestoredLocks, recover_with_locks},
     mirroring::check_standalone,
     options::EngineOptions,
+    ownership::{check_store_names_unused, find_entry},
     queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
@@ -76,7 +77,12 @@ impl RecoveryProgress {
 
 /// Creates an empty store. The data directory may exist, but must not hold a store.
 pub fn create_store(environment: &Environment, data_directory: &Path) -> Result<StoreId, StoreError> {
-    Ok(create_log(environment, &data_directory.join(LOG_DIRECTORY_NAME))?)
+    let log_directory = data_directory.join(LOG_DIRECTORY_NAME);
+    // `create_log` has the better error for an existing store.
+    if find_entry(&*environment.file_system, &log_directory, |name| name == IDENTITY_FILE_NAME)?.is_none() {
+        check_store_names_unused(&*environment.file_system, data_directory)?;
+    }
+    Ok(create_log(environment, &log_directory)?)
 }
 
 pub(crate) struct RecoveredState {

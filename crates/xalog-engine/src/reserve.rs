@@ -23,7 +23,7 @@ use xalog_log::{
     is_resource_exhausted, is_storage_full,
 };
 
-const RESERVE_FILE_NAME: &str = "reserve";
+pub const RESERVE_FILE_NAME: &str = "reserve";
 /// Covers a file system's metadata for one write.
 const METADATA_BYTES: u64 = 16 << 10;
 

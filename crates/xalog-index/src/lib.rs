@@ -40,6 +40,7 @@ pub use relocation::Replacement;
 pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
+pub use storage::is_table_file_name;
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
 pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;

@@ -24,6 +24,10 @@ fn parse_file_name(name: &str) -> Option<u64> {
     (format_file_name(number) == name).then_some(number)
 }
 
+pub fn is_table_file_name(name: &str) -> bool {
+    parse_file_name(name).is_some()
+}
+
 pub(crate) struct Storage {
     pub file_system: Arc<dyn FileSystem>,
     pub directory: PathBuf,

@@ -53,6 +53,11 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     if names.iter().any(|name| name != MANIFEST_FILE_NAME && !name.ends_with(".tmp")) {
         return Err(LogError::NotEmpty(directory.into()));
     }
+    let manifest_path = directory.join(MANIFEST_FILE_NAME);
+    match metadata_file::read::<Manifest>(file_system, &manifest_path) {
+        Err(LogError::Corrupted { .. }) => return Err(LogError::UnrelatedFile(manifest_path)),
+        result => result?,
+    };
     let generate_random = || environment.scheduler.generate_random();
     let store_id =
         StoreId((u128::from(generate_random()) << 64 | u128::from(generate_random())).to_be_bytes());
@@ -65,11 +70,7 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
         incarnations: Vec::new(),
         properties: Default::default(),
     };
-    metadata_file::replace(
-        file_system,
-        &directory.join(MANIFEST_FILE_NAME),
-        &metadata_file::encode(&manifest),
-    )?;
+    metadata_file::replace(file_system, &manifest_path, &metadata_file::encode(&manifest))?;
     let identity = Identity { store_id, salt: generate_random() };
     metadata_file::replace(
         file_system,

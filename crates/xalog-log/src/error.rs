@@ -17,6 +17,8 @@ pub enum LogError {
     NoStore(PathBuf),
     #[error("{} already holds a store or other files", .0.display())]
     NotEmpty(PathBuf),
+    #[error("{0:?} exists and belongs to no store in its directory; use an empty directory")]
+    UnrelatedFile(PathBuf),
     #[error("{} is in use by another process", .0.display())]
     InUse(PathBuf),
     #[error("{} has format version {found}, which is newer than the supported version {supported}", .path.display())]

@@ -1,9 +1,14 @@
 //! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::timeout;
-use xalog_log::Environment;
+use xalog_engine::{
+    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
+    mirroring::REPLICA_FILE_NAME,
+    ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
+};
+use xalog_log::{Environment, IDENTITY_FILE_NAME};
 
 use crate::{
     error::{Result, fail},
@@ -14,6 +19,25 @@ use crate::{
     state::{ReplicaState, Role},
     transfer::{Pace, Transfer, TransferProgress},
 };
+
+/// Opens a directory that already has `role`, or gives it to one that has no files.
+fn open_destination(environment: &Environment, directory: &Path, role: Role) -> Result<Arc<Replica>> {
+    let (log_directory, index_directory) =
+        (directory.join(LOG_DIRECTORY_NAME), directory.join(INDEX_DIRECTORY_NAME));
+    let file_system = &*environment.file_system;
+    let is_store_file = |name: &str| [REPLICA_FILE_NAME, IDENTITY_FILE_NAME].contains(&name);
+    if find_entry(file_system, &log_directory, is_store_file)?.is_none() {
+        check_entries(file_system, directory, |name| {
+            ![LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME, LOST_AND_FOUND_NAME].contains(&name)
+        })?;
+        check_entries(file_system, &index_directory, |name| name != LOST_AND_FOUND_NAME)?;
+        // An interrupted first run may have left the temporary file.
+        check_entries(file_system, &log_directory, |name| {
+            name != LOST_AND_FOUND_NAME && name.strip_suffix(".tmp") != Some(REPLICA_FILE_NAME)
+        })?;
+    }
+    Ok(open_in_role(environment, directory, role)?.0)
+}
 
 /// An update discards what the destination has beyond the snapshot, so there must be nothing.
 fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
@@ -43,7 +67,7 @@ pub async fn back_up_store(
     progress: &TransferProgress,
 ) -> Result<SnapshotSummary> {
     let node = transport.connect(address)?;
-    let (replica, _) = open_in_role(environment, backup_directory, Role::Backup)?;
+    let replica = open_destination(environment, backup_directory, Role::Backup)?;
     let Ok(opened) = timeout(snapshot_timeout, Link::new(node.clone(), 0).open_snapshot()).await else {
         fail!(Unreachable, "no snapshot within {snapshot_timeout:?}; the node may be waiting for a mirror")
     };
@@ -73,7 +97,7 @@ pub async fn restore_store(
     }
     let source = Replica::open(environment, backup_directory)?.connect();
     let (snapshot, _) = source.open_snapshot().await?;
-    let (replica, _) = open_in_role(environment, data_directory, Role::Restored)?;
+    let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &snapshot)?;
     let summary = snapshot.summarize();
     let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;

@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use xalog_engine::ownership::check_store_names_unused;
 use xalog_log::{
     Environment, FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError,
     LogTip, MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId,
@@ -91,7 +92,12 @@ impl Replica {
     /// [`Self::open`] for a directory that may be missing.
     pub fn create(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
         environment.file_system.create_directory(data_directory).with_path("create", data_directory)?;
-        Self::open(environment, data_directory)
+        let replica = Self::open(environment, data_directory)?;
+        // A valid checkpoint shows that the files are derived from a log that was lost.
+        if replica.is_empty() && replica.files.read_checkpoint().is_none() {
+            check_store_names_unused(&*environment.file_system, data_directory)?;
+        }
+        Ok(replica)
     }
 
     /// Unlocks the directory, even if a job of an abandoned transfer still refers to this replica.

@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use xalog_engine::{mirroring::CHECKPOINT_FILE_NAME, ownership::is_table_file_name};
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME, SegmentId,
     batch::BLOCK_SIZE, file_system::FileSystem, metadata_file,
@@ -41,6 +42,15 @@ pub struct Staging {
 
 fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Whether a transfer created `name`. Unrelated files may have the same extensions.
+fn is_staged_file_name(name: &str) -> bool {
+    let Some(stem) = name.strip_suffix(".staged").or(name.strip_suffix(".partial")) else { return false };
+    stem == CHECKPOINT_FILE_NAME
+        || stem.rsplit_once('.').is_some_and(|(file_name, _version)| {
+            SegmentId::from_file_name(file_name).is_some() || is_table_file_name(file_name)
+        })
 }
 
 impl Staging {
@@ -110,9 +120,7 @@ impl Staging {
         let kept_paths =
             files.iter().map(|file| self.get_staged_path(file)).collect::<Result<BTreeSet<_>>>()?;
         self.partial_lengths.lock().clear();
-        self.delete_files(|path, name| {
-            (name.ends_with(".staged") || name.ends_with(".partial")) && !kept_paths.contains(path)
-        })
+        self.delete_files(|path, name| is_staged_file_name(name) && !kept_paths.contains(path))
     }
 
     fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
@@ -224,7 +232,7 @@ impl Staging {
 
     pub fn finish_installation(&self, installation: &Installation) -> Result<()> {
         let names: BTreeSet<&str> = installation.snapshot.files.iter().map(|file| &*file.name).collect();
-        self.delete_files(|_, name| name.ends_with(".table") && !names.contains(name))?;
+        self.delete_files(|_, name| is_table_file_name(name) && !names.contains(name))?;
         self.sync_directories()?;
         let (path, directory) = (self.get_install_path(), &self.files.log_directory);
         self.get_file_system().remove_file(&path).with_path("delete", &path)?;

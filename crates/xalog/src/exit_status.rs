@@ -65,7 +65,9 @@ impl From<&MirrorError> for ExitStatus {
     fn from(error: &MirrorError) -> Self {
         match error {
             MirrorError::Unreachable(_) => Self::Unreachable,
-            MirrorError::Refused(_) | MirrorError::SnapshotNeeded(_) => Self::Refused,
+            MirrorError::Refused(_)
+            | MirrorError::SnapshotNeeded(_)
+            | MirrorError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
             MirrorError::Fenced(_)
             | MirrorError::Incomplete(_)
             | MirrorError::DamagedFile(_)

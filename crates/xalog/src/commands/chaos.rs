@@ -12,10 +12,12 @@ use std::{
 use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::ProgressBar;
+use xalog_engine::ownership::{LOST_AND_FOUND_NAME, check_entries};
 use xalog_harness::{
     chaos::{ChaosOptions, FaultKind, HISTORY_FILE_NAME, Nodes, run_chaos, run_coordinator_load},
     history::{History, checker::check_history, read_events},
 };
+use xalog_log::file_system::OsFileSystem;
 
 use super::{
     bench::{create_count_parser, parse_rate},
@@ -123,7 +125,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let mut temporary_directory = None;
     let directory = match arguments.directory {
-        Some(directory) => directory,
+        Some(directory) => {
+            // The faults delete and damage the stores in it.
+            check_entries(&OsFileSystem, &directory, |name| name != LOST_AND_FOUND_NAME)?;
+            directory
+        }
         None => temporary_directory.insert(create_temporary_directory(None)?).path().into(),
     };
     let options = ChaosOptions {

@@ -1,0 +1,45 @@
+//! Refuses a directory in which a new store would delete or overwrite files that it did not create.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+pub use xalog_index::is_table_file_name;
+use xalog_log::{IoContext, LogError, file_system::FileSystem};
+
+use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, reserve::RESERVE_FILE_NAME};
+
+/// In the root of an empty ext4 volume.
+pub const LOST_AND_FOUND_NAME: &str = "lost+found";
+
+/// Returns the first entry of `directory`, which may be missing, whose name satisfies `is_match`.
+pub fn find_entry(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    is_match: impl Fn(&str) -> bool,
+) -> Result<Option<PathBuf>, LogError> {
+    let names = match file_system.list_directory(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.with_path("list", directory)?,
+    };
+    Ok(names.into_iter().filter(|name| is_match(name)).min().map(|name| directory.join(name)))
+}
+
+/// Fails if `directory` has an entry whose name satisfies `is_unrelated`.
+pub fn check_entries(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    is_unrelated: impl Fn(&str) -> bool,
+) -> Result<(), LogError> {
+    find_entry(file_system, directory, is_unrelated)?
+        .map_or(Ok(()), |path| Err(LogError::UnrelatedFile(path)))
+}
+
+/// For a `data_directory` that has no log. A store touches no other name outside `log/`.
+pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &Path) -> Result<(), LogError> {
+    check_entries(file_system, data_directory, |name| name == RESERVE_FILE_NAME)?;
+    check_entries(file_system, &data_directory.join(INDEX_DIRECTORY_NAME), |name| {
+        name == CHECKPOINT_FILE_NAME || is_table_file_name(name)
+    })
+}

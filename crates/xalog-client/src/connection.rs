@@ -216,7 +216,12 @@ impl Connection {
             (state.history_point.clone(), state.stream_number)
         };
         let expected_store_id = self.options.expected_store_id.clone().unwrap_or_default();
-        let mut request = GetStoreInfoRequest { expected_store_id, known_point, session: None };
+        let mut request = GetStoreInfoRequest {
+            expected_store_id,
+            known_point,
+            session: None,
+            skip_stale_mark: self.options.skip_stale_mark,
+        };
         if let Some(hook) = &self.options.handshake_hook {
             hook.adjust_request(&mut request);
         }

@@ -40,6 +40,8 @@ pub struct ClientOptions {
     pub expected_store_id: Option<Vec<u8>>,
     /// A point that the node reported earlier. A node whose history lacks it marks itself stale.
     pub known_point: Option<HistoryPoint>,
+    /// A node that lacks this client's point refuses only this client. Not for a transaction manager.
+    pub skip_stale_mark: bool,
     /// Runs from the call to the response. A request's own `lock_timeout_ms` is added to it.
     pub request_timeout: Duration,
     /// Limits the TCP connection and the TLS handshake.
@@ -62,6 +64,7 @@ impl Default for ClientOptions {
         Self {
             expected_store_id: None,
             known_point: None,
+            skip_stale_mark: false,
             request_timeout: Duration::from_secs(30),
             connect_timeout: Duration::from_secs(3),
             keepalive_interval: Duration::from_secs(1),

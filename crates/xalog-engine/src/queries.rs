@@ -113,6 +113,9 @@ impl Node {
                 );
                 return Err(Refusal::new(ErrorCode::StaleStore, message));
             }
+            if request.skip_stale_mark {
+                return Err(Refusal::new(ErrorCode::StaleStore, format!("store {store_id}: {reason}")));
+            }
             return Err(self.mark_stale(reason).await);
         }
         let point = HistoryPoint {

@@ -93,6 +93,8 @@ impl ConnectionArguments {
         Ok(ClientOptions {
             expected_store_id: self.store_id.map(Vec::from),
             request_timeout: self.timeout,
+            // A command may have begun on a restored copy, and resume or reconnect on the original.
+            skip_stale_mark: true,
             ..self.tls.build_client_options()?
         })
     }

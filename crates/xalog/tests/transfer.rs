@@ -5,8 +5,10 @@ mod support;
 use std::{
     collections::BTreeMap,
     fs,
+    os::unix::fs::FileExt,
     path::Path,
     process::{Child, Command, Stdio},
+    time::UNIX_EPOCH,
 };
 
 use serde_json::{Value, json};
@@ -180,4 +182,96 @@ async fn export_waits_at_a_key_in_doubt_and_resumes_after_kills() {
     let summary = CommandResult::from(child.wait_with_output().unwrap()).parse_json();
     assert!(summary["resumed_row_count"].as_u64().unwrap() > 0);
     assert!(sort_lines(&fs::read_to_string(&output).unwrap()) == expected_rows);
+}
+
+#[tokio::test]
+async fn import_does_not_resume_another_file_of_equal_length_and_time() {
+    let node = TestNode::start();
+    let (client, (text, expected_rows)) = (node.create_client(), generate_rows());
+    // `rows.tmp` is also the obvious temporary name for the progress file.
+    let [first, second, progress] =
+        ["rows.tmp", "other.jsonl", "rows.progress"].map(|name| get_path(&node, name));
+    for (path, text) in [(&first, text.clone()), (&second, text.replacen("row/", "new/", 1))] {
+        fs::write(path, text).unwrap();
+        fs::File::open(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    let run_import =
+        |path| node.run_command(&["import", path, "--progress-file", &progress, "--retry-timeout=0s"]);
+    prepare_branch(&client, "blocker", vec![operation::put("row/015000", "")]).await;
+    run_import(&first).assert_failure(5, "LOCK_CONFLICT");
+    client.commit(create_commit("blocker")).await.unwrap();
+    run_import(&second).assert_failure(2, "is not the file whose import");
+    node.run_command(&["import", &first, "--progress-file", &progress]).assert_success();
+    assert!(scan_rows(&node) == expected_rows);
+}
+
+#[tokio::test]
+async fn import_detects_a_concurrent_change_that_keeps_the_length_and_time() {
+    let node = TestNode::start();
+    let (client, (text, expected_rows)) = (node.create_client(), generate_rows());
+    let input = write_input(&node, &text);
+    let file = fs::File::options().write(true).open(&input).unwrap();
+    let write_last_digit = |digit| {
+        file.write_all_at(&[digit], text.len() as u64 - 3).unwrap();
+        file.set_modified(UNIX_EPOCH).unwrap();
+    };
+    write_last_digit(b'9');
+    prepare_branch(&client, "blocker", vec![operation::put("row/000000", "")]).await;
+    let mut child = spawn_command(&node, &["import", &input, "--connections=1"]);
+    wait_for_retry(&mut child);
+    write_last_digit(b'0');
+    client.commit(create_commit("blocker")).await.unwrap();
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(1, "changed during the import");
+    write_last_digit(b'9');
+    node.run_command(&["import", &input]).assert_success();
+    assert!(scan_rows(&node) == expected_rows);
+}
+
+#[tokio::test]
+async fn export_overwrites_no_file_that_it_did_not_create() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    prepare_branch(&client, "blocker", vec![operation::put("key", "value")]).await;
+    let [output, partial, link] = ["rows", "rows.partial", "link"].map(|name| get_path(&node, name));
+    fs::write(&partial, "unrelated").unwrap();
+    let arguments = ["export", &output, "--retry-timeout=0s"];
+    node.run_command(&arguments).assert_failure(2, "rows.partial\" exists");
+    fs::hard_link(&partial, &link).unwrap();
+    node.run_command(&arguments).assert_failure(2, "has another hard link");
+    fs::remove_file(&partial).unwrap();
+
+    let mut child = spawn_command(&node, &["export", &output]);
+    wait_for_retry(&mut child);
+    fs::rename(&link, &output).unwrap();
+    client.commit(create_commit("blocker")).await.unwrap();
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(2, "rows\" exists");
+    assert_eq!(fs::read_to_string(&output).unwrap(), "unrelated");
+}
+
+#[tokio::test]
+async fn a_transfer_that_began_on_a_restored_copy_does_not_mark_the_original_stale() {
+    let mut node = TestNode::start();
+    let input = write_input(&node, generate_rows().0);
+    node.run_command(&["import", &input]).assert_success();
+    prepare_branch(&node.create_client(), "blocker", vec![operation::put("row/015000", "")]).await;
+    let [backup, copy, output] = ["backup", "copy", "output.jsonl"].map(|name| get_path(&node, name));
+    node.run_command(&["backup", "--backup-directory", &backup]).assert_success();
+    run_xalog(&["restore", "--backup-directory", &backup, "--data-directory", &copy, "--accept-data-loss"])
+        .assert_success();
+    let original_directory = std::mem::replace(&mut node.process.data_directory, copy.into());
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    node.run_command(&["export", &output, "--retry-timeout=0s"]).assert_failure(5, "LOCK_CONFLICT");
+    let mut child = spawn_command(&node, &["import", &input]);
+    wait_for_retry(&mut child);
+
+    // The running import reconnects to the original, and then both commands are repeated.
+    node.process.data_directory = original_directory;
+    let client = node.crash_and_restart();
+    let expected_message = "resumes only on a store that has its earlier work";
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(8, expected_message);
+    node.run_command(&["import", &input]).assert_failure(8, expected_message);
+    node.run_command(&["export", &output]).assert_failure(8, expected_message);
+    client.commit(create_commit("blocker")).await.unwrap();
+    fs::remove_file(format!("{output}.partial")).unwrap();
+    assert_eq!(node.run_command(&["export", &output, "--json"]).parse_json()["row_count"], 20_000);
 }

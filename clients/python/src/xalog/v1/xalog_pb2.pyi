@@ -335,14 +335,16 @@ class HistoryPoint(_message.Message):
     def __init__(self, store_id: _Optional[bytes] = ..., incarnation: _Optional[int] = ..., synced_position: _Optional[int] = ...) -> None: ...
 
 class GetStoreInfoRequest(_message.Message):
-    __slots__ = ("expected_store_id", "known_point", "session")
+    __slots__ = ("expected_store_id", "known_point", "session", "skip_stale_mark")
     EXPECTED_STORE_ID_FIELD_NUMBER: _ClassVar[int]
     KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
     SESSION_FIELD_NUMBER: _ClassVar[int]
+    SKIP_STALE_MARK_FIELD_NUMBER: _ClassVar[int]
     expected_store_id: bytes
     known_point: HistoryPoint
     session: Session
-    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ...) -> None: ...
+    skip_stale_mark: bool
+    def __init__(self, expected_store_id: _Optional[bytes] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., session: _Optional[_Union[Session, _Mapping]] = ..., skip_stale_mark: _Optional[bool] = ...) -> None: ...
 
 class Session(_message.Message):
     __slots__ = ("owner_id", "epoch")

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     fs::{self, File},
     io::Write,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -20,8 +21,8 @@ use xalog_log::file_system::{FileSystem, OsFileSystem};
 use xalog_proto::ReadRequest;
 
 use super::{
-    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, print_summary,
-    read_progress, save_progress,
+    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
+    get_parent_directory, print_summary, read_progress, save_progress,
 };
 use crate::{exit_status::ExitStatus, output::insert_json_bytes};
 
@@ -159,26 +160,41 @@ impl Export<'_> {
     }
 }
 
+fn check_path_unused(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok() {
+        let message = format!("{path:?} exists; delete it or choose another name");
+        return Err(ExitStatus::InvalidArgument.with_message(message));
+    }
+    Ok(())
+}
+
 #[tokio::main]
 pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     let start_time = Instant::now();
     let refuse = |message: String| Err(ExitStatus::InvalidArgument.with_message(message));
-    if path.symlink_metadata().is_ok() {
-        return refuse(format!("{path:?} exists; delete it or choose another name"));
-    }
+    check_path_unused(&path)?;
     let point = transfer.fetch_point().await?;
     let (partial_path, progress_path) =
         (append_suffix(&path, ".partial"), append_suffix(&path, ".partial.progress"));
     let output = File::options().create(true).append(true).open(&partial_path);
     let output = output.with_context(|| format!("cannot create {partial_path:?}"))?;
     output.try_lock().with_context(|| format!("another export is writing {partial_path:?}"))?;
+    let metadata = output.metadata()?;
+    if metadata.nlink() > 1 {
+        return refuse(format!("{partial_path:?} has another hard link; replace it by a copy, or delete it"));
+    }
     let progress = match read_progress::<Progress>(&progress_path)? {
-        Some(progress) if progress.point.store_id != point.store_id => {
-            return refuse(format!("{progress_path:?} belongs to another store; delete it to start again"));
+        None if metadata.len() > 0 => {
+            return refuse(format!(
+                "{partial_path:?} exists without {progress_path:?}; delete it or choose another name"
+            ));
         }
-        Some(progress) if progress.totals.byte_count <= output.metadata()?.len() => {
+        Some(progress) if metadata.len() > 0 && progress.point.store_id != point.store_id => {
+            return refuse(format!("{partial_path:?} belongs to another store; delete it to start again"));
+        }
+        Some(progress) if (1..=metadata.len()).contains(&progress.totals.byte_count) => {
             eprintln!(
-                "note: resuming after {} rows; delete {progress_path:?} to start again",
+                "note: resuming after {} rows; delete {partial_path:?} to start again",
                 progress.totals.row_count
             );
             progress
@@ -192,11 +208,15 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     let mut export = Export { clients, output, progress, progress_path: &progress_path };
     export.save_progress()?;
     let result = export.copy_ranges(transfer.retry_timeout).await;
-    result.and(export.save_progress()).context("the export stopped, and repeating the command resumes it")?;
-    // In this order, a crash repeats the export instead of leaving progress that outlives its file.
-    fs::remove_file(&progress_path)?;
+    result.and(export.save_progress()).map_err(|error| {
+        let next_step = describe_next_step(&error, &partial_path);
+        error.context(format!("the export stopped, and {next_step}"))
+    })?;
+    check_path_unused(&path)?;
     fs::rename(&partial_path, &path).with_context(|| format!("cannot rename {partial_path:?}"))?;
-    OsFileSystem.sync_directory(std::path::absolute(&path)?.parent().expect("a file has a parent"))?;
+    OsFileSystem.sync_directory(&get_parent_directory(&path)?)?;
+    // Progress that a crash leaves here is ignored, because its partial file is gone.
+    fs::remove_file(&progress_path)?;
     print_summary("exported", resumed, export.progress.totals, start_time, transfer.json)
 }
 

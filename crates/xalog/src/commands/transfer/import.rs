@@ -6,7 +6,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -18,9 +18,9 @@ use xalog_client::{Branch, Client, ClientError, ClientOptions, HandshakeHook, op
 use xalog_proto::{BranchState, GetStoreInfoRequest, Operation, ReleaseOutcomesRequest, Session, Xid};
 
 use super::{
-    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, print_summary,
-    read_progress,
-    row_file::{FilePosition, RowReader},
+    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
+    print_summary, read_progress,
+    row_file::{ContentHash, FilePosition, RowReader},
     save_progress,
 };
 use crate::{exit_status::ExitStatus, output::create_byte_progress_bar};
@@ -54,8 +54,8 @@ struct Progress {
     import_id: [u8; 16],
     /// Counts the runs. A run's session fences the requests that a killed run left in flight.
     epoch: u64,
-    /// The input's length and modification time.
-    file_version: (u64, SystemTime),
+    /// Of the whole input. Its length and modification time may equal those of another file.
+    content_hash: ContentHash,
     point: SavedPoint,
     /// Every line up to here is committed.
     position: FilePosition,
@@ -72,10 +72,15 @@ impl HandshakeHook for SessionHook {
     fn report_connection(&self) {}
 }
 
+/// The bytes that were imported differ from those that were checked.
+#[derive(Debug, thiserror::Error)]
+#[error("the input changed during the import")]
+struct InputChanged;
+
 /// One connection's rows of a chunk, and the end of that chunk.
 type Batch = (Vec<Operation>, FilePosition);
 
-fn check_lines(path: &Path, file_length: u64) -> Result<()> {
+fn check_lines(path: &Path, file_length: u64) -> Result<ContentHash> {
     let bar = create_byte_progress_bar(file_length);
     let mut reader = RowReader::new(File::open(path)?, FilePosition::default())?;
     let mut invalid_count = 0;
@@ -91,7 +96,7 @@ fn check_lines(path: &Path, file_length: u64) -> Result<()> {
         }
     }
     if invalid_count == 0 {
-        return Ok(());
+        return Ok(reader.finish_hash()?);
     }
     let prefix = if invalid_count == MAX_REPORTED_LINE_COUNT { "at least " } else { "" };
     Err(ExitStatus::InvalidArgument
@@ -99,7 +104,11 @@ fn check_lines(path: &Path, file_length: u64) -> Result<()> {
 }
 
 /// Returns early if a connection has failed.
-fn distribute_rows(mut reader: RowReader, queues: Vec<mpsc::Sender<Batch>>) -> Result<()> {
+fn distribute_rows(
+    mut reader: RowReader,
+    expected_hash: ContentHash,
+    queues: Vec<mpsc::Sender<Batch>>,
+) -> Result<()> {
     let (hasher, queue_count) = (RandomState::new(), queues.len() as u64);
     loop {
         let start = reader.position;
@@ -108,13 +117,17 @@ fn distribute_rows(mut reader: RowReader, queues: Vec<mpsc::Sender<Batch>>) -> R
             && reader.position.row_count - start.row_count < BATCH_ROW_COUNT * queue_count
             && let Some(row) = reader.read_row()?
         {
-            let row = row.map_err(|reason| anyhow::anyhow!("the file has changed: {reason}"))?;
+            let row = row.map_err(|_| InputChanged)?;
             batches[(hasher.hash_one(&row.key) % queue_count) as usize]
                 .push(operation::put(row.key, row.value));
         }
+        if reader.position == start {
+            anyhow::ensure!(reader.finish_hash()? == expected_hash, InputChanged);
+            return Ok(());
+        }
         let send_batch =
             |(queue, batch): (&mpsc::Sender<Batch>, _)| queue.blocking_send((batch, reader.position)).is_ok();
-        if reader.position == start || !queues.iter().zip(batches).all(send_batch) {
+        if !queues.iter().zip(batches).all(send_batch) {
             return Ok(());
         }
     }
@@ -170,15 +183,19 @@ async fn write_rows(
         });
         writers.push(writer);
     }
-    let reader = RowReader::new(File::open(&arguments.file)?, progress.position)?;
-    writers.push(tokio::task::spawn_blocking(|| distribute_rows(reader, queues)));
+    let (file, expected_hash) = (File::open(&arguments.file)?, progress.content_hash);
+    let bar = create_byte_progress_bar(file.metadata()?.len()).with_position(progress.position.offset);
+    let reader = RowReader::new(file, progress.position)?;
+    writers.push(tokio::task::spawn_blocking(move || distribute_rows(reader, expected_hash, queues)));
 
-    let bar = create_byte_progress_bar(progress.file_version.0).with_position(progress.position.offset);
     let mut writers = try_join_all(writers.into_iter().map(async |writer| writer.await?));
     loop {
         let result = tokio::time::timeout(SAVE_INTERVAL, &mut writers).await;
         progress.position =
             positions.iter().map(|position| *position.borrow()).min().expect("there are connections");
+        if matches!(&result, Ok(Err(error)) if error.is::<InputChanged>()) {
+            progress.position = FilePosition::default();
+        }
         // Read after the positions, so that it covers their commits.
         progress.point.advance(clients);
         save_progress(progress_path, progress)?;
@@ -204,20 +221,19 @@ async fn release_outcomes(client: &Client, import_id: [u8; 16], retry_timeout: D
 pub async fn run(arguments: Arguments) -> Result<()> {
     let (start_time, path, transfer) = (Instant::now(), &arguments.file, &arguments.transfer);
     let refuse = |message: String| Err(ExitStatus::InvalidArgument.with_message(message));
-    let read_file_version = || {
-        let metadata = fs::metadata(path).with_context(|| format!("cannot read {path:?}"))?;
-        anyhow::Ok(metadata.is_file().then_some((metadata.len(), metadata.modified()?)))
-    };
-    let Some(file_version) = read_file_version()? else {
+    let metadata = fs::metadata(path).with_context(|| format!("cannot read {path:?}"))?;
+    if !metadata.is_file() {
         return refuse(format!("{path:?} is not a regular file; the input is read twice"));
-    };
+    }
+    let compute_hash = || RowReader::new(File::open(path)?, FilePosition::default())?.finish_hash();
     let point = transfer.fetch_point().await?;
     let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&point.store_id)));
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
     let mut progress = match read_progress::<Progress>(&progress_path)? {
-        Some(progress) if progress.file_version != file_version => {
+        Some(progress) if progress.content_hash != compute_hash()? => {
             return refuse(format!(
-                "{path:?} has changed since its import began; delete {progress_path:?} to start from line 1"
+                "{path:?} has changed, or is not the file whose import {progress_path:?} records; delete the \
+                 progress file to start from line 1"
             ));
         }
         Some(progress) => {
@@ -227,16 +243,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             );
             progress
         }
-        None => {
-            check_lines(path, file_version.0)?;
-            Progress {
-                import_id: rand::random(),
-                epoch: 0,
-                file_version,
-                point,
-                position: FilePosition::default(),
-            }
-        }
+        None => Progress {
+            import_id: rand::random(),
+            epoch: 0,
+            content_hash: check_lines(path, metadata.len())?,
+            point,
+            position: FilePosition::default(),
+        },
     };
     progress.epoch += 1;
     save_progress(&progress_path, &progress)
@@ -253,14 +266,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let resumed = to_totals(progress.position);
     let result = async {
         write_rows(&arguments, &clients, &mut progress, &progress_path).await?;
-        anyhow::ensure!(read_file_version()? == Some(file_version), "{path:?} changed during the import");
         release_outcomes(&clients[0], progress.import_id, transfer.retry_timeout).await
     };
-    result.await.with_context(|| {
-        format!(
-            "the import stopped after line {}, and repeating the command resumes it",
-            progress.position.line_number
-        )
+    result.await.map_err(|error| {
+        let (line_number, next_step) =
+            (progress.position.line_number, describe_next_step(&error, &progress_path));
+        error.context(format!("the import stopped after line {line_number}, and {next_step}"))
     })?;
     fs::remove_file(&progress_path).with_context(|| format!("cannot delete {progress_path:?}"))?;
     print_summary("imported", resumed, to_totals(progress.position), start_time, transfer.json)

@@ -6,19 +6,24 @@ mod row_file;
 
 use std::{
     ffi::OsString,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Mutex,
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
+use tempfile::NamedTempFile;
 use xalog_client::{Client, ClientError, ClientOptions};
-use xalog_log::{file_system::OsFileSystem, metadata_file};
-use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
+use xalog_log::{
+    file_system::{FileSystem, OsFileSystem},
+    metadata_file,
+};
+use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -126,12 +131,35 @@ fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
 fn read_progress<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     metadata_file::read(&OsFileSystem, path).map_err(|error| {
         ExitStatus::InvalidArgument
-            .with_message(format!("{error}; delete the file to start from the beginning"))
+            .with_message(format!("{path:?} is not a progress file of this command and release: {error}; move it away to start from the beginning"))
     })
 }
 
 fn save_progress(path: &Path, progress: &impl Serialize) -> Result<()> {
-    Ok(metadata_file::replace(&OsFileSystem, &std::path::absolute(path)?, &metadata_file::encode(progress))?)
+    let replace_file = || {
+        // The directory is the user's, where any fixed temporary name may be in use.
+        let directory = get_parent_directory(path)?;
+        let mut file = NamedTempFile::with_prefix_in(".xalog-progress-", &directory)?;
+        file.write_all(&metadata_file::encode(progress))?;
+        file.as_file().sync_data()?;
+        file.persist(path)?;
+        OsFileSystem.sync_directory(&directory)
+    };
+    replace_file().with_context(|| format!("cannot write {path:?}"))
+}
+
+fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(path)?.with_file_name(""))
+}
+
+/// Tells the user how to go on after `error`. Deleting `state_path` discards the progress.
+fn describe_next_step(error: &anyhow::Error, state_path: &Path) -> String {
+    match error.downcast_ref().and_then(ClientError::get_code) {
+        Some(ErrorCode::StaleStore) => format!(
+            "it resumes only on a store that has its earlier work; delete {state_path:?} to start again"
+        ),
+        _ => "repeating the command resumes it".into(),
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

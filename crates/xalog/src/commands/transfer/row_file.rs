@@ -2,12 +2,13 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Read},
 };
 
 use serde::{Deserialize, Serialize};
 use xalog_engine::Limits;
 use xalog_proto::KeyValue;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::output::escape_bytes;
 
@@ -68,16 +69,38 @@ pub struct FilePosition {
     pub row_count: u64,
 }
 
+/// The XXH3 hash of a file's bytes.
+pub type ContentHash = [u8; 16];
+
+struct HashingReader {
+    file: File,
+    hasher: Xxh3Default,
+}
+
+impl Read for HashingReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer).inspect(|length| self.hasher.update(&buffer[..*length]))
+    }
+}
+
 pub struct RowReader {
-    input: BufReader<File>,
+    input: BufReader<HashingReader>,
     line: Vec<u8>,
     pub position: FilePosition,
 }
 
 impl RowReader {
-    pub fn new(mut file: File, position: FilePosition) -> io::Result<Self> {
-        file.seek(SeekFrom::Start(position.offset))?;
-        Ok(Self { input: BufReader::with_capacity(1 << 20, file), line: Vec::new(), position })
+    /// Reads the bytes before `position` too, so that the hash covers them.
+    pub fn new(file: File, position: FilePosition) -> io::Result<Self> {
+        let mut input = BufReader::with_capacity(1 << 20, HashingReader { file, hasher: Xxh3Default::new() });
+        io::copy(&mut (&mut input).take(position.offset), &mut io::sink())?;
+        Ok(Self { input, line: Vec::new(), position })
+    }
+
+    /// Reads the rest of the file, and returns the hash of every byte that this reader has read.
+    pub fn finish_hash(mut self) -> io::Result<ContentHash> {
+        io::copy(&mut self.input, &mut io::sink())?;
+        Ok(self.input.get_ref().hasher.digest128().to_be_bytes())
     }
 
     /// Returns the next line that is not blank, as a row or as the reason why it is none.

@@ -48,8 +48,8 @@ async fn a_store_and_its_copy_are_independent() {
     node.process.data_directory = create_linked_copy(&original_directory);
     let expected_checksums = compute_file_checksums(&original_directory);
 
-    let client = node.crash_and_restart();
-    overwrite_rows(&node, &client, "b").await;
+    node.process.start().unwrap();
+    overwrite_rows(&node, &node.create_client(), "b").await;
     assert_eq!(try_get(&node.crash_and_restart(), "b-0").await.unwrap().as_deref(), Some("b"));
     assert_eq!(compute_file_checksums(&original_directory), expected_checksums);
     node.process.data_directory = original_directory;

@@ -7,7 +7,7 @@ use rustix::fs::{major, minor};
 
 const SYNC_SAMPLE_COUNT: usize = 41;
 
-#[derive(Clone, Debug, serde::Serialize)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Machine {
     pub cpu_model: String,
     /// Available to this process.

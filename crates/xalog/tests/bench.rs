@@ -16,8 +16,9 @@ use xalog_client::{Branch, operation};
 use xalog_harness::{
     bench::{
         dataset::Dataset,
+        group::{Group, GroupOptions},
         ledger::NodeLedger,
-        node::NodeSession,
+        node::{NodeSession, XidSequence, retry_request},
         stalled::{StalledBranches, list_in_doubt_xids},
     },
     cluster::{ClusterOptions, LocalCluster},
@@ -62,6 +63,12 @@ impl TestBench {
         self.directory.path().join("workload.toml")
     }
 
+    fn add_counters(&self) {
+        let workload = WORKLOAD.replace("reads = 1,", "reads = 1, committed_reads = 2,");
+        let counters = "counters = { count_per_node = 5, zipf_theta = 1.2, increments = 2 }";
+        fs::write(self.get_workload_path(), workload + counters).unwrap();
+    }
+
     /// Uses this cluster's nodes if it has any.
     fn spawn_bench(&self, arguments: &str) -> Child {
         let mut command = Command::new(EXECUTABLE);
@@ -75,7 +82,7 @@ impl TestBench {
 
     async fn create_dataset(&self) -> Dataset {
         let session = NodeSession::connect(&self.cluster.nodes[0].get_endpoint(), TIMEOUT).await.unwrap();
-        Dataset::new(session, &WORKLOAD.parse::<Workload>().unwrap(), 0)
+        Dataset::new(session, &Workload::read_file(&self.get_workload_path()).unwrap(), 0)
     }
 }
 
@@ -90,8 +97,12 @@ fn read_passing_report(bench: Child) -> Value {
 }
 
 fn wait_for_load_start(bench: &mut Child) {
+    wait_for_line(bench, "Running bookings");
+}
+
+fn wait_for_line(bench: &mut Child, prefix: &str) {
     let mut lines = BufReader::new(bench.stderr.as_mut().unwrap()).lines();
-    assert!(lines.any(|line| line.unwrap().starts_with("Running bookings")));
+    assert!(lines.any(|line| line.unwrap().starts_with(prefix)));
 }
 
 #[test]
@@ -142,11 +153,121 @@ fn audit_passes_across_a_node_crash_and_after_a_killed_bench() {
 #[tokio::test]
 async fn interrupted_bench_leaves_nothing_in_doubt() {
     let bench = TestBench::start(2);
-    let mut run = bench.spawn_bench("--duration 1h --concurrency 8");
+    for process_count in [1, 3] {
+        let mut run =
+            bench.spawn_bench(&format!("--duration 1h --concurrency 8 --processes {process_count}"));
+        wait_for_load_start(&mut run);
+        run_command(Command::new("sh").args(["-c", &format!("kill -INT {}", run.id())])).unwrap();
+        assert!(!run.wait_with_output().unwrap().status.success());
+        for endpoint in bench.cluster.get_endpoints() {
+            let session = NodeSession::connect(&endpoint, TIMEOUT).await.unwrap();
+            assert_eq!(list_in_doubt_xids(&session.client).await.unwrap().len(), 0);
+        }
+    }
+}
+
+#[tokio::test]
+async fn processes_divide_the_rate_and_increment_counters_beside_stalled_branches() {
+    let bench = TestBench::start(2);
+    bench.add_counters();
+    let (dataset, mut increment_count) = (bench.create_dataset().await, 0);
+    for mode in ["one-shot", "interactive"] {
+        let report = read_passing_report(
+            bench.spawn_bench(&format!("--duration 1s --rate 64 --processes 3 --mode {mode}")),
+        );
+        assert_eq!(
+            [&report["process_count"], &report["coordinator_count"], &report["failed_count"]],
+            [3, 3, 0]
+        );
+        // With its bursts, the run has 90 bookings.
+        let finished_counts =
+            ["committed_count", "rolled_back_count"].map(|name| report[name].as_u64().unwrap());
+        assert!(finished_counts.iter().sum::<u64>() <= 90, "{report}");
+        let new_count = dataset.scan_rows().await.unwrap().ledger.increments.get_weight_sum();
+        assert!((40..=182).contains(&(new_count - increment_count)), "{new_count} after {increment_count}");
+        increment_count = new_count;
+    }
+    assert_eq!(dataset.session.find_first_key(b"xb/group/", b"xb/group0").await.unwrap(), None);
+}
+
+#[test]
+fn bench_fails_when_a_generator_process_is_killed() {
+    let bench = TestBench::start(2);
+    let mut run = bench.spawn_bench("--duration 1h --rate 2 --processes 2 --deadline 100ms");
     wait_for_load_start(&mut run);
-    run_command(Command::new("sh").args(["-c", &format!("kill -INT {}", run.id())])).unwrap();
-    assert!(!run.wait_with_output().unwrap().status.success());
-    assert_eq!(list_in_doubt_xids(&bench.create_dataset().await.session.client).await.unwrap().len(), 0);
+    let is_child = |process_id: &u32| {
+        let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap_or_default();
+        status.contains(&format!("\nPPid:\t{}\n", run.id()))
+    };
+    let entries = fs::read_dir("/proc").unwrap().flatten();
+    let child_id =
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find(is_child).unwrap();
+    run_command(Command::new("sh").args(["-c", &format!("kill -KILL {child_id}")])).unwrap();
+    let output = run.wait_with_output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && message.contains(&format!("generator process {child_id} ended")),
+        "{message}"
+    );
+}
+
+#[tokio::test]
+async fn group_exchanges_messages_larger_than_a_value() {
+    let bench = TestBench::start(1);
+    let options = GroupOptions { name: "large".into(), size: 2 };
+    let exchange_message = async |length| {
+        let group = Group::join_group(bench.create_dataset().await.session, Some(&options)).await.unwrap();
+        group.exchange_messages("load", "x".repeat(length)).await.unwrap().concat().len()
+    };
+    assert_eq!(tokio::join!(exchange_message(17 << 20), exchange_message(0)), (17 << 20, 17 << 20));
+}
+
+#[tokio::test]
+async fn report_counts_refused_and_late_bookings() {
+    let bench = TestBench::start(2);
+    bench.add_counters();
+    let dataset = bench.create_dataset().await;
+    let mut run = bench.spawn_bench("--duration 3s --concurrency 4 --deadline 1us");
+    wait_for_load_start(&mut run);
+    // No stalled branch holds this counter.
+    let key = dataset.codec.build_key(RowKind::Counter, (dataset.hottest_counter_id.unwrap() + 1) % 5);
+    let (client, xids) = (&dataset.session.client, XidSequence::default());
+    let lock_counter = || async {
+        let mut branch = Branch::new(client, xids.allocate_xid());
+        branch.execute(vec![operation::get_for_update(&key[..])]).await.map(|_| branch)
+    };
+    let holder = retry_request(client, lock_counter).await.unwrap();
+    wait_for_line(&mut run, "Auditing");
+    holder.rollback().await.unwrap();
+
+    let report = read_passing_report(run);
+    let refused_count = report["refused_count"].as_u64().unwrap();
+    let refused_counts = report["per_second"]["refused_count"].as_array().unwrap();
+    assert!(refused_count > 0 && report["refusal_latency_ms"]["max"].as_f64() > Some(0.0), "{report}");
+    assert_eq!(refused_counts.iter().filter_map(Value::as_u64).sum::<u64>(), refused_count);
+    assert_eq!([&report["failed_count"], &report["retry_count"]], [refused_count, 0]);
+    assert_eq!(report["late_count"], report["committed_count"]);
+    assert_eq!(report["goodput_per_second"], 0.0);
+}
+
+#[tokio::test]
+async fn audit_detects_every_kind_of_wrong_counter() {
+    let bench = TestBench::start(1);
+    bench.add_counters();
+    let dataset = bench.create_dataset().await;
+    let ledger = dataset.load_rows().await.unwrap().ledger;
+    assert_eq!(dataset.audit_rows(&ledger).await.unwrap().row_count, 2005);
+    let build_key = |id| dataset.codec.build_key(RowKind::Counter, id);
+    for (write, expected_message) in [
+        (dataset.codec.build_increment(3), "row xb/c000000000003 is off by +1"),
+        (dataset.codec.build_increment(5), "row xb/c000000000005 was never written"),
+        (operation::delete(build_key(2)), "row xb/c000000000002 is missing"),
+        (operation::put(build_key(1), [0; 9]), "row xb/c000000000001 has 9 bytes, expected 8"),
+    ] {
+        dataset.session.commit_operations(|| vec![write.clone()]).await.unwrap();
+        let message = dataset.audit_rows(&ledger).await.unwrap_err().to_string();
+        assert!(message.contains(expected_message), "{message}");
+    }
 }
 
 #[tokio::test]

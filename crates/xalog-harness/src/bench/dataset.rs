@@ -15,12 +15,12 @@ use tokio_util::task::AbortOnDropHandle;
 use xalog_client::operation;
 
 use super::{ledger::NodeLedger, node::NodeSession};
-use crate::workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload};
+use crate::workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload, find_hottest_counter};
 
 /// Holds the description of a completely loaded data set, or an empty value during a load.
 const DESCRIPTION_KEY: &[u8] = b"xb/dataset";
 pub const LOAD_BATCH_BYTES: usize = 512 << 10;
-const SCAN_TASK_ROW_COUNT: u64 = 20_000;
+const SCAN_TASK_ROW_COUNT: usize = 20_000;
 const TASK_COUNT_PER_NODE: usize = 16;
 /// Bounds the memory of loads and scans over all nodes.
 static TASK_PERMITS: Semaphore = Semaphore::const_new(64);
@@ -29,7 +29,9 @@ static TASK_PERMITS: Semaphore = Semaphore::const_new(64);
 pub struct Dataset {
     pub session: NodeSession,
     pub codec: RowCodec,
-    row_count: u64,
+    /// Of the kinds that are loaded before a run.
+    row_counts: [(RowKind, u64); 2],
+    pub hottest_counter_id: Option<u64>,
     max_row_bytes: usize,
     pub load_batch_bytes: usize,
     /// Rows loaded or scanned so far, for progress reports.
@@ -52,7 +54,11 @@ impl Dataset {
         Self {
             session,
             codec: RowCodec::new(workload, node_index),
-            row_count: workload.keys_per_node,
+            row_counts: [
+                (RowKind::Counter, workload.counters.count_per_node),
+                (RowKind::Preloaded, workload.keys_per_node),
+            ],
+            hottest_counter_id: find_hottest_counter(workload, node_index),
             max_row_bytes: workload.key_bytes + workload.value_bytes.max,
             load_batch_bytes: LOAD_BATCH_BYTES,
             processed_row_count: Arc::default(),
@@ -65,13 +71,14 @@ impl Dataset {
 
     /// Loads the rows unless an earlier run has. Returns the state that bookings start from.
     pub async fn load_rows(&self) -> Result<ScanSummary> {
-        let description = serde_json::to_vec(&(self.codec, self.row_count))?;
+        let row_counts = self.row_counts.map(|(_, row_count)| row_count);
+        let description = serde_json::to_vec(&(self.codec, row_counts))?;
         let stored_description = self.session.get_value(DESCRIPTION_KEY).await?;
         let is_loaded = stored_description.as_ref() == Some(&description);
         if !is_loaded && stored_description.is_some() {
             self.session.put_value(DESCRIPTION_KEY, b"").await?;
         }
-        for kind in [RowKind::Stalled, RowKind::Inserted, RowKind::Preloaded] {
+        for kind in [RowKind::Stalled, RowKind::Inserted, RowKind::Preloaded, RowKind::Counter] {
             let (start_key, end_key) = RowCodec::get_key_range(kind);
             if stored_description.is_none() {
                 if let Some(key) = self.session.find_first_key(&start_key, &end_key).await? {
@@ -87,41 +94,36 @@ impl Dataset {
         }
         self.session.put_value(DESCRIPTION_KEY, b"").await?;
         let batch_row_count = self.load_batch_bytes.div_ceil(self.max_row_bytes);
-        let get_batch = |first_row: u64| first_row..self.row_count.min(first_row + batch_row_count as u64);
-        let batches = (0..self.row_count).step_by(batch_row_count).map(get_batch);
-        run_tasks(batches.map(|rows| self.clone().load_batch(rows)), drop).await?;
+        for (kind, row_count) in self.row_counts {
+            let batches = split_rows(row_count, batch_row_count);
+            run_tasks(batches.map(|rows| self.clone().load_batch(kind, rows)), drop).await?;
+        }
         self.session.put_value(DESCRIPTION_KEY, &description).await?;
         self.session.release_outcomes().await?;
-        Ok(ScanSummary { row_count: self.row_count, ..ScanSummary::default() })
+        Ok(ScanSummary { row_count: row_counts.iter().sum(), ..ScanSummary::default() })
     }
 
-    async fn load_batch(self, rows: Range<u64>) -> Result<()> {
-        let build_put = |row| {
-            operation::put(
-                self.codec.build_key(RowKind::Preloaded, row),
-                self.codec.build_value(RowKind::Preloaded, row),
-            )
-        };
+    async fn load_batch(self, kind: RowKind, rows: Range<u64>) -> Result<()> {
+        let build_put =
+            |row| operation::put(self.codec.build_key(kind, row), self.codec.build_value(kind, row));
         self.session.commit_operations(|| rows.clone().map(build_put).collect()).await?;
         self.processed_row_count.fetch_add(rows.end - rows.start, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Reads every preloaded and inserted row. Fails at a missing or surplus key or a wrong payload.
+    /// Reads every row but the stalled branches'. Fails at a missing or surplus key or a wrong payload.
     pub async fn scan_rows(&self) -> Result<ScanSummary> {
         let mut summary = ScanSummary::default();
         let mut ranges = Vec::new();
         // The first and last ranges extend to the bounds of their kind, so no key goes unseen.
-        let (mut start_key, end_key) = RowCodec::get_key_range(RowKind::Preloaded);
-        for first_row in (0..self.row_count).step_by(SCAN_TASK_ROW_COUNT as usize) {
-            let end_row = self.row_count.min(first_row + SCAN_TASK_ROW_COUNT);
-            let next_key = if end_row < self.row_count {
-                self.codec.build_key(RowKind::Preloaded, end_row)
-            } else {
-                end_key.clone()
-            };
-            ranges.push((start_key, next_key.clone(), Some(first_row..end_row)));
-            start_key = next_key;
+        for (kind, row_count) in self.row_counts {
+            let (mut start_key, end_key) = RowCodec::get_key_range(kind);
+            for rows in split_rows(row_count, SCAN_TASK_ROW_COUNT) {
+                let next_key =
+                    if rows.end < row_count { self.codec.build_key(kind, rows.end) } else { end_key.clone() };
+                ranges.push((kind, start_key..next_key.clone(), Some(rows)));
+                start_key = next_key;
+            }
         }
         let (mut start_key, end_key) = RowCodec::get_key_range(RowKind::Inserted);
         while let Some(key) = self.session.find_first_key(&start_key, &end_key).await? {
@@ -129,11 +131,9 @@ impl Dataset {
                 (self.codec.parse_key(RowKind::Inserted, &key)? >> SEQUENCE_BITS) + 1;
             start_key = self.codec.build_key(RowKind::Inserted, summary.next_stream_number << SEQUENCE_BITS);
             // These ranges are the longest, so they start first.
-            ranges.insert(0, (key, start_key.clone(), None));
+            ranges.insert(0, (RowKind::Inserted, key..start_key.clone(), None));
         }
-        let tasks = ranges
-            .into_iter()
-            .map(|(start_key, end_key, rows)| self.clone().scan_range(start_key, end_key, rows));
+        let tasks = ranges.into_iter().map(|(kind, keys, rows)| self.clone().scan_range(kind, keys, rows));
         run_tasks(tasks, |part| {
             summary.ledger += part.ledger;
             summary.row_count += part.row_count;
@@ -146,14 +146,13 @@ impl Dataset {
     /// The range holds exactly `preloaded_rows`, or inserted rows if that is `None`.
     async fn scan_range(
         self,
-        start_key: Vec<u8>,
-        end_key: Vec<u8>,
+        kind: RowKind,
+        keys: Range<Vec<u8>>,
         mut preloaded_rows: Option<Range<u64>>,
     ) -> Result<ScanSummary> {
-        let kind = if preloaded_rows.is_some() { RowKind::Preloaded } else { RowKind::Inserted };
         let describe_row = |id| format!("row {}", self.codec.build_key(kind, id).escape_ascii());
         let mut summary = ScanSummary::default();
-        let mut scan = self.session.scan_range(start_key, end_key);
+        let mut scan = self.session.scan_range(keys.start, keys.end);
         while let Some(page) = scan.read_page().await? {
             for row in &page {
                 let id = self.codec.parse_key(kind, &row.key)?;
@@ -162,7 +161,9 @@ impl Dataset {
                     let expected_id =
                         rows.next().with_context(|| format!("{} was never written", describe_row(id)))?;
                     ensure!(id == expected_id, "{} is missing", describe_row(expected_id));
-                    summary.ledger.updates.add_weight(id, counter as i64);
+                    let NodeLedger { updates, increments, .. } = &mut summary.ledger;
+                    let digest = if kind == RowKind::Counter { increments } else { updates };
+                    digest.add_weight(id, counter as i64);
                 } else {
                     ensure!(counter == 0, "{} has the counter {counter}, expected 0", describe_row(id));
                     summary.ledger.inserted_rows.add_weight(id, 1);
@@ -185,6 +186,11 @@ impl Dataset {
         ensure!(differences.is_empty(), "{}", differences.join("; "));
         Ok(summary)
     }
+}
+
+fn split_rows(row_count: u64, batch_row_count: usize) -> impl Iterator<Item = Range<u64>> {
+    let get_batch = move |first_row: u64| first_row..row_count.min(first_row + batch_row_count as u64);
+    (0..row_count).step_by(batch_row_count).map(get_batch)
 }
 
 /// Runs `tasks` on the runtime's threads, a bounded number at a time, until the first failure.

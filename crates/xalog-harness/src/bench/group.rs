@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xalog_client::operation;
 
 use super::node::NodeSession;
@@ -11,8 +11,10 @@ use super::node::NodeSession;
 /// Covers the slowest member's loading or audit.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(900);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The histograms of a long run exceed the largest value that a node accepts.
+const CHUNK_BYTES: usize = 512 << 10;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupOptions {
     /// Never used before on these nodes.
     pub name: String,
@@ -61,13 +63,13 @@ impl Group {
         if self.size == 1 {
             return Ok(vec![message]);
         }
-        let build_key = |member_index| format!("{}/{phase}/{member_index}", self.key_prefix).into_bytes();
-        self.session.put_value(&build_key(self.member_index), &serde_json::to_vec(&message)?).await?;
+        let build_key = |member_index| format!("{}/{phase}/{member_index}", self.key_prefix);
+        self.write_message(&build_key(self.member_index), &serde_json::to_vec(&message)?).await?;
         eprintln!("Waiting for the other members of the group to finish their {phase}");
         let start_time = Instant::now();
         let mut messages = Vec::new();
         while messages.len() < self.size {
-            if let Some(value) = self.session.get_value(&build_key(messages.len())).await? {
+            if let Some(value) = self.read_message(&build_key(messages.len())).await? {
                 messages.push(serde_json::from_slice(&value)?);
                 continue;
             }
@@ -79,5 +81,31 @@ impl Group {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(messages)
+    }
+
+    pub async fn delete_rows(&self) -> Result<()> {
+        let key_prefix = &self.key_prefix;
+        self.session.delete_range(format!("{key_prefix}/").into(), format!("{key_prefix}0").into()).await?;
+        self.session.commit_operations(|| vec![operation::delete(key_prefix.as_str())]).await?;
+        self.session.release_outcomes().await
+    }
+
+    /// The row `key` is written last, and holds the number of chunks.
+    async fn write_message(&self, key: &str, message: &[u8]) -> Result<()> {
+        let chunks = message.chunks(CHUNK_BYTES);
+        for (index, chunk) in chunks.clone().enumerate() {
+            self.session.put_value(format!("{key}/{index}").as_bytes(), chunk).await?;
+        }
+        self.session.put_value(key.as_bytes(), &serde_json::to_vec(&chunks.len())?).await
+    }
+
+    async fn read_message(&self, key: &str) -> Result<Option<Vec<u8>>> {
+        let Some(chunk_count) = self.session.get_value(key.as_bytes()).await? else { return Ok(None) };
+        let mut message = Vec::new();
+        for index in 0..serde_json::from_slice::<usize>(&chunk_count)? {
+            let chunk = self.session.get_value(format!("{key}/{index}").as_bytes()).await?;
+            message.extend(chunk.with_context(|| format!("chunk {index} of row {key:?} is missing"))?);
+        }
+        Ok(Some(message))
     }
 }

@@ -1,6 +1,6 @@
 //! What the rows of a node must add up to, in constant memory.
 //!
-//! A row has a weight: its update counter if it is preloaded, and 1 if it is inserted. A digest is a
+//! A row has a weight: 1 if it is inserted, and otherwise the number in its first 8 bytes. A digest is a
 //! linear hash of all weights, so digests of separate generators, processes and runs simply add, and
 //! any wrong weight changes the digest except with a probability of about 2^-64.
 
@@ -53,6 +53,7 @@ impl AddAssign for RowDigest {
 pub struct NodeLedger {
     pub updates: RowDigest,
     pub inserted_rows: RowDigest,
+    pub increments: RowDigest,
 }
 
 impl NodeLedger {
@@ -62,7 +63,8 @@ impl NodeLedger {
                 Step::Update(row) => self.updates.add_weight(row, 1),
                 Step::Insert(id) => self.inserted_rows.add_weight(id, 1),
                 Step::Delete(id) => self.inserted_rows.add_weight(id, -1),
-                Step::Read(_) | Step::Scan(_) => {}
+                Step::Increment(id) => self.increments.add_weight(id, 1),
+                Step::Read(_) | Step::CommittedRead(_) | Step::Scan(_) => {}
             }
         }
     }
@@ -72,6 +74,7 @@ impl NodeLedger {
         let pairs = [
             (RowKind::Preloaded, "updates", self.updates, expected.updates),
             (RowKind::Inserted, "inserted rows", self.inserted_rows, expected.inserted_rows),
+            (RowKind::Counter, "increments", self.increments, expected.increments),
         ];
         let describe_pair = |(kind, noun, actual, expected): (RowKind, &str, RowDigest, RowDigest)| {
             let location = match actual.find_single_difference(&expected) {
@@ -90,5 +93,6 @@ impl AddAssign for NodeLedger {
     fn add_assign(&mut self, other: Self) {
         self.updates += other.updates;
         self.inserted_rows += other.inserted_rows;
+        self.increments += other.increments;
     }
 }

@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
+use xalog_coordinator::CoordinatorOptions;
 
 use super::{booking_runner::Mode, load_thread::LoadThread, statistics::LoadStatistics};
 use crate::workload::{Workload, list_key_shares};
@@ -31,9 +32,14 @@ pub struct LoadOptions {
     pub pace: Pace,
     pub warm_up: Duration,
     pub duration: Duration,
+    /// A booking is retried for this long. One that commits later after its intended start is late.
+    pub deadline: Duration,
+    /// `pace` and `max_in_flight` are divided among this many processes.
+    pub process_count: usize,
+    pub process_index: usize,
     /// The resolution of the time series.
     pub interval: Duration,
-    /// Each runs on its own thread. The default depends on `pace`.
+    /// In each process. Each runs on its own thread. The default depends on `pace`.
     pub coordinator_count: Option<usize>,
     /// Of each coordinator. A node serves one stream on one core.
     pub streams_per_node: usize,
@@ -53,6 +59,9 @@ impl LoadOptions {
             pace,
             warm_up: Duration::ZERO,
             duration,
+            deadline: CoordinatorOptions::default().retry_timeout,
+            process_count: 1,
+            process_index: 0,
             interval: Duration::from_secs(1),
             coordinator_count: None,
             streams_per_node: 1,
@@ -90,7 +99,7 @@ impl LoadOptions {
         let max_count = core_count.div_ceil(estimate_cores_per_thread(workload)).min(12);
         let default_count =
             ((thread_demand * branch_count * peak_factor).ceil() as usize).clamp(1, max_count);
-        self.coordinator_count.unwrap_or(default_count)
+        self.coordinator_count.unwrap_or(default_count.div_ceil(self.process_count))
     }
 }
 
@@ -189,10 +198,10 @@ impl LoadGenerator {
             result_receivers: Vec::new(),
             threads: Vec::new(),
         };
-        let thread_count = options.get_coordinator_count(workload);
+        let thread_count = options.get_coordinator_count(workload) * options.process_count;
         let key_queues = Arc::default();
         let mut ready_receivers = Vec::new();
-        for thread_index in 0..thread_count {
+        for thread_index in (options.process_index..thread_count).step_by(options.process_count) {
             let (ready_sender, ready_receiver) = oneshot::channel();
             let (start_sender, start_receiver) = oneshot::channel();
             let (result_sender, result_receiver) = oneshot::channel();

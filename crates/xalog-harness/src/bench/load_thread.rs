@@ -42,6 +42,7 @@ pub(super) struct LoadThread {
     pub endpoints: Vec<String>,
     pub directory: PathBuf,
     pub options: LoadOptions,
+    /// Among the threads of all processes that divide the load, like `thread_count`.
     pub thread_index: usize,
     pub thread_count: usize,
     pub key_queues: Arc<KeyQueues>,
@@ -73,6 +74,7 @@ impl LoadThread {
                     streams_per_node: self.options.streams_per_node,
                     key_queues: Some(self.key_queues.clone()),
                     delivery_timeout: DELIVERY_TIMEOUT,
+                    retry_timeout: self.options.deadline,
                 syncs_inline: matches!(self.options.pace, Pace::Concurrency(count) if count <= self.thread_count),
                     ..Default::default()
                 };
@@ -258,7 +260,11 @@ impl LoadState {
                 ("a rollback did not reach one of its nodes, and was left to recovery".into(), false)
             }
             Ok(Err(wrong_answer)) => (format!("wrong answer: {wrong_answer:#}"), true),
-            Err(error) => (error.to_string(), !error.is_retryable()),
+            Err(error) if error.is_retryable() => {
+                self.record_refusal(statistics, &booking, intended_start);
+                (error.to_string(), false)
+            }
+            Err(error) => (error.to_string(), true),
         };
         // A failure's time counts too, or timeouts would improve the percentiles.
         self.record_latency(statistics, &booking, intended_start, self.control.get_elapsed());
@@ -282,11 +288,20 @@ impl LoadState {
         self.record_latency(statistics, booking, intended_start, now);
         if let Some(index) = self.get_interval_index(now).filter(|_| now < self.control.get_end()) {
             statistics.get_interval(index).committed_count += 1;
+            statistics.late_count += u64::from(now - intended_start > self.thread.options.deadline);
             statistics.committed_branch_count += booking.branches.len() as u64;
             for branch in &booking.branches {
                 statistics.hottest_key_update_counts[branch.node_index] +=
                     u64::from(branch.updates_hottest_key);
             }
+        }
+    }
+
+    fn record_refusal(&self, statistics: &mut LoadStatistics, booking: &Booking, intended_start: Duration) {
+        if let Some(index) = self.get_interval_index(intended_start) {
+            statistics.get_interval(index).refused_count += 1;
+            statistics.cold_key_refused_count += u64::from(!booking.touches_hot_key);
+            statistics.refusal_latency.record_latency(self.control.get_elapsed() - intended_start);
         }
     }
 
@@ -300,7 +315,7 @@ impl LoadState {
         if let Some(index) = self.get_interval_index(intended_start) {
             statistics.get_interval(index).latency.record_latency(now - intended_start);
             if !booking.touches_hot_key {
-                statistics.cold_key_latency.record_latency(now - intended_start);
+                statistics.get_interval(index).cold_key_latency.record_latency(now - intended_start);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 pub mod booking_runner;
 pub mod dataset;
+pub mod generator_processes;
 pub mod group;
 mod hold_time;
 pub mod ledger;

@@ -33,6 +33,13 @@ pub struct BenchReport {
     pub committed_count: u64,
     pub rolled_back_count: u64,
     pub unstarted_count: u64,
+    pub deadline_ms: f64,
+    pub goodput_per_second: f64,
+    pub late_count: u64,
+    pub refused_count: u64,
+    pub cold_key_refused_count: u64,
+    pub refusal_latency_ms: Option<LatencySummary>,
+    pub committed_latency_ms: LatencySummary,
     pub first_failure: Option<String>,
     pub branches_per_second: f64,
     pub hottest_key_updates_per_second: Option<f64>,
@@ -91,14 +98,20 @@ pub struct TimeSeries {
     pub committed_count: Vec<u64>,
     pub p50_ms: Vec<f64>,
     pub p99_ms: Vec<f64>,
+    pub cold_key_p99_ms: Vec<f64>,
+    pub refused_count: Vec<u64>,
 }
 
 impl TimeSeries {
     fn new(statistics: &LoadStatistics) -> Self {
-        let latencies = statistics.intervals.iter().map(|interval| interval.latency.summarize_latency());
+        let intervals = statistics.intervals.iter();
+        let latencies = intervals.clone().map(|interval| interval.latency.summarize_latency());
         let (p50_ms, p99_ms) = latencies.map(|latency| (latency.p50, latency.p99)).unzip();
-        let committed_count = statistics.intervals.iter().map(|interval| interval.committed_count).collect();
-        Self { committed_count, p50_ms, p99_ms }
+        let (committed_count, refused_count) =
+            intervals.clone().map(|interval| (interval.committed_count, interval.refused_count)).unzip();
+        let cold_key_p99_ms =
+            intervals.map(|interval| interval.cold_key_latency.summarize_latency().p99).collect();
+        Self { committed_count, p50_ms, p99_ms, cold_key_p99_ms, refused_count }
     }
 }
 
@@ -144,7 +157,7 @@ impl BenchReport {
         let is_skewed = workload.key_zipf_theta > 0.0;
         let hottest_key_update_count = statistics.hottest_key_update_counts.iter().copied().max();
         let hottest_key_rate = hottest_key_update_count.filter(|_| is_skewed).map(get_rate);
-        let has_cold_bookings = is_skewed && statistics.cold_key_latency.get_count() > 0;
+        let has_cold_bookings = is_skewed && total.cold_key_latency.get_count() > 0;
         statistics
             .intervals
             .resize_with(duration.div_duration_f64(options.interval).ceil() as usize, Default::default);
@@ -168,12 +181,20 @@ impl BenchReport {
             committed_count: total.committed_count,
             rolled_back_count: statistics.rolled_back_count,
             unstarted_count: statistics.unstarted_count,
+            deadline_ms: options.deadline.as_micros() as f64 / 1e3,
+            goodput_per_second: get_rate(total.committed_count - statistics.late_count),
+            late_count: statistics.late_count,
+            refused_count: total.refused_count,
+            cold_key_refused_count: statistics.cold_key_refused_count,
+            refusal_latency_ms: (total.refused_count > 0)
+                .then(|| statistics.refusal_latency.summarize_latency()),
+            committed_latency_ms: statistics.committed_latency.summarize_latency(),
             first_failure: statistics.first_failure.take(),
             branches_per_second: get_rate(statistics.committed_branch_count),
             hottest_key_updates_per_second: hottest_key_rate,
             idle_key_bound: KeyBound::new(&statistics.idle_hold_times, hottest_key_rate),
             loaded_key_bound: KeyBound::new(&statistics.loaded_hold_times, hottest_key_rate),
-            cold_key_latency_ms: has_cold_bookings.then(|| statistics.cold_key_latency.summarize_latency()),
+            cold_key_latency_ms: has_cold_bookings.then(|| total.cold_key_latency.summarize_latency()),
             stage_latency_ms,
             nodes: measurements.node_usage.map(report_usage),
             generator: report_usage(measurements.generator_usage),
@@ -242,6 +263,24 @@ impl fmt::Display for BenchReport {
                 self.retry_count, self.failed_count
             ),
         )?;
+        let Self { deadline_ms, goodput_per_second, late_count, refused_count, .. } = self;
+        write_line(
+            "Goodput",
+            format_args!(
+                "{goodput_per_second:.0} bookings/s within {deadline_ms} ms; {late_count} committed late"
+            ),
+        )?;
+        if let Some(latency) = self.refusal_latency_ms {
+            write_line("Committed", format_args!("{}", self.committed_latency_ms))?;
+            write_line("Refused", format_args!("{latency}"))?;
+            write_line(
+                "",
+                format_args!(
+                    "{refused_count} bookings, {} of them without a hot key",
+                    self.cold_key_refused_count
+                ),
+            )?;
+        }
         if let Some(failure) = &self.first_failure {
             write_line("Failure", format_args!("{}", failure.escape_debug()))?;
         }

@@ -141,6 +141,9 @@ impl Bench {
         let setup_time = start_time.elapsed();
 
         eprintln!("Running bookings for {:?} after a warm-up of {:?}", load.duration, load.warm_up);
+        if self.group.size > 1 {
+            eprintln!("The progress is that of one of {} processes", self.group.size);
+        }
         let control = generator.start_load(first_stream_number);
         let measure_load = async {
             control.sleep_until(load.warm_up).await;
@@ -168,6 +171,7 @@ impl Bench {
 
         for (node, baseline) in self.nodes.iter().zip(baselines) {
             statistics.ledgers[node.node_index] += baseline.ledger;
+            node.stalled_branches.record_increments(&mut statistics.ledgers[node.node_index]);
         }
         let mut audit = self.audit_nodes(&statistics.ledgers).await?;
         audit.errors.extend(statistics.fatal_error.clone());
@@ -191,13 +195,19 @@ impl Bench {
         try_join_all(clients.map(roll_back_stalled_branches)).await.map(drop)
     }
 
+    /// Every other member of the group must have exited.
+    pub async fn delete_group_rows(&self) -> Result<()> {
+        self.group.delete_rows().await
+    }
+
     /// `expected_ledgers` has an element for each node of the workload.
     async fn audit_nodes(&self, expected_ledgers: &[NodeLedger]) -> Result<AuditReport> {
         eprintln!("Auditing every row");
         let start_time = Instant::now();
         let audit_node = async |node: &OwnedNode| {
-            let rows = node.dataset.audit_rows(&expected_ledgers[node.node_index]).await;
-            (rows, node.stalled_branches.audit_and_resolve().await)
+            // A counter cannot be read while a stalled branch holds an increment of it.
+            let stalled_branches = node.stalled_branches.audit_and_resolve().await;
+            (node.dataset.audit_rows(&expected_ledgers[node.node_index]).await, stalled_branches)
         };
         let results = self.run_with_row_progress(join_all(self.nodes.iter().map(audit_node))).await;
         let mut own_report = AuditReport::default();

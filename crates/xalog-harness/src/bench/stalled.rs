@@ -1,4 +1,4 @@
-//! Branches that stay in doubt for a whole run, on keys outside the workload.
+//! Branches that stay in doubt for a whole run, on keys outside the workload and on its hottest counter.
 
 use std::{collections::HashSet, ops::Range};
 
@@ -9,6 +9,7 @@ use xalog_proto::{BranchState, RecoverResponse, Xid};
 
 use super::{
     dataset::Dataset,
+    ledger::NodeLedger,
     node::{BENCH_FORMAT_ID, NodeSession, XidSequence, get_blocking_xid, retry_request},
 };
 use crate::workload::{RowCodec, RowKind};
@@ -20,6 +21,7 @@ const CONCURRENCY: usize = 256;
 pub struct StalledBranches {
     pub session: NodeSession,
     pub codec: RowCodec,
+    counter_id: Option<u64>,
     xids: XidSequence,
 }
 
@@ -52,9 +54,18 @@ fn get_row_ids(branch_index: u64) -> Range<u64> {
     branch_index * ROW_COUNT_PER_BRANCH..(branch_index + 1) * ROW_COUNT_PER_BRANCH
 }
 
+fn is_committed_by_audit(branch_index: u64) -> bool {
+    branch_index.is_multiple_of(2)
+}
+
 impl StalledBranches {
     pub fn new(dataset: &Dataset) -> Self {
-        Self { session: dataset.session.clone(), codec: dataset.codec, xids: XidSequence::default() }
+        Self {
+            session: dataset.session.clone(),
+            codec: dataset.codec,
+            counter_id: dataset.hottest_counter_id,
+            xids: XidSequence::default(),
+        }
     }
 
     pub fn get_count(&self) -> u64 {
@@ -67,7 +78,8 @@ impl StalledBranches {
         run_concurrently(branches, |(index, xid)| async move {
             let build_put =
                 |id| operation::put(self.build_key(id), self.codec.build_value(RowKind::Stalled, id));
-            let operations = get_row_ids(index).map(build_put).collect();
+            let increment = self.counter_id.map(|id| self.codec.build_increment(id));
+            let operations = get_row_ids(index).map(build_put).chain(increment).collect();
             Branch::new(&self.session.client, xid).execute_and_prepare(operations, Vec::new()).await?;
             Ok(())
         })
@@ -118,13 +130,21 @@ impl StalledBranches {
         run_concurrently(0..self.get_count(), |index| async move {
             self.check_locked(index).await?;
             self.check_invisible(index).await?;
-            self.resolve_branch(index, index % 2 == 0).await
+            self.resolve_branch(index, is_committed_by_audit(index)).await
         })
         .await?;
         let (start_key, end_key) = RowCodec::get_key_range(RowKind::Stalled);
         self.session.delete_range(start_key, end_key).await?;
         self.xids.release_outcomes(&self.session.client).await?;
         self.session.release_outcomes().await
+    }
+
+    /// Records the increments that [`audit_and_resolve`](Self::audit_and_resolve) commits.
+    pub fn record_increments(&self, ledger: &mut NodeLedger) {
+        if let Some(id) = self.counter_id {
+            let commit_count = (0..self.get_count()).filter(|index| is_committed_by_audit(*index)).count();
+            ledger.increments.add_weight(id, commit_count as i64);
+        }
     }
 
     async fn resolve_branch(&self, index: u64, is_commit: bool) -> Result<()> {

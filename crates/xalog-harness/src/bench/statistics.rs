@@ -82,12 +82,18 @@ pub struct IntervalStatistics {
     pub committed_count: u64,
     /// Of the bookings whose intended start lies in the interval.
     pub latency: LatencyHistogram,
+    /// Of those among them without a hot key.
+    pub cold_key_latency: LatencyHistogram,
+    /// Those among them whose last attempt ended with a retryable error.
+    pub refused_count: u64,
 }
 
 impl AddAssign for IntervalStatistics {
     fn add_assign(&mut self, other: Self) {
         self.committed_count += other.committed_count;
         self.latency += other.latency;
+        self.cold_key_latency += other.cold_key_latency;
+        self.refused_count += other.refused_count;
     }
 }
 
@@ -95,7 +101,8 @@ impl AddAssign for IntervalStatistics {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadStatistics {
     pub intervals: Vec<IntervalStatistics>,
-    pub cold_key_latency: LatencyHistogram,
+    pub committed_latency: LatencyHistogram,
+    pub refusal_latency: LatencyHistogram,
     /// Of committed bookings, in the order of [`STAGE_NAMES`].
     pub stage_latencies: [LatencyHistogram; STAGE_NAMES.len()],
     pub idle_hold_times: LatencyHistogram,
@@ -103,6 +110,9 @@ pub struct LoadStatistics {
     pub committed_branch_count: u64,
     pub rolled_back_count: u64,
     pub retry_count: u64,
+    /// The commits in `intervals` that were acknowledged after their deadline.
+    pub late_count: u64,
+    pub cold_key_refused_count: u64,
     /// Includes `unstarted_count`.
     pub failed_count: u64,
     /// Bookings of an open-loop run that were still queued behind the in-flight limit at its end.
@@ -126,6 +136,7 @@ impl LoadStatistics {
 
     /// `times` has the start of each stage, and then the end of the last.
     pub fn record_stages(&mut self, times: [Duration; STAGE_NAMES.len() + 1]) {
+        self.committed_latency.record_latency(times[STAGE_NAMES.len()] - times[0]);
         for (latency, bounds) in self.stage_latencies.iter_mut().zip(times.windows(2)) {
             latency.record_latency(bounds[1] - bounds[0]);
         }
@@ -148,7 +159,8 @@ impl LoadStatistics {
 impl AddAssign for LoadStatistics {
     fn add_assign(&mut self, other: Self) {
         add_elements(&mut self.intervals, other.intervals);
-        self.cold_key_latency += other.cold_key_latency;
+        self.committed_latency += other.committed_latency;
+        self.refusal_latency += other.refusal_latency;
         self.stage_latencies
             .iter_mut()
             .zip(other.stage_latencies)
@@ -158,6 +170,8 @@ impl AddAssign for LoadStatistics {
         self.committed_branch_count += other.committed_branch_count;
         self.rolled_back_count += other.rolled_back_count;
         self.retry_count += other.retry_count;
+        self.late_count += other.late_count;
+        self.cold_key_refused_count += other.cold_key_refused_count;
         self.failed_count += other.failed_count;
         self.unstarted_count += other.unstarted_count;
         add_elements(&mut self.hottest_key_update_counts, other.hottest_key_update_counts);

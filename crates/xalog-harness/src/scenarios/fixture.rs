@@ -72,7 +72,7 @@ pub fn get_row_bytes(workload: &Workload) -> u64 {
 }
 
 pub fn build_mix(updates: usize, inserts: usize, deletes: usize) -> BranchMix {
-    BranchMix { reads: 0, updates, inserts, deletes, scans: 0, scan_rows: 0 }
+    BranchMix { reads: 0, committed_reads: 0, updates, inserts, deletes, scans: 0, scan_rows: 0 }
 }
 
 /// The fields drop in order: the node before its volume, and the volume before its directory.

@@ -19,6 +19,7 @@ pub struct Booking {
     pub branches: SmallVec<[BranchPlan; 4]>,
     /// The booking is rolled back after its prepare.
     pub is_rollback: bool,
+    /// Counters do not count, because increments share them.
     pub touches_hot_key: bool,
 }
 
@@ -63,13 +64,42 @@ impl RankSampler {
     }
 }
 
+/// Scatters the popular ranks over the key space, differently on each node.
+struct RankPermutation {
+    seed: u64,
+    row_count: u64,
+    /// Coprime with `row_count`, so multiplying by it permutes the rows.
+    multiplier: u64,
+}
+
+impl RankPermutation {
+    fn new(seed: u64, row_count: u64) -> Self {
+        let golden_section = (row_count as f64 * 0.618) as u64;
+        let multiplier = (golden_section..).find(|candidate| compute_gcd(*candidate, row_count) == 1);
+        Self { seed, row_count, multiplier: multiplier.expect("row_count + 1 is coprime with row_count") }
+    }
+
+    fn get_row(&self, node_index: usize, rank: u64) -> u64 {
+        let offset = mix_bits(self.seed ^ mix_bits(node_index as u64));
+        let position = u128::from(rank) * u128::from(self.multiplier) + u128::from(offset);
+        (position % u128::from(self.row_count)) as u64
+    }
+}
+
+/// The ID of the node's most popular counter. `None` if the workload has no counters.
+pub fn find_hottest_counter(workload: &Workload, node_index: usize) -> Option<u64> {
+    let counter_count = workload.counters.count_per_node;
+    (counter_count > 0).then(|| RankPermutation::new(workload.seed, counter_count).get_row(node_index, 0))
+}
+
 pub struct BookingGenerator {
     workload: Workload,
     random: SmallRng,
     node_sampler: RankSampler,
     key_sampler: RankSampler,
-    /// Coprime with `keys_per_node`, so multiplying by it permutes the rows.
-    rank_multiplier: u64,
+    key_permutation: RankPermutation,
+    counter_sampler: RankSampler,
+    counter_permutation: RankPermutation,
     hot_key_count: u64,
     next_insert_id: u64,
     /// Committed inserts that no running booking deletes, for each node.
@@ -79,15 +109,15 @@ pub struct BookingGenerator {
 impl BookingGenerator {
     /// Generators with different `stream_number`s share hot keys but never insert the same key.
     pub fn new(workload: &Workload, stream_number: u64) -> Self {
-        let row_count = workload.keys_per_node;
-        let golden_section = (row_count as f64 * 0.618) as u64;
-        let rank_multiplier = (golden_section..).find(|candidate| compute_gcd(*candidate, row_count) == 1);
+        let (row_count, counter_count) = (workload.keys_per_node, workload.counters.count_per_node.max(1));
         Self {
             workload: workload.clone(),
             random: SmallRng::seed_from_u64(mix_bits(workload.seed) ^ stream_number),
             node_sampler: RankSampler::new(workload.node_count as u64, workload.node_zipf_theta),
             key_sampler: RankSampler::new(row_count, workload.key_zipf_theta),
-            rank_multiplier: rank_multiplier.expect("row_count + 1 is coprime with row_count"),
+            key_permutation: RankPermutation::new(workload.seed, row_count),
+            counter_sampler: RankSampler::new(counter_count, workload.counters.zipf_theta),
+            counter_permutation: RankPermutation::new(workload.seed, counter_count),
             hot_key_count: count_hot_keys(row_count, workload.key_zipf_theta),
             next_insert_id: stream_number << SEQUENCE_BITS,
             deletable_ids: vec![VecDeque::new(); workload.node_count],
@@ -133,7 +163,8 @@ impl BookingGenerator {
         let is_read_only = self.random.random_bool(self.workload.read_only_branch_ratio);
         let mut branch = BranchPlan { node_index, steps: SmallVec::new(), updates_hottest_key: false };
         // A read-only branch reads the rows that a writing one would update, and is never empty.
-        let row_count = (mix.reads + mix.updates).max(usize::from(is_read_only && mix.scans == 0));
+        let row_count =
+            (mix.reads + mix.updates).max(usize::from(is_read_only && mix.scans + mix.committed_reads == 0));
         let mut update_count = if is_read_only { 0 } else { mix.updates };
         for (index, rank) in
             self.key_sampler.sample_distinct_ranks(&mut self.random, row_count).into_iter().enumerate()
@@ -143,17 +174,22 @@ impl BookingGenerator {
             update_count -= usize::from(is_update);
             *touches_hot_key |= rank < self.hot_key_count;
             branch.updates_hottest_key |= is_update && rank == 0;
-            let row = self.get_row(node_index, rank);
+            let row = self.key_permutation.get_row(node_index, rank);
             branch.steps.push(if is_update { Step::Update(row) } else { Step::Read(row) });
         }
-        for _ in 0..mix.scans {
+        for index in 0..mix.scans + mix.committed_reads {
             let rank = self.key_sampler.sample_rank(&mut self.random);
             *touches_hot_key |= rank < self.hot_key_count;
-            branch.steps.push(Step::Scan(self.get_row(node_index, rank)));
+            let row = self.key_permutation.get_row(node_index, rank);
+            branch.steps.push(if index < mix.scans { Step::Scan(row) } else { Step::CommittedRead(row) });
         }
         // Key order avoids most deadlocks within a node.
         branch.steps.sort_unstable_by_key(Step::get_id);
         if !is_read_only {
+            let increment_count = self.workload.counters.increments;
+            for rank in self.counter_sampler.sample_distinct_ranks(&mut self.random, increment_count) {
+                branch.steps.push(Step::Increment(self.counter_permutation.get_row(node_index, rank)));
+            }
             let deletable_ids = &mut self.deletable_ids[node_index];
             branch
                 .steps
@@ -162,13 +198,6 @@ impl BookingGenerator {
             self.next_insert_id += mix.inserts as u64;
         }
         branch
-    }
-
-    /// Scatters the popular ranks over the key space, differently on each node.
-    fn get_row(&self, node_index: usize, rank: u64) -> u64 {
-        let offset = mix_bits(self.workload.seed ^ mix_bits(node_index as u64));
-        let position = u128::from(rank) * u128::from(self.rank_multiplier) + u128::from(offset);
-        (position % u128::from(self.workload.keys_per_node)) as u64
     }
 }
 
@@ -230,9 +259,27 @@ mod tests {
         assert!((14_500..15_500).contains(&branch_count), "{branch_count}");
         // At theta 0.7 the first of 250,000 ranks gets 0.735% of about 30,000 choices.
         let (hottest_row, count) = update_counts.into_iter().max_by_key(|(_, count)| *count).unwrap();
-        assert_eq!(hottest_row, generator.get_row(0, 0));
+        assert_eq!(hottest_row, generator.key_permutation.get_row(0, 0));
         assert!((170..270).contains(&count), "{count}");
         assert_eq!(generator.hot_key_count, 17);
+    }
+
+    #[test]
+    fn counter_bookings_add_a_committed_read_and_a_skewed_increment() {
+        let workload = include_str!("../../../../workloads/fleet-counters.toml").parse().unwrap();
+        let mut generator = BookingGenerator::new(&workload, 1);
+        let mut hottest_counter_count = 0;
+        for node_index in (0..40).cycle().take(10_000) {
+            let steps = generator.generate_branch(node_index, &mut false).steps;
+            let [ref reads @ .., Step::Increment(id), Step::Insert(_)] = steps[..] else {
+                panic!("{steps:?}")
+            };
+            let committed_reads = reads.iter().filter(|step| matches!(step, Step::CommittedRead(_)));
+            assert_eq!((reads.len(), committed_reads.count()), (3, 1));
+            hottest_counter_count += u32::from(Some(id) == find_hottest_counter(&workload, node_index));
+        }
+        // At theta 1.2 the first of 1,000 ranks gets 23% of the choices.
+        assert!((2100..2500).contains(&hottest_counter_count), "{hottest_counter_count}");
     }
 
     #[test]

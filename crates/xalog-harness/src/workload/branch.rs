@@ -11,21 +11,28 @@ use super::{RowCodec, RowKind, Workload};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Read(u64),
+    CommittedRead(u64),
     Update(u64),
     Scan(u64),
     Insert(u64),
     Delete(u64),
+    Increment(u64),
 }
 
 impl Step {
     pub fn get_id(&self) -> u64 {
-        let (Self::Read(id) | Self::Update(id) | Self::Scan(id) | Self::Insert(id) | Self::Delete(id)) =
-            *self;
+        let (Self::Read(id)
+        | Self::CommittedRead(id)
+        | Self::Update(id)
+        | Self::Scan(id)
+        | Self::Insert(id)
+        | Self::Delete(id)
+        | Self::Increment(id)) = *self;
         id
     }
 
     fn is_read(&self) -> bool {
-        !matches!(self, Self::Insert(_) | Self::Delete(_))
+        !matches!(self, Self::Insert(_) | Self::Delete(_) | Self::Increment(_))
     }
 }
 
@@ -84,6 +91,8 @@ impl BranchPlan {
         let codec = RowCodec::new(workload, self.node_index);
         match step {
             Step::Read(row) => operation::get(codec.build_key(RowKind::Preloaded, row)),
+            Step::CommittedRead(row) => operation::get_committed(codec.build_key(RowKind::Preloaded, row)),
+            Step::Increment(id) => codec.build_increment(id),
             Step::Update(row) => operation::add(codec.build_key(RowKind::Preloaded, row), 1, None),
             Step::Scan(row) => {
                 let (_, end_key) = RowCodec::get_key_range(RowKind::Preloaded);
@@ -100,7 +109,9 @@ impl BranchPlan {
     fn verify_result(&self, workload: &Workload, step: Step, result: &OperationResult) -> Result<()> {
         let codec = RowCodec::new(workload, self.node_index);
         match step {
-            Step::Read(row) => codec.verify_value(RowKind::Preloaded, row, result.value.as_deref()).map(drop),
+            Step::Read(row) | Step::CommittedRead(row) => {
+                codec.verify_value(RowKind::Preloaded, row, result.value.as_deref()).map(drop)
+            }
             Step::Update(row) => {
                 let counter =
                     result.value.as_deref().and_then(|value| value.try_into().ok()).map(i64::from_be_bytes);
@@ -128,7 +139,7 @@ impl BranchPlan {
                 }
                 Ok(())
             }
-            Step::Insert(_) | Step::Delete(_) => Ok(()),
+            Step::Insert(_) | Step::Delete(_) | Step::Increment(_) => Ok(()),
         }
     }
 

@@ -4,6 +4,8 @@
 use std::iter;
 
 use anyhow::{Context, Result, ensure};
+use xalog_client::operation;
+use xalog_proto::Operation;
 
 use super::{Bounds, Workload};
 
@@ -15,12 +17,16 @@ pub const SEQUENCE_BITS: u32 = 36;
 const DIGITS: &[u8; 32] = b"0123456789abcdefghijklmnopqrstuv";
 const ID_DIGIT_COUNT: usize = 12;
 const COUNTER_BYTES: usize = 8;
+/// The node checks this bound for every increment, and no run reaches it.
+const MAX_COUNTER_VALUE: i64 = 1 << 60;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[repr(u8)]
 pub enum RowKind {
     Preloaded = b'k',
     Inserted = b'n',
+    /// Preloaded too, but without a payload, as `Increment` requires.
+    Counter = b'c',
     /// Written by a branch that stays in doubt.
     Stalled = b's',
 }
@@ -87,13 +93,22 @@ impl RowCodec {
         value
     }
 
+    pub fn build_increment(&self, counter_id: u64) -> Operation {
+        operation::increment(
+            self.build_key(RowKind::Counter, counter_id),
+            1,
+            Some(0),
+            Some(MAX_COUNTER_VALUE),
+        )
+    }
+
     /// Checks the length and every payload byte, and returns the counter.
     pub fn verify_value(&self, kind: RowKind, id: u64, value: Option<&[u8]>) -> Result<u64> {
         let describe_row = || format!("row {}", self.build_key(kind, id).escape_ascii());
         let value = value.with_context(|| format!("{} is missing", describe_row()))?;
         let (length, row_seed) = self.choose_length_and_seed(kind, id);
         ensure!(value.len() == length, "{} has {} bytes, expected {length}", describe_row(), value.len());
-        let (counter, payload) = value.split_first_chunk().expect("value_bytes.min is at least 32");
+        let (counter, payload) = value.split_first_chunk().expect("every value has at least 8 bytes");
         let (words, remainder) = payload.as_chunks::<8>();
         let is_intact =
             are_words_intact(row_seed, words) && generate_word(row_seed, words.len()).starts_with(remainder);
@@ -103,6 +118,9 @@ impl RowCodec {
 
     fn choose_length_and_seed(&self, kind: RowKind, id: u64) -> (usize, u64) {
         let row_seed = mix_bits(self.node_seed ^ mix_bits(id) ^ kind as u64);
+        if kind == RowKind::Counter {
+            return (COUNTER_BYTES, row_seed);
+        }
         let Bounds { min, max } = self.value_bytes;
         (min + (row_seed % (max - min + 1) as u64) as usize, row_seed)
     }

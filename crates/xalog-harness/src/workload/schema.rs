@@ -25,6 +25,8 @@ pub struct Workload {
     pub stalled_branches_per_node: u64,
     pub branch: BranchMix,
     pub load: LoadShape,
+    #[serde(default)]
+    pub counters: CounterMix,
 }
 
 /// An inclusive range.
@@ -40,11 +42,22 @@ pub struct Bounds {
 #[serde(deny_unknown_fields)]
 pub struct BranchMix {
     pub reads: usize,
+    #[serde(default)]
+    pub committed_reads: usize,
     pub updates: usize,
     pub inserts: usize,
     pub deletes: usize,
     pub scans: usize,
     pub scan_rows: u32,
+}
+
+/// The 8-byte rows beside the preloaded ones, and their `Increment`s in a writing branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CounterMix {
+    pub count_per_node: u64,
+    pub zipf_theta: f64,
+    pub increments: usize,
 }
 
 /// The load is multiplied by `burst_factor` for the first `burst_seconds` of each period.
@@ -63,7 +76,7 @@ impl Workload {
     }
 
     pub fn validate(&self) -> Result<()> {
-        let Self { value_bytes, nodes_per_booking, branch, load, .. } = self;
+        let Self { value_bytes, nodes_per_booking, branch, load, counters, .. } = self;
         check_range("node_count", self.node_count, 1..=1000)?;
         check_range("keys_per_node", self.keys_per_node, 1..=1 << 40)?;
         check_range("key_bytes", self.key_bytes, 16..=256)?;
@@ -84,9 +97,15 @@ impl Workload {
         check_range("rollback_ratio", self.rollback_ratio, 0.0..=1.0)?;
         check_range("stalled_branches_per_node", self.stalled_branches_per_node, 0..=100_000)?;
 
-        let counts = [branch.reads, branch.updates, branch.inserts, branch.deletes, branch.scans];
+        check_range("counters.count_per_node", counters.count_per_node, 0..=1 << 40)?;
+        check_range("counters.zipf_theta", counters.zipf_theta, 0.0..=4.0)?;
+        let increments = ("counters.increments", counters.increments as u64);
+        check_order(increments, ("counters.count_per_node", counters.count_per_node))?;
+
+        let BranchMix { reads, committed_reads, updates, inserts, deletes, scans, .. } = *branch;
+        let counts = [reads, committed_reads, updates, inserts, deletes, scans, counters.increments];
         check_range(
-            "the sum of branch.reads, updates, inserts, deletes and scans",
+            "the sum of branch.reads, committed_reads, updates, inserts, deletes, scans and counters.increments",
             counts.into_iter().fold(0, usize::saturating_add),
             1..=MAX_OPERATION_COUNT,
         )?;
@@ -188,6 +207,9 @@ mod tests {
             ("rollback_ratio = 0.01", "rollback_ratio = nan", "rollback_ratio is NaN"),
             ("keys_per_node = 250000", "keys_per_node = 1", "branch.reads + branch.updates is 2"),
             ("burst_seconds = 0", "burst_seconds = 5", "load.burst_seconds is 5"),
+            ("seed = 1", "seed = 1\ncounters.increments = 1", "counters.count_per_node, which is 0"),
+            ("seed = 1", "seed = 1\ncounters.zipf_theta = -1", "counters.zipf_theta is -1"),
+            ("seed = 1", "seed = 1\ncounters.count = 1", "unknown field `count`"),
             ("seed = 1", "\"\\u001b[2J\" = \u{1b}", "line 2"),
         ] {
             let message = FLEET.replace(original, replacement).parse::<Workload>().unwrap_err().to_string();

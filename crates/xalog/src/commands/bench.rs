@@ -1,16 +1,21 @@
 use std::{
+    env,
+    ffi::OsString,
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
-    time::Duration,
+    process::{self, Command},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, builder::RangedU64ValueParser};
+use serde::{Deserialize, Serialize};
 use xalog_harness::{
     bench::{
         Bench, BenchOptions,
         booking_runner::Mode,
+        generator_processes::GeneratorProcesses,
         group::GroupOptions,
         load::{LoadOptions, Pace, estimate_cores_per_thread},
         report::BenchReport,
@@ -52,6 +57,12 @@ pub struct Arguments {
     concurrency: usize,
     #[arg(long, value_enum, default_value_t = Mode::OneShot)]
     mode: Mode,
+    /// Give a booking up after this time, and count a later commit as late
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_positive_duration)]
+    deadline: Duration,
+    /// Divide the load among this many processes that share no state
+    #[arg(long, value_name = "COUNT", default_value_t = 1, conflicts_with = "group", value_parser = create_count_parser(256))]
+    processes: usize,
     /// Keep all files here, and reuse the rows of an earlier run [default: a temporary directory]
     #[arg(long)]
     directory: Option<PathBuf>,
@@ -61,7 +72,7 @@ pub struct Arguments {
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
-    /// The number of coordinators, each with its own log, thread and streams [default: by load]
+    /// Coordinators in each process, each with its own log, thread and streams [default: by load]
     #[arg(long, value_name = "COUNT", value_parser = create_count_parser(256))]
     coordinators: Option<usize>,
     /// Streams from each coordinator to each node
@@ -79,10 +90,25 @@ pub struct Arguments {
     /// The number of processes in the group
     #[arg(long, value_name = "COUNT", requires = "group", value_parser = create_count_parser(1000))]
     group_size: Option<usize>,
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<ProcessSetup>(text))]
+    process_setup: Option<ProcessSetup>,
     #[command(flatten)]
     node_arguments: NodeArguments,
     #[command(flatten)]
     tls: TlsArguments,
+}
+
+/// What the first process determines for a run. Its children get this after its own arguments.
+#[derive(Clone, Serialize, Deserialize)]
+struct ProcessSetup {
+    process_index: usize,
+    workload: Workload,
+    endpoints: Vec<String>,
+    /// Unlike a `PathBuf`, it is serializable when it is not UTF-8.
+    directory: OsString,
+    machine: Machine,
+    coordinator_count: usize,
+    group: Option<GroupOptions>,
 }
 
 pub fn create_count_parser(max_count: u64) -> RangedU64ValueParser<usize> {
@@ -103,6 +129,11 @@ pub fn parse_positive_duration(text: &str) -> Result<Duration> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    if let Some(setup) = &arguments.process_setup {
+        arguments.apply_generator_cpus(find_default_cpus(Path::new(&setup.directory)))?;
+        // The parent has the same report, and prints it.
+        return run_bench(arguments.build_bench_options(setup, None)?, None, None).map(drop);
+    }
     let workload = Workload::read_file(&arguments.workload)
         .map_err(|error| ExitStatus::InvalidArgument.with_message(format!("{error:#}")))?;
     let temporary_directory;
@@ -117,17 +148,26 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
     cluster_options.cores_per_thread = estimate_cores_per_thread(&workload);
     let machine = Machine::measure(directory)?;
-    let default_cpus = find_disk_interrupt_cpu(directory).and_then(CpuList::from_current_thread_without);
+    let default_cpus = find_default_cpus(directory);
     cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);
     let cluster =
         arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
     // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
-    if let Some(cpu_list) = arguments.generator_cpus.or(default_cpus) {
-        cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")?;
-    }
-    let mut options = arguments.build_bench_options(workload, directory, machine, cluster.as_ref());
-    options.load.tls = arguments.tls.read_files()?;
-    let report = run_bench(options, cluster)?;
+    arguments.apply_generator_cpus(default_cpus)?;
+    let remote_endpoints = || arguments.endpoints.iter().map(|endpoint| endpoint.trim().to_owned()).collect();
+    let setup = ProcessSetup {
+        process_index: 0,
+        coordinator_count: arguments.build_load_options().get_coordinator_count(&workload),
+        workload,
+        endpoints: cluster.as_ref().map_or_else(remote_endpoints, LocalCluster::get_endpoints),
+        directory: directory.into(),
+        machine,
+        group: arguments.build_group_options()?,
+    };
+    let options = arguments.build_bench_options(&setup, cluster.as_ref())?;
+    let children =
+        (arguments.processes > 1).then(|| spawn_children(&setup, arguments.processes)).transpose()?;
+    let report = run_bench(options, cluster, children)?;
     if arguments.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -137,16 +177,43 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+fn find_default_cpus(directory: &Path) -> Option<CpuList> {
+    find_disk_interrupt_cpu(directory).and_then(CpuList::from_current_thread_without)
+}
+
+fn spawn_children(setup: &ProcessSetup, process_count: usize) -> Result<GeneratorProcesses> {
+    let mut children = GeneratorProcesses::default();
+    for process_index in 1..process_count {
+        let child_setup = serde_json::to_string(&ProcessSetup { process_index, ..setup.clone() })?;
+        let mut command = Command::new(env::current_exe()?);
+        command.args(env::args_os().skip(1)).args(["--process-setup", &child_setup]);
+        let log_path = Path::new(&setup.directory).join(format!("generator-{process_index}.log"));
+        children.spawn_process(command, log_path)?;
+    }
+    Ok(children)
+}
+
+/// `children` is dropped before `cluster`, so they can still deliver their decisions.
 #[tokio::main]
-async fn run_bench(options: BenchOptions, cluster: Option<LocalCluster>) -> Result<BenchReport> {
-    if let Some(mut cluster) = cluster {
+async fn run_bench(
+    options: BenchOptions,
+    mut cluster: Option<LocalCluster>,
+    mut children: Option<GeneratorProcesses>,
+) -> Result<BenchReport> {
+    let mut run_phases = async |bench: &Bench| {
+        let Some(children) = &mut children else { return bench.run_phases().await };
+        let (report, ()) = tokio::try_join!(bench.run_phases(), children.wait_for_exits())?;
+        bench.delete_group_rows().await?;
+        Ok(report)
+    };
+    if let Some(cluster) = &mut cluster {
         return tokio::select! {
             error = cluster.wait_for_failure() => Err(error),
-            result = run_until_signal(async { Bench::connect(options).await?.run_phases().await }) => result,
+            result = run_until_signal(async { run_phases(&Bench::connect(options).await?).await }) => result,
         };
     }
     let bench = Bench::connect(options).await?;
-    let result = run_until_signal(bench.run_phases()).await;
+    let result = run_until_signal(run_phases(&bench)).await;
     if result.is_err()
         && let Err(error) = run_until_signal(bench.roll_back_stalled_branches()).await
     {
@@ -156,32 +223,59 @@ async fn run_bench(options: BenchOptions, cluster: Option<LocalCluster>) -> Resu
 }
 
 impl Arguments {
-    fn build_bench_options(
-        &self,
-        workload: Workload,
-        directory: &Path,
-        machine: Machine,
-        cluster: Option<&LocalCluster>,
-    ) -> BenchOptions {
+    fn apply_generator_cpus(&self, default_cpus: Option<CpuList>) -> Result<()> {
+        let Some(cpu_list) = self.generator_cpus.or(default_cpus) else { return Ok(()) };
+        cpu_list.apply_to_current_thread().context("cannot apply --generator-cpus")
+    }
+
+    fn build_group_options(&self) -> Result<Option<GroupOptions>> {
+        if self.processes > 1 {
+            let name = format!("processes-{}-{}", process::id(), UNIX_EPOCH.elapsed()?.as_nanos());
+            return Ok(Some(GroupOptions { name, size: self.processes }));
+        }
+        Ok(self.group.clone().zip(self.group_size).map(|(name, size)| GroupOptions { name, size }))
+    }
+
+    fn build_load_options(&self) -> LoadOptions {
         let pace = self.rate.map_or(Pace::Concurrency(self.concurrency), Pace::Rate);
-        let load = LoadOptions {
+        LoadOptions {
             mode: self.mode,
             warm_up: self.warm_up,
+            deadline: self.deadline,
+            process_count: self.processes,
             coordinator_count: self.coordinators,
             streams_per_node: self.streams_per_node,
             max_in_flight: self.max_in_flight,
             ..LoadOptions::new(pace, self.duration)
+        }
+    }
+
+    fn build_bench_options(
+        &self,
+        setup: &ProcessSetup,
+        cluster: Option<&LocalCluster>,
+    ) -> Result<BenchOptions> {
+        let ProcessSetup { process_index, workload, endpoints, directory, machine, coordinator_count, group } =
+            setup.clone();
+        let load = LoadOptions {
+            process_index,
+            coordinator_count: Some(coordinator_count),
+            tls: self.tls.read_files()?,
+            ..self.build_load_options()
         };
-        let remote_endpoints = || self.endpoints.iter().map(|endpoint| endpoint.trim().to_owned()).collect();
-        BenchOptions {
+        Ok(BenchOptions {
             workload,
-            endpoints: cluster.map_or_else(remote_endpoints, LocalCluster::get_endpoints),
-            directory: directory.to_owned(),
+            endpoints,
+            directory: directory.into(),
             machine,
             load,
             node_process_ids: cluster.map(LocalCluster::get_process_ids).unwrap_or_default(),
-            connect_timeout: if cluster.is_some() { LOCAL_CONNECT_TIMEOUT } else { REMOTE_CONNECT_TIMEOUT },
-            group: self.group.clone().zip(self.group_size).map(|(name, size)| GroupOptions { name, size }),
-        }
+            connect_timeout: if self.endpoints.is_empty() {
+                LOCAL_CONNECT_TIMEOUT
+            } else {
+                REMOTE_CONNECT_TIMEOUT
+            },
+            group,
+        })
     }
 }

@@ -209,6 +209,9 @@ final class Branch {
         if (token.isEmpty()) {
             request.setBranchTimeoutMs((int) Math.max(1, Math.min(getRemainingMillis(), Integer.MAX_VALUE)));
         }
+        if (completion == Completion.COMPLETION_PREPARE) {
+            request.setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
+        }
         boolean completesBranch = completion != Completion.COMPLETION_UNSPECIFIED;
         ExecuteResponse response = sendRequest(completesBranch, () -> client.getNode().execute(request));
         token = response.getBranchToken();

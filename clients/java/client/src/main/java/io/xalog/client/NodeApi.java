@@ -20,19 +20,24 @@ import io.xalog.v1.RecoverRequest;
 import io.xalog.v1.RecoverResponse;
 import io.xalog.v1.RollbackRequest;
 import io.xalog.v1.RollbackResponse;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BiPredicate;
 
 /** The node's calls, each with its timeout and its retry policy. */
 final class NodeApi {
     private static final long RETRY_INTERVAL_MILLIS = 20;
+    private static final long BACKGROUND_RETRY_INTERVAL_MILLIS = 200;
+    private static final System.Logger LOGGER = System.getLogger(NodeApi.class.getName());
 
     private final Connection connection;
     private final Duration requestTimeout;
     private final int lockTimeoutMillis;
     private final Duration operationTimeout;
+    private final PendingDecisions pendingDecisions = new PendingDecisions();
 
     NodeApi(Connection connection, Duration requestTimeout, Duration lockTimeout) {
         this.connection = connection;
@@ -55,34 +60,40 @@ final class NodeApi {
     }
 
     BranchState prepare(XalogXid xid, ByteString token) {
-        PrepareRequest.Builder request = PrepareRequest.newBuilder().setXid(xid.message()).setBranchToken(token);
+        PrepareRequest.Builder request = PrepareRequest.newBuilder()
+                .setXid(xid.message())
+                .setBranchToken(token)
+                .setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
         return callOnce(MultiplexRequest.newBuilder().setPrepare(request)).getPrepare().getState();
     }
 
     CommitResponse commit(XalogXid xid) {
         CommitRequest.Builder request = CommitRequest.newBuilder().setXid(xid.message());
-        return callWithRetries(MultiplexRequest.newBuilder().setCommit(request)).getCommit();
+        return sendDecision(MultiplexRequest.newBuilder().setCommit(request), requestTimeout).getCommit();
     }
 
     RollbackResponse rollback(XalogXid xid) {
-        return callWithRetries(buildRollback(xid)).getRollback();
+        return sendDecision(buildRollback(xid), requestTimeout).getRollback();
     }
 
+    /** Waits for one attempt only. */
     void rollbackOnce(XalogXid xid) {
-        callOnce(buildRollback(xid));
+        sendDecision(buildRollback(xid), Duration.ZERO);
     }
 
-    /** The in-doubt and the heuristically decided branches, from every page. */
-    Set<XalogXid> recover() {
-        Set<XalogXid> xids = new LinkedHashSet<>();
+    /** The in-doubt and the heuristically decided branches whose XID and coordinator context pass the filter. */
+    List<XalogXid> recover(BiPredicate<XalogXid, ByteString> filter) {
+        Map<XalogXid, ByteString> contexts = new LinkedHashMap<>();
         RecoverRequest.Builder request = RecoverRequest.newBuilder();
         do {
             RecoverResponse page = callOnce(MultiplexRequest.newBuilder().setRecover(request)).getRecover();
-            page.getBranchesList().forEach(branch -> xids.add(new XalogXid(branch.getXid())));
-            page.getHeuristicBranchesList().forEach(branch -> xids.add(new XalogXid(branch.getXid())));
+            page.getBranchesList()
+                    .forEach(branch -> contexts.put(new XalogXid(branch.getXid()), branch.getCoordinatorContext()));
+            page.getHeuristicBranchesList()
+                    .forEach(branch -> contexts.put(new XalogXid(branch.getXid()), branch.getCoordinatorContext()));
             request.setPageToken(page.getNextPageToken());
         } while (!request.getPageToken().isEmpty());
-        return xids;
+        return contexts.keySet().stream().filter(xid -> filter.test(xid, contexts.get(xid))).toList();
     }
 
     void forget(XalogXid xid) {
@@ -109,26 +120,67 @@ final class NodeApi {
     }
 
     /**
-     * Resends a decision until requestTimeout has passed. A manager's recovery may not run for minutes, and
-     * the branch would hold its locks for that long after a restart that took a second.
+     * Resends a decision until the node answers: on this thread for retryDuration, and then in the background. A
+     * manager's recovery may not run for minutes, and the branch would hold its locks for that long.
      */
-    private MultiplexResponse callWithRetries(MultiplexRequest.Builder request) {
+    private MultiplexResponse sendDecision(MultiplexRequest.Builder request, Duration retryDuration) {
         long startNanos = System.nanoTime();
         while (true) {
             try {
                 return callOnce(request);
             } catch (XalogException exception) {
-                boolean hasTimedOut = System.nanoTime() - startNanos >= requestTimeout.toNanos();
-                if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE || hasTimedOut || connection.isClosed()) {
+                if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE || connection.isClosed()) {
                     throw exception;
                 }
-                try {
-                    Thread.sleep(RETRY_INTERVAL_MILLIS);
-                } catch (InterruptedException interruption) {
-                    Thread.currentThread().interrupt();
+                if (System.nanoTime() - startNanos >= retryDuration.toNanos() || !trySleep(RETRY_INTERVAL_MILLIS)) {
+                    if (pendingDecisions.addDecision(request.clearRequestId().build())) {
+                        retryInBackground("xalog-decision-sender", this::sendPendingDecisions);
+                    }
                     throw exception;
                 }
             }
+        }
+    }
+
+    private void sendPendingDecisions() {
+        MultiplexRequest decision;
+        while ((decision = pendingDecisions.findNextDecision()) != null) {
+            try {
+                callOnce(decision.toBuilder());
+            } catch (XalogException exception) {
+                // The manager's recovery gets any other answer again, and reports it.
+                if (exception.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE || !exception.wasSent()) {
+                    throw exception;
+                }
+            }
+            pendingDecisions.removeDecision(decision);
+        }
+    }
+
+    /** Repeats the task on a daemon thread until it throws no XalogException, or the client is closed. */
+    void retryInBackground(String threadName, Runnable task) {
+        Thread thread = new Thread(() -> {
+            do {
+                try {
+                    task.run();
+                    return;
+                } catch (XalogException exception) {
+                    LOGGER.log(Level.DEBUG, threadName + " will retry", exception);
+                }
+            } while (!connection.isClosed() && trySleep(BACKGROUND_RETRY_INTERVAL_MILLIS));
+        }, threadName);
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Returns false, and keeps the interrupt status, if the thread is interrupted. */
+    private static boolean trySleep(long millis) {
+        try {
+            Thread.sleep(millis);
+            return true;
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 }

@@ -167,7 +167,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
             return this;
         }
 
-        /** The longest wait for a response, beyond the lock timeout, and how long a decision is resent. */
+        /** The longest wait for a response, beyond the lock timeout, and for the delivery of a decision. */
         public Builder setRequestTimeout(Duration timeout) {
             requestTimeout = checkTimeout("requestTimeout", timeout, 1);
             return this;

@@ -10,7 +10,7 @@ public final class XalogSession extends KeyValueSession {
     private final XalogXaResource resource;
 
     XalogSession(XalogClient client) {
-        resource = new XalogXaResource(client);
+        resource = new XalogXaResource(client, null);
     }
 
     /** The resource to pass to {@code Transaction.enlistResource}. */
@@ -20,10 +20,10 @@ public final class XalogSession extends KeyValueSession {
 
     @Override
     Branch getBranch() {
-        Branch branch = resource.getAssociatedBranch();
+        Branch branch = resource.findCurrentBranch();
         if (branch == null) {
-            throw new IllegalStateException("the session is not associated with a transaction: its XAResource"
-                    + " is not enlisted, or the transaction is suspended, finished or timed out");
+            throw new IllegalStateException("the session is not associated with the current transaction: its"
+                    + " XAResource is not enlisted, or the transaction is suspended, finished or timed out");
         }
         return branch;
     }

@@ -4,12 +4,15 @@ import static io.xalog.client.XaErrors.convertBranchFailure;
 import static io.xalog.client.XaErrors.convertDecisionFailure;
 import static io.xalog.client.XaErrors.createException;
 
+import com.google.protobuf.ByteString;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.RollbackResponse;
 import java.io.IOException;
+import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.function.BiPredicate;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -28,33 +31,35 @@ final class XalogXaResource implements XAResource, Serializable {
     private String storeId;
     /** Null after deserialization. */
     private final transient XalogClient client;
-    private transient volatile Branch associatedBranch;
+    /** Selects the branches that recover lists, by XID and coordinator context. Null selects all. */
+    private final transient BiPredicate<XalogXid, ByteString> recoveryFilter;
+    private transient SessionBranches sessionBranches = new SessionBranches();
     /** 0 selects the client's default. */
     private transient volatile int timeoutSeconds;
 
-    XalogXaResource(XalogClient client) {
+    XalogXaResource(XalogClient client, BiPredicate<XalogXid, ByteString> recoveryFilter) {
         this.client = client;
+        this.recoveryFilter = recoveryFilter;
     }
 
-    Branch getAssociatedBranch() {
-        return associatedBranch;
+    Branch findCurrentBranch() {
+        return sessionBranches.findCurrentBranch();
     }
 
     @Override
     public synchronized void start(Xid managerXid, int flags) throws XAException {
         XalogXid xid = convertXid(managerXid);
         checkFlags(flags, flags == TMNOFLAGS || flags == TMJOIN || flags == TMRESUME);
-        Branch previous = associatedBranch;
-        // A manager may roll a branch back without ending its associations.
-        if (previous != null && BranchTable.findBranch(getClient(), previous.getXid()) == previous) {
+        Branch previous = sessionBranches.checkEnlistment(xid);
+        if (previous != null) {
             throw createException(
                     XAException.XAER_PROTO, "the session is still associated with XID " + previous.getXid());
         }
-        associatedBranch = switch (flags) {
+        sessionBranches.addBranch(switch (flags) {
             case TMJOIN -> joinBranch(xid);
             case TMRESUME -> endSuspension(xid, true);
             default -> startBranch(xid);
-        };
+        });
     }
 
     private Branch startBranch(XalogXid xid) throws XAException {
@@ -91,9 +96,8 @@ final class XalogXaResource implements XAResource, Serializable {
     public synchronized void end(Xid managerXid, int flags) throws XAException {
         XalogXid xid = convertXid(managerXid);
         checkFlags(flags, flags == TMSUCCESS || flags == TMFAIL || flags == TMSUSPEND);
-        Branch branch = associatedBranch;
-        if (branch != null && branch.getXid().equals(xid)) {
-            associatedBranch = null;
+        Branch branch = sessionBranches.removeBranch(xid);
+        if (branch != null) {
             branch.getAssociations().removeActive(flags == TMSUSPEND);
         } else if (flags == TMSUSPEND) {
             throw createException(XAException.XAER_PROTO,
@@ -228,7 +232,9 @@ final class XalogXaResource implements XAResource, Serializable {
             return new Xid[0];
         }
         try {
-            return getClient().getNode().recover().toArray(new Xid[0]);
+            return getClient().getNode()
+                    .recover(recoveryFilter == null ? (xid, context) -> true : recoveryFilter)
+                    .toArray(new Xid[0]);
         } catch (XalogException failure) {
             throw createException(XAException.XAER_RMFAIL, failure);
         }
@@ -334,5 +340,10 @@ final class XalogXaResource implements XAResource, Serializable {
             storeId = client.getKnownStoreId();
         }
         output.defaultWriteObject();
+    }
+
+    private void readObject(ObjectInputStream input) throws IOException, ClassNotFoundException {
+        input.defaultReadObject();
+        sessionBranches = new SessionBranches();
     }
 }

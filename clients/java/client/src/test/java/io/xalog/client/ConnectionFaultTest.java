@@ -95,17 +95,20 @@ class ConnectionFaultTest extends NodeFixture {
         assertArrayEquals(VALUE, client.get(KEY));
     }
 
-    @Test
-    void unreachableNodeLeavesTheDecisionToBeRetried() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void decisionForAnUnreachableNodeIsDeliveredWhenItReturns(boolean commits) throws Exception {
         preparePut();
         node.kill();
-        useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofMillis(200)));
-        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
-        assertXaError(XAException.XAER_RMFAIL, () -> resource.rollback(xid));
+        useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofSeconds(1)));
+        assertXaError(XAException.XAER_RMFAIL,
+                commits ? () -> resource.commit(xid, false) : () -> resource.rollback(xid));
         assertXaError(XAException.XAER_RMFAIL, () -> resource.forget(xid));
         assertXaError(XAException.XAER_RMFAIL, () -> resource.recover(TMSTARTRSCAN));
         node.start();
-        assertEquals(List.of(xid), recoverXids(createClient(node).createSession().getXAResource()));
+        XalogClient observer = createClient(node);
+        waitUntil("no branch is in doubt", () -> recoverXids(observer.createSession().getXAResource()).isEmpty());
+        assertArrayEquals(commits ? VALUE : null, observer.get(KEY));
     }
 
     @ParameterizedTest

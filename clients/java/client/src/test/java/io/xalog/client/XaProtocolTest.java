@@ -43,6 +43,14 @@ class XaProtocolTest extends NodeFixture {
     }
 
     @Test
+    void writeAfterAFailedEnlistmentDoesNotReachThePreviousBranch() throws Exception {
+        resource.start(xid, TMNOFLAGS);
+        assertXaError(XAException.XAER_PROTO, () -> resource.start(createXid(), TMNOFLAGS));
+        assertError(ErrorCode.ERROR_CODE_ALREADY_DECIDED, () -> session.put(KEY, VALUE));
+        assertXaError(XAException.XA_RBOTHER, () -> resource.end(xid, TMSUCCESS));
+    }
+
+    @Test
     void preparedBranchIsListedAndInvisibleUntilCommitted() throws Exception {
         preparePut();
         assertEquals(XA_OK, resource.prepare(xid));

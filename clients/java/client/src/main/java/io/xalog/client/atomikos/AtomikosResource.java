@@ -1,20 +1,85 @@
 package io.xalog.client.atomikos;
 
+import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XATransactionalResource;
+import com.atomikos.icatch.RecoveryService;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.recovery.PendingTransactionRecord;
 import io.xalog.client.XalogClient;
+import java.lang.System.Logger.Level;
+import java.util.Collection;
 import javax.transaction.xa.XAResource;
 
 /**
  * Describes one node to Atomikos, which enlists and recovers only resources that it knows. Pass it to
- * {@code Configuration.addResource} before the transaction manager starts.
+ * {@code Configuration.addResource} before the transaction manager starts. A later call throws
+ * IllegalStateException, as does the manager's {@code init()} if it has an unsafe setting.
  */
 public final class AtomikosResource extends XATransactionalResource {
+    private static final System.Logger LOGGER = System.getLogger(AtomikosResource.class.getName());
+
     private final XalogClient client;
+    /** Set by init(), if the resource is registered by then. */
+    private volatile NodeRecovery recovery;
 
     /** uniqueName has at most 45 bytes and must stay the same across restarts. */
     public AtomikosResource(String uniqueName, XalogClient client) {
         super(uniqueName);
+        if (uniqueName.isBlank() || uniqueName.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("uniqueName is blank or contains a control character");
+        }
         this.client = client;
+    }
+
+    void startRecovery(AtomikosAdapter adapter) {
+        if (recovery == null) {
+            recovery = new NodeRecovery(getName(), adapter, client);
+            recovery.startScans();
+            adapter.startOrphanRollback(client);
+        }
+    }
+
+    /** addResource calls this, with null unless Atomikos is running. */
+    @Override
+    public void setRecoveryService(RecoveryService service) {
+        if (service != null && recovery == null) {
+            throw new IllegalStateException("resource " + getName() + " was added after Atomikos started, when its"
+                    + " recovery may have deleted the node's decisions; call Configuration.addResource before init()");
+        }
+        super.setRecoveryService(service);
+    }
+
+    /** False keeps the decisions in the log, but also ends Atomikos's scan, which this method then completes. */
+    @Override
+    public boolean recover(long startMillis, Collection<PendingTransactionRecord> committing,
+            Collection<PendingTransactionRecord> inDoubt) {
+        if (recovery != null && recovery.scanNode()) {
+            return true;
+        }
+        for (RecoverableResource other : Configuration.getResources()) {
+            try {
+                if (!(other instanceof AtomikosResource)) {
+                    other.recover(startMillis, committing, inDoubt);
+                }
+            } catch (RuntimeException exception) {
+                LOGGER.log(Level.WARNING, "cannot recover resource " + other.getName(), exception);
+            }
+        }
+        return false;
+    }
+
+    /** Decides whether the shutdown message permits deleting the log. */
+    @Override
+    public boolean hasPendingParticipantsFromLastRecoveryScan() {
+        return recovery == null || recovery.hasPendingBranches();
+    }
+
+    @Override
+    public void close() {
+        super.close();
+        if (recovery != null) {
+            recovery.stopScans();
+        }
     }
 
     @Override

@@ -1,28 +1,63 @@
 package io.xalog.client.narayana;
 
+import com.arjuna.ats.arjuna.common.RecoveryEnvironmentBean;
+import com.arjuna.ats.arjuna.common.recoveryPropertyManager;
+import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
 import io.xalog.client.XalogClient;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 
 /** Lets Narayana's periodic recovery find the in-doubt branches of one node. */
 public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
+    private static final int FIRST_SCAN_BACKOFF_SECONDS = 2;
+
     private final XAResource resource;
 
+    /**
+     * Also starts to roll back the branches that an earlier run of this JVM left undecided.
+     *
+     * @throws IllegalStateException if Narayana has an unsafe setting, which the message names
+     */
     public NarayanaRecoveryHelper(XalogClient client) {
-        resource = client.createSession().getXAResource();
+        NarayanaAdapter adapter = NarayanaAdapter.getInstance();
+        resource = adapter.createRecoveryResource(client);
+        adapter.startOrphanRollback(client);
     }
 
-    /** Starts Narayana's recovery manager, unless it is running, and adds a helper for each client. */
-    public static void registerClients(XalogClient... clients) {
-        XARecoveryModule module = XARecoveryModule.getRegisteredXARecoveryModule();
-        if (module == null) {
-            throw new IllegalStateException(
-                    "RecoveryEnvironmentBean.recoveryModuleClassNames does not include XARecoveryModule");
+    /**
+     * Starts Narayana's recovery manager, unless it is running, adds a helper for each client and starts a scan.
+     *
+     * @throws IllegalStateException if Narayana has an unsafe setting, which the message names
+     */
+    public static synchronized void registerClients(XalogClient... clients) {
+        List<NarayanaRecoveryHelper> helpers = Stream.of(clients).map(NarayanaRecoveryHelper::new).toList();
+        // The backoff between a scan's passes lets this JVM's transactions finish, and at startup it has none.
+        RecoveryEnvironmentBean settings = recoveryPropertyManager.getRecoveryEnvironmentBean();
+        int backoffSeconds = settings.getRecoveryBackoffPeriod();
+        settings.setRecoveryBackoffPeriod(Math.min(backoffSeconds, FIRST_SCAN_BACKOFF_SECONDS));
+        RecoveryManager manager = RecoveryManager.manager();
+        try {
+            XARecoveryModule module = findRecoveryModule(manager);
+            helpers.forEach(module::addXAResourceRecoveryHelper);
+        } finally {
+            manager.scan(() -> {
+                if (backoffSeconds > FIRST_SCAN_BACKOFF_SECONDS) {
+                    settings.setRecoveryBackoffPeriod(backoffSeconds);
+                }
+            });
         }
-        for (XalogClient client : clients) {
-            module.addXAResourceRecoveryHelper(new NarayanaRecoveryHelper(client));
-        }
+    }
+
+    private static XARecoveryModule findRecoveryModule(RecoveryManager manager) {
+        return manager.getModules().stream()
+                .filter(XARecoveryModule.class::isInstance)
+                .map(XARecoveryModule.class::cast)
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException(
+                        "RecoveryEnvironmentBean.recoveryModuleClassNames does not include XARecoveryModule"));
     }
 
     @Override

@@ -71,16 +71,37 @@ class CrashRecoveryTest extends NodeFixture {
             return countInDoubtBranches() == 0;
         });
 
-        for (Booking booking : Booking.listAll()) {
-            long expectedCount = booking.step() == Step.AFTER_PREPARE && target != Target.NODES ? 0 : 1;
-            assertEquals(expectedCount, readCounter(booking.first(), booking), "first of " + booking);
-            assertEquals(expectedCount, readCounter(booking.second(), booking), "second of " + booking);
-        }
+        assertOutcomes(target == Target.NODES);
         if (manager == Manager.NARAYANA) {
             // Narayana cannot learn that a PostgreSQL branch committed before the crash, so that record stays.
             long expectedRecordCount = target == Target.NODES ? 0 : 1;
             waitUntil("Narayana's log has " + expectedRecordCount + " records",
                     () -> countNarayanaRecords() == expectedRecordCount);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ATOMIKOS", "NARAYANA"})
+    void recoveryOfOtherParticipantsContinuesWhileOneNodeIsDown(Manager manager) throws Exception {
+        ChildProcess jvm = startManager(manager);
+        runStep(jvm, "book");
+        jvm.close();
+        node.kill();
+        clients = List.of(clients.get(1));
+        startManager(manager);
+        waitUntil("no branch is in doubt on the second node and PostgreSQL", () -> countInDoubtBranches() == 0);
+
+        node.start();
+        clients = nodes.stream().map(this::createClient).toList();
+        waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
+        assertOutcomes(false);
+    }
+
+    private void assertOutcomes(boolean areAllDecided) throws SQLException {
+        for (Booking booking : Booking.listAll()) {
+            long expectedCount = booking.step() == Step.AFTER_PREPARE && !areAllDecided ? 0 : 1;
+            assertEquals(expectedCount, readCounter(booking.first(), booking), "first of " + booking);
+            assertEquals(expectedCount, readCounter(booking.second(), booking), "second of " + booking);
         }
     }
 

@@ -19,7 +19,13 @@ import javax.transaction.xa.XAResource;
 enum Manager {
     NARAYANA {
         @Override
+        Map<String, String> getRequiredProperties(String name) {
+            return Map.of("CoreEnvironmentBean.nodeIdentifier", name, "JTAEnvironmentBean.xaRecoveryNodes", name);
+        }
+
+        @Override
         TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others) {
+            getRequiredProperties("test").forEach(System::setProperty);
             System.setProperty("ObjectStoreEnvironmentBean.objectStoreDir", logDirectory.toString());
             System.setProperty("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
             System.setProperty("RecoveryEnvironmentBean.periodicRecoveryPeriod", "1");
@@ -43,15 +49,21 @@ enum Manager {
     },
     ATOMIKOS {
         @Override
+        Map<String, String> getRequiredProperties(String name) {
+            return Map.of("com.atomikos.icatch.tm_unique_name", name,
+                    "com.atomikos.icatch.throw_on_heuristic", "true",
+                    "com.atomikos.icatch.forget_orphaned_log_entries_delay", "315360000000");
+        }
+
+        @Override
         TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others)
                 throws Exception {
+            getRequiredProperties("test/").forEach(System::setProperty);
             Map.of("log_base_dir", logDirectory.toString(),
-                    "tm_unique_name", "test",
                     "max_timeout", ATOMIKOS_TIMEOUT_MILLIS,
                     "default_jta_timeout", ATOMIKOS_TIMEOUT_MILLIS,
                     "recovery_delay", "500",
-                    "oltp_max_retries", "0",
-                    "throw_on_heuristic", "true")
+                    "oltp_max_retries", "0")
                     .forEach((name, value) -> System.setProperty("com.atomikos.icatch." + name, value));
             for (int index = 0; index < clients.size(); index++) {
                 Configuration.addResource(new AtomikosResource("xalog" + index, clients.get(index)));
@@ -79,6 +91,9 @@ enum Manager {
 
     /** Atomikos recovers a transaction only after this timeout, which also limits a healthy one. */
     private static final String ATOMIKOS_TIMEOUT_MILLIS = "10000";
+
+    /** The system properties without which the client refuses to start. */
+    abstract Map<String, String> getRequiredProperties(String name);
 
     /** Starts the manager and its periodic recovery of the given resources. */
     abstract TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others)

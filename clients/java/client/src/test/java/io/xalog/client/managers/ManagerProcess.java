@@ -58,11 +58,15 @@ final class ManagerProcess {
         Runtime.getRuntime().halt(0);
     }
 
-    private void startBookings() throws Exception {
-        // Class loading on a busy machine must not count towards the timeouts.
+    /** Class loading on a busy machine must not count towards the timeouts. */
+    static void connectClients(List<XalogClient> clients) throws Exception {
         for (XalogClient client : clients) {
             waitUntil("the node answers", () -> isReachable(client));
         }
+    }
+
+    private void startBookings() throws Exception {
+        connectClients(clients);
         for (Booking booking : Booking.listAll()) {
             XAConnection connection = postgres.getXAConnection();
             Thread thread = new Thread(() -> runBooking(booking, connection));

@@ -101,6 +101,14 @@ abstract class TransactionManagerTest {
                 .toList();
     }
 
+    private void completeTransaction(boolean commits) throws Exception {
+        if (commits) {
+            manager.commit();
+        } else {
+            manager.rollback();
+        }
+    }
+
     private Xid[] recoverXids(int nodeIndex) throws XAException {
         return clients.get(nodeIndex).createSession().getXAResource().recover(TMSTARTRSCAN);
     }
@@ -111,11 +119,7 @@ abstract class TransactionManagerTest {
             manager.begin();
             enlistSession(0).add(key, -3);
             enlistSession(1).submit(Operations.add(key, 3));
-            if (commits) {
-                manager.commit();
-            } else {
-                manager.rollback();
-            }
+            completeTransaction(commits);
             assertEquals(List.of(-3L, 3L), readCounters(key));
         }
     }
@@ -175,6 +179,39 @@ abstract class TransactionManagerTest {
         manager.commit();
         assertEquals(List.of(2L, 0L), readCounters(key));
         assertEquals(List.of(0L, 0L), readCounters(innerKey));
+    }
+
+    /** REQUIRES_NEW suspends the transaction without delisting its resources. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sessionReusedAfterSuspendWritesToTheCurrentTransaction(boolean commitsInner) throws Exception {
+        byte[] innerKey = Arrays.copyOf(key, key.length + 1);
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        Transaction outer = manager.suspend();
+        assertThrows(IllegalStateException.class, () -> session.add(innerKey, 10));
+        manager.begin();
+        assertThrows(IllegalStateException.class, () -> session.add(innerKey, 100));
+        assertTrue(manager.getTransaction().enlistResource(session.getXAResource()));
+        session.add(innerKey, 1);
+        completeTransaction(commitsInner);
+        manager.resume(outer);
+        session.add(key, 1);
+        completeTransaction(!commitsInner);
+        assertEquals(List.of(commitsInner ? 0L : 2L, 0L), readCounters(key));
+        assertEquals(List.of(commitsInner ? 1L : 0L, 0L), readCounters(innerKey));
+    }
+
+    @Test
+    void workerThreadUsesAnEnlistedSession() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        Thread worker = new Thread(() -> session.add(key, 1));
+        worker.start();
+        worker.join();
+        manager.commit();
+        assertEquals(List.of(1L, 0L), readCounters(key));
     }
 
     @ParameterizedTest

@@ -1,0 +1,77 @@
+package io.xalog.client;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The branches with which one session is associated, and the choice among them for an operation.
+ *
+ * <p>XA permits one. Narayana, however, suspends a transaction without telling its resources, so under its adapter
+ * there is one for each transaction, and an operation runs only in that of the calling thread.
+ */
+final class SessionBranches {
+    /** transaction is null unless an adapter reports it. */
+    private record Entry(Branch branch, Object transaction, Thread enlistingThread) {
+    }
+
+    private final List<Entry> entries = new ArrayList<>(1);
+    /** The session has been in several transactions since it was last in none. */
+    private boolean isShared;
+    /** The XID of a failed enlistment, until the next one succeeds. */
+    private XalogXid refusedXid;
+
+    /** Returns a branch whose association forbids one with xid, or null. */
+    synchronized Branch checkEnlistment(XalogXid xid) {
+        // A manager may roll a branch back without ending its associations.
+        entries.removeIf(entry -> !BranchTable.containsBranch(entry.branch()));
+        for (Entry entry : entries) {
+            Object transaction = getCurrentTransaction(xid);
+            if (transaction == null || entry.transaction() == null || entry.transaction() == transaction) {
+                refusedXid = entry.branch().getXid().equals(xid) ? refusedXid : xid;
+                return entry.branch();
+            }
+        }
+        return null;
+    }
+
+    synchronized void addBranch(Branch branch) {
+        refusedXid = null;
+        isShared = !entries.isEmpty();
+        entries.add(new Entry(branch, getCurrentTransaction(branch.getXid()), Thread.currentThread()));
+    }
+
+    /** Returns null if the session is not associated with xid. */
+    synchronized Branch removeBranch(XalogXid xid) {
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index).branch().getXid().equals(xid)) {
+                return entries.remove(index).branch();
+            }
+        }
+        return null;
+    }
+
+    /** Returns the branch for an operation of the calling thread, or null. */
+    synchronized Branch findCurrentBranch() {
+        for (Entry entry : entries) {
+            // Narayana reports a failed enlistment only by returning false, so the operation may be for that XID.
+            if (refusedXid != null) {
+                entry.branch().markRollbackOnly(new IllegalStateException("its session was used after the failed"
+                        + " enlistment in XID " + refusedXid + "; create a session for each transaction"));
+            }
+            if (entry.transaction() == null) {
+                return entry.branch();
+            }
+            Object transaction = getCurrentTransaction(entry.branch().getXid());
+            boolean isWorkerThread = transaction == null && Thread.currentThread() != entry.enlistingThread();
+            if (transaction == entry.transaction() || isWorkerThread && !isShared) {
+                return entry.branch();
+            }
+        }
+        return null;
+    }
+
+    private static Object getCurrentTransaction(XalogXid xid) {
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
+        return adapter == null ? null : adapter.getCurrentTransaction();
+    }
+}

@@ -1,0 +1,97 @@
+package io.xalog.client.atomikos;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.provider.ConfigProperties;
+import com.atomikos.recovery.OltpLogFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.regex.Pattern;
+
+/** Refuses the configurations with which Atomikos loses or splits a transaction. */
+final class AtomikosSettings {
+    /** The host's IP address and ".tm", or "tm". Atomikos does not record whether the name was set. */
+    private static final Pattern DEFAULT_NAME = Pattern.compile("((\\d+\\.){4}|(\\p{XDigit}*:){7}.*\\.)?tm");
+    private static final long MIN_RETENTION_MILLIS = Duration.ofDays(3650).toMillis();
+    /** Atomikos adds the retention to a timestamp, and deletes every record if the sum overflows. */
+    private static final long MAX_RETENTION_MILLIS = Long.MAX_VALUE / 2;
+
+    private AtomikosSettings() {
+    }
+
+    /** A file beside the log. Its name must not start with log_base_name, which Atomikos uses to find the log. */
+    static Path resolveFile(String extension) {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        return Path.of(settings.getLogBaseDir(), "xalog-" + settings.getLogBaseName() + extension).toAbsolutePath();
+    }
+
+    static void checkProperties(boolean hasOtherResources) {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        List<String> problems = new ArrayList<>();
+        if (!settings.getThrowOnHeuristic()) {
+            problems.add(ConfigProperties.THROW_ON_HEURISTIC_PROPERTY_NAME + " is false, so commit() would return"
+                    + " normally for a transaction that did not commit; set it to true");
+        }
+        if (!settings.getEnableLogging()) {
+            problems.add(ConfigProperties.ENABLE_LOGGING_PROPERTY_NAME + " is false, so a crash would lose decisions");
+        }
+        String name = settings.getTmUniqueName();
+        if (DEFAULT_NAME.matcher(name).matches()) {
+            problems.add(ConfigProperties.TM_UNIQUE_NAME_PROPERTY_NAME + " is the default, " + name + ", which all"
+                    + " JVMs of a host share; set a name that is unique to this JVM and survives its restarts");
+        } else if (hasOtherResources && name.indexOf('/') != name.length() - 1) {
+            problems.add(ConfigProperties.TM_UNIQUE_NAME_PROPERTY_NAME + " is " + name + ", so in resources other than"
+                    + " xalog this JVM would roll back the branches of a JVM named " + name + "0; end every name with"
+                    + " its only \"/\"");
+        }
+        long retentionMillis = settings.getForgetOrphanedLogEntriesDelay();
+        if (retentionMillis < MIN_RETENTION_MILLIS || retentionMillis > MAX_RETENTION_MILLIS) {
+            problems.add(ConfigProperties.FORGET_ORPHANED_LOG_ENTRIES_DELAY_PROPERTY_NAME + " is " + retentionMillis
+                    + ", so an outage could delete undelivered decisions; set it to " + MIN_RETENTION_MILLIS);
+        }
+        if (settings.getMaxTimeout() <= 0) {
+            problems.add(ConfigProperties.MAX_TIMEOUT_PROPERTY_NAME + " is " + settings.getMaxTimeout()
+                    + ", so recovery would roll back transactions in progress; set a positive value");
+        }
+        if (ServiceLoader.load(OltpLogFactory.class, Configuration.class.getClassLoader()).iterator().hasNext()) {
+            problems.add("the class path has an OltpLogFactory; xalog supports only the default log, in log_base_dir");
+        }
+        if (!problems.isEmpty()) {
+            throw new IllegalStateException("unsafe Atomikos settings:\n" + String.join("\n", problems));
+        }
+    }
+
+    /**
+     * Records the names, and requires every name that an earlier run recorded. Atomikos deletes a decision once the
+     * registered resources have no branch of it, and would later roll back the branch on an omitted node.
+     */
+    static void checkResourceNames(List<String> names) {
+        Path file = resolveFile(".resources");
+        try {
+            List<String> recordedNames = Files.exists(file) ? Files.readAllLines(file) : List.of();
+            List<String> missingNames =
+                    recordedNames.stream().filter(name -> !name.isBlank() && !names.contains(name)).toList();
+            if (!missingNames.isEmpty()) {
+                throw new IllegalStateException("Atomikos's log may have decisions for the resources " + missingNames
+                        + "; pass them to Configuration.addResource before init(), or, if their nodes have no branch"
+                        + " in doubt, delete their lines from " + file);
+            }
+            List<String> newNames = names.stream().filter(name -> !recordedNames.contains(name)).toList();
+            if (!newNames.isEmpty()) {
+                file.getParent().toFile().mkdirs();
+                Files.write(file, newNames, CREATE, APPEND, SYNC);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot update " + file + ": " + exception, exception);
+        }
+    }
+}

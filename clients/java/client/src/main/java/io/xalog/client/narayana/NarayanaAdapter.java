@@ -1,0 +1,106 @@
+package io.xalog.client.narayana;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
+import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.coordinator.BasicAction;
+import com.arjuna.ats.arjuna.coordinator.TxControl;
+import com.arjuna.ats.arjuna.objectstore.RecoveryStore;
+import com.arjuna.ats.arjuna.objectstore.StoreManager;
+import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
+import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqJournalEnvironmentBean;
+import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
+import com.arjuna.ats.jta.common.jtaPropertyManager;
+import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
+import com.arjuna.ats.jta.xa.XATxConverter;
+import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
+import io.xalog.client.ManagerAdapter;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.transaction.xa.Xid;
+
+/** Checks Narayana's settings, and gives the client access to its log and to each thread's transaction. */
+final class NarayanaAdapter extends ManagerAdapter {
+    private static final String DEFAULT_NODE_IDENTIFIER = "1";
+
+    private static NarayanaAdapter instance;
+
+    private NarayanaAdapter() {
+        super(XATxConverter.FORMAT_ID, findIdentityFile());
+    }
+
+    /** Narayana opens its object store once, so the adapter lasts as long as the JVM. */
+    static synchronized NarayanaAdapter getInstance() {
+        if (instance == null) {
+            checkSettings();
+            instance = new NarayanaAdapter();
+            instance.installAdapter();
+        }
+        return instance;
+    }
+
+    private static void checkSettings() {
+        List<String> problems = new ArrayList<>();
+        String identifier = TxControl.getXANodeName();
+        if (identifier == null || identifier.equals(DEFAULT_NODE_IDENTIFIER)) {
+            problems.add("CoreEnvironmentBean.nodeIdentifier is the default, " + identifier + ", so JVMs would roll"
+                    + " back each other's branches; set a name that is unique to this JVM and survives its restarts");
+        }
+        List<String> recoveryNodes = jtaPropertyManager.getJTAEnvironmentBean().getXaRecoveryNodes();
+        if (recoveryNodes.size() != 1 || !recoveryNodes.get(0).equals(identifier)) {
+            problems.add("JTAEnvironmentBean.xaRecoveryNodes is " + recoveryNodes + ", so recovery would roll back"
+                    + " other JVMs' branches or omit its own; set it to the nodeIdentifier alone");
+        }
+        ObjectStoreEnvironmentBean store = arjPropertyManager.getObjectStoreEnvironmentBean();
+        String consequence = ", so a crash would lose decisions";
+        if (store.getObjectStoreType().endsWith("VolatileStore")) {
+            problems.add("ObjectStoreEnvironmentBean.objectStoreType is " + store.getObjectStoreType() + consequence);
+        } else if (store.getObjectStoreType().equals(HornetqObjectStoreAdaptor.class.getName())) {
+            if (!getJournalSettings().isSyncWrites()) {
+                problems.add("HornetqJournalEnvironmentBean.syncWrites is false" + consequence);
+            }
+        } else if (!store.isObjectStoreSync() || !store.isTransactionSync()) {
+            problems.add("ObjectStoreEnvironmentBean.objectStoreSync or transactionSync is false" + consequence);
+        }
+        if (!problems.isEmpty()) {
+            throw new IllegalStateException("unsafe Narayana settings:\n" + String.join("\n", problems));
+        }
+    }
+
+    private static HornetqJournalEnvironmentBean getJournalSettings() {
+        return BeanPopulator.getDefaultInstance(HornetqJournalEnvironmentBean.class);
+    }
+
+    /** Null for a store without a directory, such as JDBC. JVMs may share a directory, so each has its own file. */
+    private static Path findIdentityFile() {
+        String name = "xalog-" + URLEncoder.encode(TxControl.getXANodeName(), UTF_8) + ".id";
+        RecoveryStore store = StoreManager.getRecoveryStore();
+        if (store instanceof HornetqObjectStoreAdaptor) {
+            return Path.of(getJournalSettings().getStoreDir(), name);
+        }
+        return store instanceof FileSystemStore files ? Path.of(files.storeDir(), name) : null;
+    }
+
+    /** The rule of XARecoveryModule, without its orphanSafetyInterval. */
+    @Override
+    protected boolean isOrphan(Xid xid) {
+        List<Vote> votes = jtaPropertyManager.getJTAEnvironmentBean().getXaResourceOrphanFilters().stream()
+                .map(filter -> filter.checkXid(xid))
+                .toList();
+        return votes.contains(Vote.ROLLBACK) && !votes.contains(Vote.LEAVE_ALONE);
+    }
+
+    /** Narayana compares the format and the whole node identifier itself. */
+    @Override
+    protected boolean acceptsUnmarkedBranch(Xid xid) {
+        return true;
+    }
+
+    @Override
+    protected Object getCurrentTransaction() {
+        return BasicAction.Current();
+    }
+}

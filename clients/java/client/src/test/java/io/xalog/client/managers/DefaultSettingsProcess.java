@@ -1,0 +1,103 @@
+package io.xalog.client.managers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.atomikos.datasource.xa.XATransactionalResource;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.jta.UserTransactionManager;
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogSession;
+import io.xalog.client.atomikos.AtomikosResource;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import jakarta.transaction.TransactionManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.Scanner;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import javax.transaction.xa.XAResource;
+
+/**
+ * An application that changes no setting of its manager, and logs in its working directory. It runs each line of
+ * standard input as a command, and prints "result ok" or "result EXCEPTION".
+ */
+final class DefaultSettingsProcess {
+    private static final Callable<Void> CRASH = () -> {
+        System.out.println("result crashed");
+        Runtime.getRuntime().halt(1);
+        return null;
+    };
+
+    private final boolean isNarayana;
+    private final List<XalogClient> clients;
+    private TransactionManager manager;
+
+    private DefaultSettingsProcess(String[] arguments) {
+        isNarayana = Manager.valueOf(arguments[0]) == Manager.NARAYANA;
+        clients = Stream.of(arguments).skip(1)
+                .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(4)).build())
+                .toList();
+    }
+
+    /** Arguments: the manager and the endpoints. */
+    public static void main(String[] arguments) {
+        DefaultSettingsProcess process = new DefaultSettingsProcess(arguments);
+        for (Scanner input = new Scanner(System.in, UTF_8); input.hasNext();) {
+            try {
+                process.runCommand(input.next());
+                System.out.println("result ok");
+            } catch (Exception exception) {
+                System.out.println("result " + exception.toString().replace('\n', ' '));
+            }
+        }
+        Runtime.getRuntime().halt(0);
+    }
+
+    private void runCommand(String command) throws Exception {
+        switch (command) {
+            case "register" -> registerClients();
+            case "register-hook" -> registerHook();
+            case "init" -> initializeManager();
+            case "connect" -> ManagerProcess.connectClients(clients);
+            case "begin" -> manager.begin();
+            case "write-first" -> writeKey(clients.get(0));
+            case "write-second" -> writeKey(clients.get(1));
+            case "crash-in-prepare" -> manager.getTransaction().enlistResource(new HookResource(CRASH, null));
+            case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
+            case "commit" -> manager.commit();
+            default -> throw new IllegalArgumentException("unknown command " + command);
+        }
+    }
+
+    private void registerClients() {
+        if (isNarayana) {
+            NarayanaRecoveryHelper.registerClients(clients.toArray(new XalogClient[0]));
+        } else {
+            clients.forEach(client ->
+                    Configuration.addResource(new AtomikosResource("node" + clients.indexOf(client), client)));
+        }
+    }
+
+    private void registerHook() {
+        Configuration.addResource(new XATransactionalResource("hook") {
+            @Override
+            protected XAResource refreshXAConnection() {
+                return new HookResource(null, null);
+            }
+        });
+    }
+
+    private void initializeManager() throws Exception {
+        manager = isNarayana ? com.arjuna.ats.jta.TransactionManager.transactionManager()
+                : new UserTransactionManager();
+        if (manager instanceof UserTransactionManager atomikos) {
+            atomikos.init();
+        }
+    }
+
+    private void writeKey(XalogClient client) throws Exception {
+        XalogSession session = client.createSession();
+        manager.getTransaction().enlistResource(session.getXAResource());
+        session.put("key".getBytes(UTF_8), "value".getBytes(UTF_8));
+    }
+}

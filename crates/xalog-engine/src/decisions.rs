@@ -99,7 +99,7 @@ impl Node {
         });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
-        Ok(Reply { response, durable_at: self.cover_forget(durable_at, heuristic) })
+        Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }
 
     /// A reply without the heuristic flag reveals a `Forget`, so it must wait for that too.
@@ -136,7 +136,7 @@ impl Node {
             was_unknown,
             heuristic,
         });
-        Ok(Reply { response, durable_at: self.cover_forget(durable_at, heuristic) })
+        Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }
 
     pub fn forget(&self, request: ForgetRequest) -> Result<Reply, Refusal> {

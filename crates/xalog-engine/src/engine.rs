@@ -19,7 +19,7 @@ use crate::{
     cleaner::Cleaner,
     error::{Failure, StoreError},
     locks::LockTable,
-    mirroring::needs_fence,
+    mirroring::ReadBarrier,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node},
     refusal::Refusal,
@@ -31,11 +31,20 @@ use crate::{
     warm_up::WarmUp,
 };
 
-/// A response, which must not be sent before the log is durable up to `durable_at`.
+/// A response, which must not be sent before the log is durable up to `durable_at`, and
+/// `epoch_round` is confirmed.
 #[derive(Debug)]
 pub struct Reply {
     pub response: Response,
     pub durable_at: u64,
+    /// For [`Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
+    pub epoch_round: u64,
+}
+
+impl Reply {
+    pub fn new(response: Response, durable_at: u64) -> Self {
+        Self { response, durable_at, epoch_round: 0 }
+    }
 }
 
 pub(crate) struct Node {
@@ -152,7 +161,7 @@ impl Node {
     }
 
     pub fn reply_at_log_end(&self, response: Response) -> Reply {
-        Reply { response, durable_at: self.log.get_end_position().sequence }
+        Reply::new(response, self.log.get_end_position().sequence)
     }
 
     async fn dispatch(self: &Arc<Self>, request: Request, client: &Arc<str>) -> Result<Reply, Refusal> {
@@ -224,17 +233,13 @@ impl Engine {
     /// and throttling. Dropping the future of an `Execute` rolls its branch back.
     pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
         let node = self.get_node();
-        let sent_sequence = node.log.get_sent_sequence().filter(|_| needs_fence(&request));
+        let read_barrier = ReadBarrier::for_request(&node.log, &request);
         let mut reply = node.dispatch(request, client).await.unwrap_or_else(|refusal| {
             let response = Response::Error(*refusal.error);
-            if refusal.reveals_state {
-                node.reply_at_log_end(response)
-            } else {
-                Reply { response, durable_at: 0 }
-            }
+            if refusal.reveals_state { node.reply_at_log_end(response) } else { Reply::new(response, 0) }
         });
-        if let Some(sent_sequence) = sent_sequence {
-            node.fence_reply(&mut reply, sent_sequence);
+        if let Some(read_barrier) = read_barrier {
+            read_barrier.apply_to_reply(&node.log, &mut reply);
         }
         reply
     }
@@ -242,7 +247,12 @@ impl Engine {
     /// [`Self::handle`], followed by the wait that makes its response safe to use.
     pub async fn handle_durably(&self, request: Request, client: &Arc<str>) -> Result<Response, Failure> {
         let reply = self.handle(request, client).await;
-        self.wait_until_durable(reply.durable_at).await.map(|()| reply.response)
+        self.wait_until_sendable(&reply).await.map(|()| reply.response)
+    }
+
+    pub async fn wait_until_sendable(&self, reply: &Reply) -> Result<(), Failure> {
+        self.wait_until_durable(reply.durable_at).await?;
+        self.wait_for_epoch_confirmation(reply.epoch_round).await
     }
 
     pub fn get_durable_sequence(&self) -> u64 {

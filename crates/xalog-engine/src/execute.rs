@@ -113,7 +113,7 @@ impl Node {
                 Completion::Commit => (BranchState::Committed, self.log_one_phase_commit(shard, &branch)?),
             };
             let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
-            Ok(Reply { response, durable_at })
+            Ok(Reply::new(response, durable_at))
         });
         reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
     }
@@ -207,7 +207,7 @@ impl Node {
             }
         });
         let (state, durable_at) = vote.await?;
-        Ok(Reply { response: Response::Prepare(PrepareResponse { state: state.into() }), durable_at })
+        Ok(Reply::new(Response::Prepare(PrepareResponse { state: state.into() }), durable_at))
     }
 
     /// Turns an active branch into a prepared one, which takes over its locks. Returns the sequence number.
@@ -338,6 +338,6 @@ impl Node {
             ReadPriority::for_new_work(client),
         );
         let results = runner.run_operations(request.operations).await?;
-        Ok(Reply { response: Response::Read(ReadResponse { results }), durable_at: runner.durable_at })
+        Ok(Reply::new(Response::Read(ReadResponse { results }), runner.durable_at))
     }
 }

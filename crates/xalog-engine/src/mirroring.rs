@@ -14,6 +14,7 @@ pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, queries::STALE_PROPERTY};
 use crate::{
     checkpoint::PublishedCheckpoint,
     engine::{Engine, Node, Reply},
+    error::{Failure, StoreError},
     options::EngineOptions,
     records::LogRecord,
 };
@@ -52,40 +53,49 @@ pub struct StorePin {
     _tables: Arc<PublishedCheckpoint>,
 }
 
-/// Buffering a write in an active branch reveals nothing and promises nothing.
-pub(crate) fn needs_fence(request: &Request) -> bool {
-    let Request::Execute(request) = request else { return true };
-    request.completion() != Completion::Unspecified
-        || !request
-            .operations
-            .iter()
-            .all(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_))))
+/// Keeps a replaced node from answering: the reply waits until a mirror has confirmed a message that
+/// was sent after the request arrived. The fields are as of that arrival.
+pub(crate) struct ReadBarrier {
+    sent_sequence: u64,
+    next_round: u64,
+}
+
+impl ReadBarrier {
+    /// Returns `None` without mirrors, and if no reply to `request` can be stale.
+    pub fn for_request(log: &Log, request: &Request) -> Option<Self> {
+        let sent_sequence = log.get_sent_sequence()?;
+        let is_exempt = match request {
+            // Buffering a write in an active branch reveals nothing and promises nothing.
+            Request::Execute(request) => {
+                let mut kinds = request.operations.iter().map(|operation| &operation.kind);
+                request.completion() == Completion::Unspecified
+                    && kinds.all(|kind| matches!(kind, Some(Kind::Put(_) | Kind::Delete(_))))
+            }
+            // The liveness probe. Its point is in every successor's history. A node that is known to
+            // have lost its mirrors stays silent, so that a coordinator stops waiting for its votes.
+            Request::GetStoreInfo(request) => {
+                request.session.is_none() && log.get_replicator()?.is_connected()
+            }
+            _ => false,
+        };
+        (!is_exempt).then(|| Self { sent_sequence, next_round: log.get_epoch_rounds().get_next_round() })
+    }
+
+    pub fn apply_to_reply(self, log: &Log, reply: &mut Reply) {
+        let is_refusal = matches!(&reply.response, Response::Error(error)
+            if error.retryable || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
+        // Otherwise the batch that makes the reply durable is such a message.
+        if reply.durable_at <= self.sent_sequence && !is_refusal {
+            reply.epoch_round = self.next_round;
+            log.request_epoch_round(self.next_round);
+        }
+    }
 }
 
 impl Node {
     /// The cleaner starts before the replicator is set.
     pub(crate) fn may_have_mirrors(&self) -> bool {
         self.options.has_mirrors || self.log.get_replicator().is_some()
-    }
-
-    /// Makes `reply` wait for a batch that is sent after its request arrived, when `sent_sequence`
-    /// was the last record sent. A mirror confirms that batch only if no other node has taken over.
-    pub(crate) fn fence_reply(&self, reply: &mut Reply, sent_sequence: u64) {
-        let is_refusal = matches!(&reply.response, Response::Error(error)
-            if error.retryable || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
-        if reply.durable_at <= sent_sequence && !is_refusal {
-            reply.durable_at = self.ensure_record_after(sent_sequence);
-        }
-    }
-
-    /// Appends an empty record unless the log already has one after `sequence`. Returns its number.
-    fn ensure_record_after(&self, sequence: u64) -> u64 {
-        if self.log.get_end_position().sequence <= sequence {
-            let record = RecordBuffer::encode(&LogRecord::Update { decision: None, writes: Vec::new() }, 8);
-            let mut shard = self.state.branches.lock_each_shard().next().expect("there are shards");
-            self.append_record(&mut shard, &record);
-        }
-        sequence + 1
     }
 
     /// Returns whether the damage that `error` reports is gone.
@@ -107,7 +117,21 @@ impl Engine {
 
     /// Makes the writer write a batch, and returns a sequence number that is durable after it.
     pub fn request_batch(&self) -> u64 {
-        self.get_node().ensure_record_after(self.get_log().get_end_position().sequence)
+        let node = self.get_node();
+        let record = RecordBuffer::encode(&LogRecord::Update { decision: None, writes: Vec::new() }, 8);
+        let mut shard = node.state.branches.lock_each_shard().next().expect("there are shards");
+        node.append_record(&mut shard, &record);
+        node.log.get_end_position().sequence
+    }
+
+    pub fn is_epoch_confirmed(&self, round: u64) -> bool {
+        self.get_log().get_epoch_rounds().is_confirmed(round)
+    }
+
+    /// `round` is a [`Reply::epoch_round`].
+    pub async fn wait_for_epoch_confirmation(&self, round: u64) -> Result<(), Failure> {
+        let result = self.get_log().get_epoch_rounds().wait_for_confirmation(round).await;
+        result.map_err(|error| StoreError::from(error).into())
     }
 
     /// Changes whenever a checkpoint is published.

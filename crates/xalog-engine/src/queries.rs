@@ -123,10 +123,7 @@ impl Node {
             incarnation: self.log.get_incarnation(),
             synced_position,
         };
-        Ok(Reply {
-            response: Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }),
-            durable_at: 0,
-        })
+        Ok(Reply::new(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }), 0))
     }
 
     async fn mark_stale(self: &Arc<Self>, reason: String) -> Refusal {

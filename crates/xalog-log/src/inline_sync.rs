@@ -115,8 +115,7 @@ impl Shared {
         state.end_write(head);
         if let Err(error) = result {
             state.has_failed = true;
-            self.durable.fail_with(error);
-            self.begin_closing();
+            self.fail_with(error);
         }
         self.hand_over(&state);
     }

@@ -3,6 +3,7 @@
 pub mod batch;
 mod descriptor_wait;
 mod directory;
+mod epoch_rounds;
 mod error;
 pub mod file_system;
 mod follower;
@@ -37,6 +38,7 @@ mod writeback;
 mod writer;
 
 pub use directory::{LogDirectory, ReadError, create_log};
+pub use epoch_rounds::EpochRounds;
 pub use error::{IoContext, LogError, is_resource_exhausted, is_storage_full};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};

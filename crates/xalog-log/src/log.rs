@@ -19,6 +19,7 @@ use tokio::{
 use crate::{
     batch::BLOCK_SIZE,
     directory::LogDirectory,
+    epoch_rounds::EpochRounds,
     error::LogError,
     manifest::{Incarnation, StoreId},
     prefetch::prefetch_for_write,
@@ -108,6 +109,7 @@ pub(crate) struct Shared {
     pub durable: CachePadded<Watermark>,
     pub pending_bytes: CachePadded<AtomicU64>,
     pub replication: OnceLock<Replication>,
+    pub epoch_rounds: Arc<EpochRounds>,
     /// Set by [`Log::limit_segment_size`].
     pub segment_size_limit: AtomicU64,
     /// The size for new segments.
@@ -136,6 +138,13 @@ impl Shared {
 
     pub fn is_closing(&self) -> bool {
         self.is_closing.load(Ordering::Acquire)
+    }
+
+    /// Fails every pending and later wait with the first `error`, and stops the threads.
+    pub fn fail_with(&self, error: LogError) {
+        self.durable.fail_with(error.clone());
+        self.epoch_rounds.confirmed.fail_with(error);
+        self.begin_closing();
     }
 
     pub fn begin_closing(&self) {
@@ -196,6 +205,7 @@ impl Log {
             durable: Watermark::new(end.position.sequence).into(),
             pending_bytes: CachePadded::default(),
             replication: OnceLock::new(),
+            epoch_rounds: Arc::default(),
             segment_size_limit: AtomicU64::new(u64::MAX),
             target_segment_size: AtomicU64::new(min_segment_size),
             min_segment_size,

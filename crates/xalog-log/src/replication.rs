@@ -66,6 +66,10 @@ pub trait Replicator: Send + Sync {
     /// here. Must not block. The batch is durable once it is synced too, and [`Log::confirm_batches`]
     /// has covered it.
     fn send_batch(&self, tip: LogTip, bytes: &[u8]);
+    /// Called after [`crate::EpochRounds::get_requested_round`] has grown. Must not block.
+    fn send_requested_round(&self);
+    /// False while it is known that no copy can confirm a batch or a round.
+    fn is_connected(&self) -> bool;
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
 }
@@ -160,8 +164,7 @@ impl Log {
 
     /// Fails every pending and later wait for durability with `error`.
     pub fn fail_with(&self, error: LogError) {
-        self.0.durable.fail_with(error);
-        self.0.begin_closing();
+        self.0.fail_with(error);
     }
 }
 

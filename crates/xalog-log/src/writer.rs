@@ -76,8 +76,7 @@ pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
         let (owner, guard) = (shared.clone(), shared.running_tasks.subscribe());
         let task = async move {
             if let Err(error) = task(&owner).await {
-                owner.durable.fail_with(error);
-                owner.begin_closing();
+                owner.fail_with(error);
             }
             drop(guard);
         };

@@ -28,6 +28,12 @@ impl Replicator for RecordingReplicator {
         self.0.lock().push(tip);
     }
 
+    fn send_requested_round(&self) {}
+
+    fn is_connected(&self) -> bool {
+        true
+    }
+
     fn repair_segment(&self, _segment: SegmentId) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }

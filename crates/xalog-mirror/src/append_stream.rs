@@ -1,23 +1,33 @@
 //! Appends that are sent without waiting for the replies to earlier ones. While a mirror keeps up, the
 //! log's writer sends them. Otherwise the mirror's session does, from the queue or from the disk.
+//!
+//! Every append is an epoch round. One without batches, which writes nothing, is sent if a reply needs a
+//! round and no batch has provided it.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
-use xalog_log::{LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES};
+use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES};
 
 use crate::{
-    error::{Result, fail},
+    error::{MirrorError, Result, fail},
     protocol::{Call, CallSender, Link, Reply, Request, Response},
 };
+
+struct PendingCall {
+    data_length: usize,
+    round: u64,
+}
 
 pub struct AppendSender {
     epoch: u64,
     send_call: CallSender,
-    /// The data lengths of the calls that have no reply yet.
-    pending_lengths: VecDeque<usize>,
+    /// The calls that have no reply yet.
+    pending_calls: VecDeque<PendingCall>,
+    rounds: Arc<EpochRounds>,
+    sent_round: u64,
     /// Where the next append starts.
     pub sent_tip: LogTip,
     /// For the mirror's new segments.
@@ -26,18 +36,19 @@ pub struct AppendSender {
 
 impl AppendSender {
     pub fn is_idle(&self) -> bool {
-        self.pending_lengths.is_empty()
+        self.pending_calls.is_empty()
     }
 
     /// The limits are the writer's, so only a mirror that is slower than another one reaches them first.
     pub fn is_full(&self) -> bool {
-        self.pending_lengths.len() >= MAX_UNCONFIRMED_BATCH_COUNT
-            || self.pending_lengths.iter().sum::<usize>() >= MAX_UNCONFIRMED_BYTES
+        self.pending_calls.len() >= MAX_UNCONFIRMED_BATCH_COUNT
+            || self.pending_calls.iter().map(|call| call.data_length).sum::<usize>() >= MAX_UNCONFIRMED_BYTES
     }
 
     /// `data` are the batches from `self.sent_tip` to `tip`.
     pub fn send_batches(&mut self, data: Bytes, tip: LogTip) {
-        self.pending_lengths.push_back(data.len());
+        self.sent_round = self.rounds.start_round();
+        self.pending_calls.push_back(PendingCall { data_length: data.len(), round: self.sent_round });
         let request = Request::Append { previous: self.sent_tip, segment_size: self.segment_size };
         (self.send_call)(Call { epoch: self.epoch, request, data });
         self.sent_tip = tip;
@@ -50,29 +61,56 @@ impl AppendSender {
             self.send_batches(data.clone(), tip);
         }
     }
+
+    /// Sends an empty append if a reply waits for a round that this mirror has not been sent. One at a
+    /// time is in flight, so the reads of a round trip share the next. A stream that has not reached
+    /// `log_tip` needs none, because it has batches to send.
+    pub fn offer_empty_append(&mut self, log_tip: LogTip) {
+        if self.rounds.get_requested_round() > self.sent_round
+            && self.sent_tip >= log_tip
+            && self.pending_calls.iter().all(|call| call.data_length > 0)
+        {
+            self.send_batches(Bytes::new(), self.sent_tip);
+        }
+    }
 }
 
 pub struct AppendStream {
     /// Locked after the state of the mirror set.
     pub sender: Arc<Mutex<AppendSender>>,
     replies: BoxStream<'static, Reply>,
+    /// The round of the last call that the peer has accepted.
+    pub confirmed_round: u64,
 }
 
 impl AppendStream {
     /// `tip` is the peer's.
-    pub async fn open(link: &Link, tip: LogTip, segment_size: u64) -> Result<Self> {
+    pub async fn open(link: &Link, tip: LogTip, segment_size: u64, rounds: Arc<EpochRounds>) -> Result<Self> {
         let (send_call, replies) = link.peer.clone().open_stream().await?;
-        let pending_lengths = VecDeque::new();
-        let sender =
-            AppendSender { epoch: link.epoch, send_call, pending_lengths, sent_tip: tip, segment_size };
-        Ok(Self { sender: Arc::new(Mutex::new(sender)), replies })
+        let sender = AppendSender {
+            epoch: link.epoch,
+            send_call,
+            pending_calls: VecDeque::new(),
+            rounds,
+            sent_round: 0,
+            sent_tip: tip,
+            segment_size,
+        };
+        Ok(Self { sender: Arc::new(Mutex::new(sender)), replies, confirmed_round: 0 })
     }
 
     /// Returns the tip that the peer has synced. Cancelling it loses no reply.
     pub async fn receive_tip(&mut self) -> Result<LogTip> {
         let Some(reply) = self.replies.next().await else { fail!(Unreachable, "the stream has ended") };
-        match (reply?.0, self.sender.lock().pending_lengths.pop_front()) {
-            (Response::Tip(tip), Some(_)) => Ok(tip),
+        match (reply, self.sender.lock().pending_calls.pop_front()) {
+            (Ok((Response::Tip(tip), _)), Some(call)) => {
+                self.confirmed_round = call.round;
+                Ok(tip)
+            }
+            (Err(MirrorError::Refused(reason)), Some(PendingCall { data_length: 0, .. })) => {
+                fail!(Refused, "{reason}; does the mirror run an earlier version than the node?")
+            }
+            (Err(error), _) => Err(error),
             _ => fail!(Refused, "the response does not match the request"),
         }
     }
@@ -98,7 +136,9 @@ mod tests {
         let mut sender = AppendSender {
             epoch: 1,
             send_call: Box::new(move |call| calls.send(call).unwrap()),
-            pending_lengths: VecDeque::new(),
+            pending_calls: VecDeque::new(),
+            rounds: Arc::default(),
+            sent_round: 0,
             sent_tip: create_tip(1),
             segment_size: 1 << 20,
         };

@@ -14,7 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use xalog_engine::Engine;
-use xalog_log::{LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
+use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
 
 use crate::{
     append_stream::AppendSender,
@@ -47,6 +47,8 @@ pub struct MirrorState {
     pub highest_tip: Option<LogTip>,
     /// What it has confirmed of this node's log in the latest session.
     pub confirmed_tip: Option<LogTip>,
+    /// The last epoch round that it has answered. Valid while `confirmed_tip` is set.
+    pub confirmed_round: u64,
     /// Set while a session streams batches.
     pub sender: Weak<Mutex<AppendSender>>,
     /// Why the latest session ended, until the next has begun.
@@ -85,6 +87,18 @@ impl SetState {
     /// No batch up to the returned tip has to wait for a mirror.
     fn get_released_tip(&self) -> Option<LogTip> {
         if self.membership.members.is_empty() { Some(self.sent_tip) } else { self.get_confirmed_tip() }
+    }
+
+    /// No reply has to wait for an epoch round up to the returned one.
+    fn get_released_round(&self, rounds: &EpochRounds) -> u64 {
+        if self.membership.members.is_empty() {
+            return rounds.get_requested_round();
+        }
+        let mirrors = self.list_members().map(|(_, mirror)| mirror);
+        let counting_mirrors =
+            mirrors.filter(|mirror| mirror.confirmed_tip.is_some() && self.is_counting(mirror));
+        let confirmed_round = counting_mirrors.map(|mirror| mirror.confirmed_round).max();
+        confirmed_round.unwrap_or(0).min(rounds.get_requested_round())
     }
 
     fn is_drop_complete(&self, mirror: &MirrorState) -> bool {
@@ -156,6 +170,18 @@ impl Replicator for Hook {
         });
     }
 
+    fn send_requested_round(&self) {
+        self.state.modify(|state| {
+            for sender in state.mirrors.values().filter_map(|mirror| mirror.sender.upgrade()) {
+                sender.lock().offer_empty_append(state.sent_tip);
+            }
+        });
+    }
+
+    fn is_connected(&self) -> bool {
+        self.state.lock().get_released_tip().is_some()
+    }
+
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
         let (responder, result) = oneshot::channel();
         let _ = self.repair_requests.send((segment, responder));
@@ -212,6 +238,7 @@ impl MirrorSet {
         engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));
         let set = Arc::new(Self { node: node.clone(), store: store.clone(), engine, state });
         set.spawn_task(set.clone().report_confirmations());
+        set.spawn_task(set.clone().report_epoch_rounds());
         set.spawn_task(set.clone().maintain_membership(stored));
         set.spawn_task(set.clone().serve_repairs(repair_receiver));
         set.spawn_task(set.clone().scrub_log());
@@ -319,6 +346,18 @@ impl MirrorSet {
             if let Some(tip) = reported_tip {
                 self.engine.get_log().confirm_batches(tip);
             }
+        }
+    }
+
+    async fn report_epoch_rounds(self: Arc<Self>) {
+        let rounds = self.engine.get_log().get_epoch_rounds();
+        loop {
+            let own_rounds = rounds.clone();
+            self.state
+                .wait_until(move |state| !own_rounds.is_confirmed(state.get_released_round(&own_rounds)))
+                .await;
+            let round = self.state.lock().get_released_round(rounds);
+            rounds.confirm_round(round);
         }
     }
 

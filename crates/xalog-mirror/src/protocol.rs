@@ -32,7 +32,7 @@ pub enum Request {
         tip: LogTip,
     },
     /// The data is batches of one segment. The response has the tip after them, or a later one if
-    /// they were synced together with the next calls of their stream.
+    /// they were synced together with the next calls of their stream. Without data, it only confirms the epoch.
     Append {
         previous: LogTip,
         segment_size: u64,

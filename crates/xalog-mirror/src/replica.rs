@@ -232,7 +232,11 @@ impl Replica {
             Request::Append { previous, segment_size } => {
                 let tip = match &mut *self.content.lock() {
                     Content::Intact(log) if log.get_tip() == Some(previous) => {
-                        log.append_batches(&data, segment_size)?
+                        if data.is_empty() {
+                            Some(previous)
+                        } else {
+                            log.append_batches(&data, segment_size)?
+                        }
                     }
                     _ => None,
                 };

@@ -215,11 +215,13 @@ impl Session<'_> {
     /// Receives the confirmations, and sends the batches that the writer could not send itself.
     async fn stream_batches(&self, link: &Link, tip: LogTip, pin: SegmentPin) -> Result<Infallible> {
         let (set, log) = (self.set, self.set.engine.get_log());
-        let mut stream = AppendStream::open(link, tip, log.get_target_segment_size()).await?;
+        let mut stream =
+            AppendStream::open(link, tip, log.get_target_segment_size(), log.get_epoch_rounds().clone())
+                .await?;
         let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
         self.update(|mirror| mirror.sender = Arc::downgrade(&sender));
         loop {
-            let is_near = self.record_confirmation(confirmed_tip);
+            let is_near = self.record_confirmation(confirmed_tip, &stream);
             pin.take_if(|_| is_near);
             sender.lock().segment_size = log.get_target_segment_size();
             let weak_sender = Arc::downgrade(&sender);
@@ -260,14 +262,16 @@ impl Session<'_> {
     }
 
     /// Returns whether the queue has all batches after `tip`.
-    fn record_confirmation(&self, tip: LogTip) -> bool {
+    fn record_confirmation(&self, tip: LogTip, stream: &AppendStream) -> bool {
         self.set.state.modify(|state| {
             let is_near = tip >= state.sent_tip
                 || state.queue.front().is_some_and(|(first, _)| first.last_batch <= tip.next_batch);
             if let Some(mirror) = state.mirrors.get_mut(self.address) {
                 (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
+                mirror.confirmed_round = stream.confirmed_round;
                 mirror.is_ready |= is_near;
             }
+            stream.sender.lock().offer_empty_append(state.sent_tip);
             state.trim_queue();
             is_near
         })

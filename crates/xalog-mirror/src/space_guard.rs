@@ -31,7 +31,7 @@ impl SpaceGuard {
     pub fn execute(&self, replica: &Replica, request: Request, data: Bytes) -> Reply {
         let mut snapshot_head = None;
         match &request {
-            Request::Append { previous, .. } if previous.next_batch.offset == 0 => {
+            Request::Append { previous, .. } if previous.next_batch.offset == 0 && !data.is_empty() => {
                 self.check_space(replica, previous.next_batch.segment)?;
             }
             Request::Install(snapshot) => snapshot_head = Some(snapshot.tip.last_batch.segment),

@@ -21,6 +21,7 @@ mod resource_manager;
 mod server;
 mod status_code;
 mod transport;
+mod unconfirmed_replies;
 
 pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{ServerError, ServerOptions, run_server};

@@ -33,6 +33,7 @@ use crate::{
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
     status_code::{convert_to_status, create_error, create_stopping_error},
+    unconfirmed_replies::UnconfirmedReplies,
 };
 
 /// Replies of one stream that may wait for the log's sync.
@@ -63,7 +64,7 @@ struct HeldReply {
 
 impl Session {
     async fn handle_request(&self, request: Request) -> Reply {
-        let refuse = |error| Reply { response: Response::Error(error), durable_at: 0 };
+        let refuse = |error| Reply::new(Response::Error(error), 0);
         if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) = &request
             && let Err(error) = self.fences.start_session(&self.fence, session)
         {
@@ -110,6 +111,8 @@ struct MultiplexStream {
     tasks: JoinSet<Option<HeldReply>>,
     /// Ordered by `durable_at`.
     held_replies: VecDeque<HeldReply>,
+    /// These join `held_replies` once their epoch round is confirmed.
+    unconfirmed_replies: UnconfirmedReplies<HeldReply>,
     durable_sequence: u64,
     /// Waits for the first of `held_replies`.
     durable_waiter: Option<DurableWaiter>,
@@ -128,6 +131,7 @@ impl MultiplexStream {
             tasks: JoinSet::new(),
             held_replies: VecDeque::new(),
             durable_sequence: engine.get_durable_sequence(),
+            unconfirmed_replies: UnconfirmedReplies::new(),
             durable_waiter: None,
             spare_future: None,
             recorder: node.request_metrics.create_recorder(),
@@ -147,7 +151,7 @@ impl MultiplexStream {
         let Some(mut request) = message.request else {
             let message = "MultiplexRequest.request is unset, or is a call that this node does not know";
             let response = Response::Error(create_error(ErrorCode::InvalidArgument, message));
-            return self.hold_reply(self.session.reserve_reply(header, Reply { response, durable_at: 0 }));
+            return self.hold_reply(self.session.reserve_reply(header, Reply::new(response, 0)));
         };
         let starts_branch = matches!(&request, Request::Execute(request) if request.branch_token.is_empty());
         let admission = self.pending_budgets.admit_request(&mut request);
@@ -191,12 +195,19 @@ impl MultiplexStream {
     }
 
     fn hold_reply(&mut self, held: HeldReply) {
+        if !self.session.engine.is_epoch_confirmed(held.reply.epoch_round) {
+            return self.unconfirmed_replies.add_reply(held.reply.epoch_round, held);
+        }
         let is_earlier = |other: &HeldReply| other.reply.durable_at <= held.reply.durable_at;
         if self.held_replies.back().is_none_or(is_earlier) {
             self.held_replies.push_back(held);
         } else {
             self.held_replies.insert(self.held_replies.partition_point(is_earlier), held);
         }
+    }
+
+    fn count_held_replies(&self) -> usize {
+        self.held_replies.len() + self.unconfirmed_replies.get_reply_count()
     }
 
     fn take_durable_reply(&mut self) -> Option<MultiplexResponse> {
@@ -235,7 +246,7 @@ impl MultiplexStream {
 
     fn poll_requests(&mut self, context: &mut Context<'_>) -> bool {
         // Each condition clears when a reply is sent or a task ends, and both wake this stream.
-        let has_capacity = self.held_replies.len() < MAX_HELD_REPLY_COUNT
+        let has_capacity = self.count_held_replies() < MAX_HELD_REPLY_COUNT
             && self.session.reply_budget.has_capacity()
             && self.pending_budgets.can_accept_request();
         let Some(requests) = self.requests.as_mut().filter(|_| has_capacity) else { return false };
@@ -262,6 +273,18 @@ impl MultiplexStream {
             self.stop_requests();
         }
         is_stopping
+    }
+
+    fn poll_epoch_confirmation(&mut self, context: &mut Context<'_>) -> bool {
+        match self.unconfirmed_replies.poll_confirmed(&self.session.engine, context) {
+            Poll::Ready(Ok(held)) => self.hold_reply(held),
+            Poll::Ready(Err(_)) => {
+                self.unconfirmed_replies = UnconfirmedReplies::new();
+                self.stop_requests();
+            }
+            Poll::Pending => return false,
+        }
+        true
     }
 
     fn poll_durability(&mut self, context: &mut Context<'_>) -> bool {
@@ -295,10 +318,11 @@ impl Stream for MultiplexStream {
             if let Some(response) = this.take_durable_reply() {
                 return Poll::Ready(Some(Ok(response)));
             }
-            if this.requests.is_none() && this.tasks.is_empty() && this.held_replies.is_empty() {
+            if this.requests.is_none() && this.tasks.is_empty() && this.count_held_replies() == 0 {
                 return Poll::Ready(this.final_status.take().map(Err));
             }
             let has_changed = this.poll_tasks(context)
+                || this.poll_epoch_confirmation(context)
                 || this.poll_requests(context)
                 || this.poll_stop_signal(context)
                 || this.poll_durability(context);

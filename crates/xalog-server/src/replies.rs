@@ -48,7 +48,7 @@ pub(crate) async fn wait_for_reply_capacity<F: Future<Output = Reply>>(
         return reply;
     }
     let message = format!("a response of {size} bytes was discarded: too many responses are unread");
-    Reply { response: Response::Error(create_error(ErrorCode::Unavailable, message)), durable_at: 0 }
+    Reply::new(Response::Error(create_error(ErrorCode::Unavailable, message)), 0)
 }
 
 struct ReservedBytes {

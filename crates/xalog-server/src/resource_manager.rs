@@ -43,7 +43,7 @@ impl ResourceManagerService {
         if let Some(reservation) = reserve_reply(&reply_budget, &reply) {
             extensions.insert(Arc::new(reservation));
         }
-        engine.wait_until_durable(reply.durable_at).await.map_err(|_| stopping())?;
+        engine.wait_until_sendable(&reply).await.map_err(|_| stopping())?;
         self.node.request_metrics.create_recorder().record_response(
             Some(call),
             arrival_time,

@@ -25,7 +25,7 @@ async fn run_action(process: &Process<'_>, action: Action, waits_for_sync: bool)
             };
             // A client that pipelines goes on before the reply is durable.
             if let Some(reply) = reply.filter(|_| waits_for_sync) {
-                process.wait_until_durable(reply.durable_at).await?;
+                process.wait_until_sendable(&reply).await?;
             }
         }
         Action::Sleep(duration) => process.wait_for("a sleep", sleep(duration)).await?,

@@ -90,7 +90,7 @@ impl Process<'_> {
             listing.branches.extend(page.branches);
             listing.heuristic_branches.extend(page.heuristic_branches);
             if page.next_page_token.is_empty() {
-                return Ok(Reply { response: Response::Recover(listing), durable_at: reply.durable_at });
+                return Ok(Reply { response: Response::Recover(listing), ..reply });
             }
             request.page_token = page.next_page_token;
             self.wait_until_durable(reply.durable_at).await?;
@@ -123,10 +123,16 @@ impl Process<'_> {
         result.map_err(|_| ProcessStopped.into())
     }
 
+    pub async fn wait_until_sendable(&self, reply: &Reply) -> Result<()> {
+        let result =
+            self.wait_for("a sync or an epoch round", self.engine.wait_until_sendable(reply)).await?;
+        result.map_err(|_| ProcessStopped.into())
+    }
+
     /// Returns the checked response once a client could have received it.
     pub async fn send_request(&self, request: Request) -> Result<Response> {
         let reply = self.submit_request(request).await?;
-        self.wait_until_durable(reply.durable_at).await?;
+        self.wait_until_sendable(&reply).await?;
         Ok(reply.response)
     }
 

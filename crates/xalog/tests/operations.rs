@@ -2,11 +2,7 @@
 
 mod support;
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::TcpStream,
-};
+use std::{fs, io::Write};
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 use serde_json::{Value, json};
@@ -16,20 +12,6 @@ use tonic_health::pb::{
 };
 use xalog_client::operation::{get, put, scan};
 use xalog_proto::*;
-
-const METRICS_ARGUMENTS: [&str; 4] = ["--metrics-listen", "127.0.0.1:0", "--log-format", "json"];
-
-/// Returns the whole response from the metrics address that the node logged last.
-fn get_http(node: &TestNode, path: &str) -> String {
-    let log = fs::read_to_string(&node.process.log_path).unwrap();
-    let event: Value =
-        serde_json::from_str(log.lines().rfind(|line| line.contains("/metrics")).unwrap()).unwrap();
-    let mut socket = TcpStream::connect(event["address"].as_str().unwrap()).unwrap();
-    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-    let mut response = String::new();
-    socket.read_to_string(&mut response).unwrap();
-    response
-}
 
 #[track_caller]
 fn find_sample(metrics: &str, series: &str) -> f64 {

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
-use xalog_engine::Engine;
+use xalog_engine::{Engine, Reply};
 use xalog_log::{SegmentId, simulated_disk::SimulatedDisk};
 use xalog_mirror::{
     MirroredNode, TransferProgress, back_up_store, promote_mirror,
@@ -420,9 +420,10 @@ impl<'a> Round<'a> {
     }
 }
 
-/// Keeps reading from a node. No read that starts after its successor has started may be answered.
+/// Keeps reading from a node and appending to its log. Nothing that starts after its successor has
+/// started may be answered or become durable.
 async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Result<()> {
-    let mut late_replies = Vec::new();
+    let (mut late_replies, mut first_late_sequence) = (Vec::new(), u64::MAX);
     for request in [build_recover(0), build_read(vec![build_get(b"absent", false)])].iter().cycle() {
         let is_late = is_replaced.get();
         let reply = engine.handle(request.clone(), &Arc::from("probe")).await;
@@ -432,11 +433,19 @@ async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Resul
         {
             late_replies.push(reply);
         }
-        if let Some(reply) =
-            late_replies.iter().find(|reply| reply.durable_at <= engine.get_durable_sequence())
-        {
+        let is_sendable = |reply: &&Reply| {
+            reply.durable_at <= engine.get_durable_sequence() && engine.is_epoch_confirmed(reply.epoch_round)
+        };
+        if let Some(reply) = late_replies.iter().find(is_sendable) {
             bail!("a replaced node answered: {:?}", reply.response);
         }
+        if matches!(request, xalog_proto::Request::Recover(_)) {
+            let (is_late, sequence) = (is_replaced.get(), engine.request_batch());
+            if is_late {
+                first_late_sequence = first_late_sequence.min(sequence);
+            }
+        }
+        ensure!(engine.get_durable_sequence() < first_late_sequence, "a replaced node made a record durable");
         sleep(Duration::from_millis(15)).await;
     }
     Ok(())

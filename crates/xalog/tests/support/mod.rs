@@ -6,6 +6,9 @@
 use std::{
     collections::BTreeMap,
     fmt::Debug,
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
     path::{Path, PathBuf},
     process::{Command, Output},
     time::{Duration, Instant},
@@ -119,6 +122,20 @@ impl CommandResult {
     pub fn parse_json(self) -> serde_json::Value {
         serde_json::from_str(&self.assert_success()).unwrap()
     }
+}
+
+pub const METRICS_ARGUMENTS: [&str; 4] = ["--metrics-listen", "127.0.0.1:0", "--log-format", "json"];
+
+/// Returns the whole response from the metrics address that the node logged last.
+pub fn get_http(node: &TestNode, path: &str) -> String {
+    let log = fs::read_to_string(&node.process.log_path).unwrap();
+    let event: serde_json::Value =
+        serde_json::from_str(log.lines().rfind(|line| line.contains("/metrics")).unwrap()).unwrap();
+    let mut socket = TcpStream::connect(event["address"].as_str().unwrap()).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    response
 }
 
 pub fn run_xalog(arguments: &[&str]) -> CommandResult {

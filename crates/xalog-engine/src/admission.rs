@@ -1,6 +1,8 @@
 //! Admission of new work: memory, the prepared count, disk space, and throttling while background
 //! work is behind. Nothing here refuses the decision of a prepared branch.
 
+mod memory;
+
 use std::{
     sync::{
         Arc,
@@ -18,16 +20,9 @@ use tokio::{
 use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 
-use crate::{
-    branches::ActiveBranch, engine::Node, options::Limits, reads::ColdReadAdmission, records::Vote,
-    refusal::Refusal,
-};
+pub use self::memory::{BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge};
+use crate::{branches::ActiveBranch, engine::Node, reads::ColdReadAdmission, refusal::Refusal};
 
-/// Estimated bytes of table entries and futures for one branch or read, and for one lock.
-pub const BRANCH_OVERHEAD: usize = 512;
-pub const LOCK_OVERHEAD: usize = 256;
-/// The shared counter is updated in steps of at least this size.
-const RESERVATION_STEP: usize = 4096;
 const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
@@ -36,64 +31,12 @@ const MAX_DECISION_DELAY: Duration = Duration::from_secs(1);
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_THROTTLE_WAIT: Duration = Duration::from_secs(10);
 
-/// One workspace's share of the memory limit.
-#[derive(Default)]
-pub struct MemoryCharge {
-    used_bytes: usize,
-    reserved_bytes: usize,
-}
-
-impl MemoryCharge {
-    pub fn get_reserved_bytes(&self) -> usize {
-        self.reserved_bytes
-    }
-
-    /// The bytes stay reserved up to one step, for the next request.
-    pub fn subtract_bytes(&mut self, byte_count: usize, admission: &Admission) {
-        self.used_bytes = self.used_bytes.saturating_sub(byte_count);
-        let excess_bytes = (self.reserved_bytes - self.used_bytes).saturating_sub(2 * RESERVATION_STEP);
-        self.reserved_bytes -= excess_bytes;
-        admission.release_memory(excess_bytes);
-    }
-
-    pub fn add_bytes(
-        &mut self,
-        byte_count: usize,
-        admission: &Admission,
-        limits: &Limits,
-    ) -> Result<(), Refusal> {
-        let missing_bytes = (self.used_bytes + byte_count).saturating_sub(self.reserved_bytes);
-        if missing_bytes > 0 {
-            let step = missing_bytes + RESERVATION_STEP;
-            let total = admission.usage.memory_bytes.fetch_add(step, Ordering::Relaxed) + step;
-            let limit = limits.max_branch_memory_bytes;
-            if total > limit {
-                admission.release_memory(step);
-                let message =
-                    format!("branch memory would be {total} bytes, which exceeds the limit of {limit}");
-                return Err(Refusal::new(ErrorCode::Overloaded, message));
-            }
-            self.reserved_bytes += step;
-        }
-        self.used_bytes += byte_count;
-        Ok(())
-    }
-}
-
-fn estimate_vote_memory(vote: &Vote) -> usize {
-    let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
-    let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
-    let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
-    BRANCH_OVERHEAD
-        + vote.coordinator_context.len()
-        + lock_bytes
-        + vote.list_increments().count() * crate::increment::COUNTER_OVERHEAD
-}
-
 /// A prepare writes all of these, so they share one cache line.
 #[derive(Default)]
 pub struct Usage {
     pub memory_bytes: AtomicUsize,
+    /// The part of `memory_bytes` that reads outside any branch hold.
+    read_memory_bytes: AtomicUsize,
     prepared_count: AtomicUsize,
     /// What new values may still take on the volume. The monitor renews it.
     pub writable_bytes: AtomicI64,
@@ -114,34 +57,6 @@ pub struct Admission {
     /// The latest segment for which decisions were delayed, and until when.
     decision_delay: Mutex<Option<(SegmentId, Instant)>>,
     pub cold_reads: ColdReadAdmission,
-}
-
-impl Admission {
-    pub fn release_memory(&self, byte_count: usize) {
-        if byte_count > 0 {
-            self.usage.memory_bytes.fetch_sub(byte_count, Ordering::Relaxed);
-        }
-    }
-
-    /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
-    pub fn add_prepared(&self, vote: &Vote, reserved_bytes: usize, max_count: usize) -> Result<(), Refusal> {
-        let count = self.usage.prepared_count.fetch_add(1, Ordering::Relaxed) + 1;
-        if count > max_count {
-            self.usage.prepared_count.fetch_sub(1, Ordering::Relaxed);
-            let message =
-                format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
-            return Err(Refusal::new(ErrorCode::Overloaded, message));
-        }
-        self.usage
-            .memory_bytes
-            .fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Ordering::Relaxed);
-        Ok(())
-    }
-
-    pub fn remove_prepared(&self, vote: &Vote) {
-        self.usage.prepared_count.fetch_sub(1, Ordering::Relaxed);
-        self.release_memory(estimate_vote_memory(vote));
-    }
 }
 
 fn refuse_storage_full() -> Refusal {

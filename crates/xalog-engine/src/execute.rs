@@ -122,7 +122,7 @@ impl Node {
     async fn delay_new_branch(&self, request_memory: usize) -> Result<(), Refusal> {
         let mut charge = MemoryCharge::default();
         charge.add_bytes(request_memory, &self.admission, &self.options.limits)?;
-        let _guard = DropGuard(Some(|| self.admission.release_memory(charge.get_reserved_bytes())));
+        let _guard = DropGuard(Some(|| charge.release_reservation(&self.admission)));
         self.admit_branch().await
     }
 
@@ -328,7 +328,7 @@ impl Node {
         }
         self.prefetch_operations(None, &request.operations);
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
-        let workspace = Mutex::new(Workspace::default());
+        let workspace = Mutex::new(Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() });
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
         let mut runner = Runner::new(
             self,

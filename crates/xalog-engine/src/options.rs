@@ -35,6 +35,14 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// Memory that reads outside any branch may use together, even if branches hold all of
+    /// `max_branch_memory_bytes`.
+    pub(crate) fn get_min_read_memory_bytes(&self) -> usize {
+        (self.max_branch_memory_bytes / 8).max(2 * self.max_value_bytes)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct EngineOptions {
     /// The size that segments grow to.

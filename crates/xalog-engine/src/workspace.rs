@@ -123,6 +123,6 @@ impl Workspace {
             locks.release_key(key, owner, 0);
         }
         locks.release_ranges(&finished.ranges, owner, 0);
-        admission.release_memory(finished.memory.get_reserved_bytes());
+        finished.memory.release_reservation(admission);
     }
 }

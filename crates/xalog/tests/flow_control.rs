@@ -12,7 +12,10 @@ use futures::{
 };
 use support::*;
 use tonic::Streaming;
-use xalog_client::operation::{get, put};
+use xalog_client::{
+    Client,
+    operation::{get, put},
+};
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
 /// Sends `requests` on a connection of their own. The stream stays open until both results are dropped.
@@ -201,4 +204,40 @@ async fn a_pipelined_load_of_many_times_the_branch_memory_is_slowed_and_not_refu
     for result in join_all((0..300).map(|index| client.execute(create_request(index)))).await {
         result.unwrap();
     }
+}
+
+#[tokio::test]
+async fn other_keys_stay_readable_while_in_doubt_branches_and_their_waiters_fill_the_branch_memory() {
+    let mut node = TestNode::start_with(&["--branch-memory=32MiB"]);
+    let (client, largest_value) = (node.create_client(), vec![7; 8 << 20]);
+    try_put(&client, "~large", largest_value.clone()).await.unwrap();
+    try_put(&client, "~small", "value").await.unwrap();
+    prepare_branch(&client, "holder", vec![put("locked", "new")]).await;
+    // Ever smaller branches leave no room even for one lock.
+    for lock_count in [500, 20, 1] {
+        for branch_index in 0.. {
+            let name = format!("{lock_count}/{branch_index}/");
+            let operations = (0..lock_count).map(|index| put(format!("{name}{index:01000}"), "")).collect();
+            let result = client.execute(create_execute(&name, operations, Completion::Prepare)).await;
+            if result.is_err()
+                && assert_refused(result, ErrorCode::Overloaded).message.contains("branch memory")
+            {
+                break;
+            }
+        }
+    }
+    let check_reads = async |client: &Client| {
+        assert_eq!(try_get(client, "~small").await.unwrap().unwrap(), "value");
+        assert!(client.read_value("~large").await.unwrap().unwrap() == largest_value);
+    };
+    check_reads(&client).await;
+    check_reads(&node.crash_and_restart()).await;
+    node.process.serve_arguments[0] = "--branch-memory=16MiB".into();
+    let client = node.crash_and_restart();
+    check_reads(&client).await;
+
+    let waiters: Vec<_> = (0..10_000).map(|_| client.read(create_get("locked", LONG_TIMEOUT))).collect();
+    check_reads(&client).await;
+    client.commit(create_commit("holder")).await.unwrap();
+    assert!(join_all(waiters).await.into_iter().all(|result| result.unwrap().results[0].value() == b"new"));
 }

@@ -1,0 +1,129 @@
+//! The memory of branches and of reads, and the count of prepared branches.
+//!
+//! In-doubt branches can hold all of `max_branch_memory_bytes` for hours, and more than that after a
+//! restart with a lower limit. Reads of other keys must not depend on it, so they have two more sources.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use xalog_proto::ErrorCode;
+
+use super::Admission;
+use crate::{options::Limits, records::Vote, refusal::Refusal};
+
+/// Estimated bytes of table entries and futures for one branch or read, and for one lock.
+pub const BRANCH_OVERHEAD: usize = 512;
+pub const LOCK_OVERHEAD: usize = 256;
+/// The shared counters are updated in steps of at least this size.
+const RESERVATION_STEP: usize = 4096;
+/// A read takes this much without a reservation, so reads that wait for a lock cannot exclude small
+/// reads of other keys. The server bounds the number of waiting requests.
+const UNRESERVED_READ_BYTES: usize = 4096;
+
+/// One workspace's share of the memory limit.
+#[derive(Default)]
+pub struct MemoryCharge {
+    used_bytes: usize,
+    reserved_bytes: usize,
+    /// The workspace belongs to a read outside any branch.
+    is_read: bool,
+}
+
+impl MemoryCharge {
+    pub fn for_read() -> Self {
+        Self { is_read: true, ..Self::default() }
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    pub fn add_bytes(
+        &mut self,
+        byte_count: usize,
+        admission: &Admission,
+        limits: &Limits,
+    ) -> Result<(), Refusal> {
+        let usable_bytes = self.reserved_bytes + if self.is_read { UNRESERVED_READ_BYTES } else { 0 };
+        let missing_bytes = (self.used_bytes + byte_count).saturating_sub(usable_bytes);
+        if missing_bytes > 0 {
+            self.reserve_bytes(missing_bytes + RESERVATION_STEP, admission, limits)?;
+        }
+        self.used_bytes += byte_count;
+        Ok(())
+    }
+
+    /// The bytes stay reserved up to two steps, for the next request.
+    pub fn subtract_bytes(&mut self, byte_count: usize, admission: &Admission) {
+        self.used_bytes = self.used_bytes.saturating_sub(byte_count);
+        self.release_bytes(
+            self.reserved_bytes.saturating_sub(self.used_bytes + 2 * RESERVATION_STEP),
+            admission,
+        );
+    }
+
+    pub fn release_reservation(mut self, admission: &Admission) {
+        self.release_bytes(self.reserved_bytes, admission);
+    }
+
+    fn reserve_bytes(
+        &mut self,
+        byte_count: usize,
+        admission: &Admission,
+        limits: &Limits,
+    ) -> Result<(), Refusal> {
+        self.reserved_bytes += byte_count;
+        let total_bytes = admission.usage.memory_bytes.fetch_add(byte_count, Relaxed) + byte_count;
+        let fits_read_memory = self.is_read
+            && admission.usage.read_memory_bytes.fetch_add(byte_count, Relaxed) + byte_count
+                <= limits.get_min_read_memory_bytes();
+        let limit = limits.max_branch_memory_bytes;
+        if total_bytes <= limit || fits_read_memory {
+            return Ok(());
+        }
+        self.release_bytes(byte_count, admission);
+        let message =
+            format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}");
+        Err(Refusal::new(ErrorCode::Overloaded, message))
+    }
+
+    fn release_bytes(&mut self, byte_count: usize, admission: &Admission) {
+        if byte_count == 0 {
+            return;
+        }
+        self.reserved_bytes -= byte_count;
+        admission.usage.memory_bytes.fetch_sub(byte_count, Relaxed);
+        if self.is_read {
+            admission.usage.read_memory_bytes.fetch_sub(byte_count, Relaxed);
+        }
+    }
+}
+
+fn estimate_vote_memory(vote: &Vote) -> usize {
+    let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
+    let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
+    let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
+    BRANCH_OVERHEAD
+        + vote.coordinator_context.len()
+        + lock_bytes
+        + vote.list_increments().count() * crate::increment::COUNTER_OVERHEAD
+}
+
+impl Admission {
+    /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
+    pub fn add_prepared(&self, vote: &Vote, reserved_bytes: usize, max_count: usize) -> Result<(), Refusal> {
+        let count = self.usage.prepared_count.fetch_add(1, Relaxed) + 1;
+        if count > max_count {
+            self.usage.prepared_count.fetch_sub(1, Relaxed);
+            let message =
+                format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
+            return Err(Refusal::new(ErrorCode::Overloaded, message));
+        }
+        self.usage.memory_bytes.fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Relaxed);
+        Ok(())
+    }
+
+    pub fn remove_prepared(&self, vote: &Vote) {
+        self.usage.prepared_count.fetch_sub(1, Relaxed);
+        self.usage.memory_bytes.fetch_sub(estimate_vote_memory(vote), Relaxed);
+    }
+}

@@ -1,7 +1,11 @@
 //! Admission of new work: memory, the prepared count, disk space, and throttling while background
 //! work is behind. Nothing here refuses the decision of a prepared branch.
 
+mod fair_queue;
 mod memory;
+mod queue;
+mod requests;
+mod write_rate;
 
 use std::{
     sync::{
@@ -14,22 +18,24 @@ use std::{
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{MutexGuard, Notify},
-    time::{Instant, sleep, timeout},
+    sync::MutexGuard,
+    time::{Instant, sleep},
 };
 use xalog_log::SegmentId;
 use xalog_proto::ErrorCode;
 
-pub use self::memory::{BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge};
-use crate::{branches::ActiveBranch, engine::Node, reads::ColdReadAdmission, refusal::Refusal};
+use self::write_rate::MAX_UNSYNCED_BYTES;
+pub use self::{
+    memory::{BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
+    queue::{AdmissionQueue, AdmissionTicket},
+};
+use crate::{branches::ActiveBranch, engine::Node, refusal::Refusal};
 
-const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
 /// Enough for a checkpoint, a pass over dead segments, and the checkpoint that removes them.
 const MAX_DECISION_DELAY: Duration = Duration::from_secs(1);
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_THROTTLE_WAIT: Duration = Duration::from_secs(10);
 
 /// A prepare writes all of these, so they share one cache line.
 #[derive(Default)]
@@ -51,12 +57,8 @@ pub struct Admission {
 
     /// Only the reserve is left.
     pub is_storage_full: AtomicBool,
-    /// Checkpoints, index compaction or the cleaner are behind.
-    pub is_throttled: AtomicBool,
-    pub throttle_ended: Notify,
     /// The latest segment for which decisions were delayed, and until when.
     decision_delay: Mutex<Option<(SegmentId, Instant)>>,
-    pub cold_reads: ColdReadAdmission,
 }
 
 fn refuse_storage_full() -> Refusal {
@@ -149,42 +151,5 @@ impl Node {
                 }
             }
         }
-    }
-
-    pub fn is_throttled(&self) -> bool {
-        self.admission.is_throttled.load(Ordering::Relaxed)
-            || self.log.get_pending_bytes() > MAX_UNSYNCED_BYTES
-    }
-
-    /// Returns whether throttling ended within [`MAX_THROTTLE_WAIT`].
-    pub async fn wait_until_unthrottled(&self) -> bool {
-        let wait = async {
-            loop {
-                let throttle_ended = self.admission.throttle_ended.notified();
-                // Read before the pending bytes, so that a record after it is known to exist.
-                let durable_sequence = self.log.get_durable_sequence();
-                if self.admission.is_throttled.load(Ordering::Relaxed) && !self.is_stopped() {
-                    throttle_ended.await;
-                    continue;
-                }
-                if self.log.get_pending_bytes() <= MAX_UNSYNCED_BYTES {
-                    return;
-                }
-                self.environment.yield_at("throttle.before_sync_wait").await;
-                if self.log.wait_until_durable(durable_sequence + 1).await.is_err() {
-                    return;
-                }
-            }
-        };
-        timeout(MAX_THROTTLE_WAIT, wait).await.is_ok()
-    }
-
-    pub async fn admit_branch(&self) -> Result<(), Refusal> {
-        if self.is_throttled() && !Box::pin(self.wait_until_unthrottled()).await {
-            let message =
-                format!("the log, checkpoints or cleaning have been behind for {MAX_THROTTLE_WAIT:?}");
-            return Err(Refusal::new(ErrorCode::Overloaded, message));
-        }
-        Ok(())
     }
 }

@@ -36,8 +36,9 @@ const COMPACTION_THREAD_COUNT: usize = 2;
 const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// New branches are throttled once a restart would replay this many checkpoint intervals.
-const MAX_BACKLOG_FACTOR: u64 = 5;
+/// New branches are slowed, and then stopped, once a restart would replay this many checkpoint intervals.
+const SLOWDOWN_BACKLOG_FACTOR: f64 = 3.0;
+const MAX_BACKLOG_FACTOR: f64 = 5.0;
 /// Restoring and listing a stalled branch lengthens a restart as much as replaying this many bytes
 /// does; see `journal/restart.md`.
 const REPLAY_BYTES_PER_STALLED_BRANCH: u64 = 4 << 10;
@@ -160,14 +161,16 @@ impl Node {
     }
 
     /// The cost of a restart now, in whole checkpoint intervals.
-    fn get_backlog_factor(&self) -> u64 {
-        let memtable_factor =
-            self.state.index.get_memtable_bytes() / self.options.checkpoint_memtable_bytes.max(1);
-        (self.get_replay_bytes() / self.options.get_checkpoint_log_bytes().max(1)).max(memtable_factor as u64)
+    fn get_backlog_factor(&self) -> f64 {
+        let memtable_factor = self.state.index.get_memtable_bytes() as f64
+            / self.options.checkpoint_memtable_bytes.max(1) as f64;
+        (self.get_replay_bytes() as f64 / self.options.get_checkpoint_log_bytes().max(1) as f64)
+            .max(memtable_factor)
     }
 
-    pub fn is_checkpoint_behind(&self) -> bool {
-        self.get_backlog_factor() >= MAX_BACKLOG_FACTOR
+    /// 0 where new branches begin to be slowed, and 1 where they stop.
+    pub fn compute_checkpoint_pressure(&self) -> f64 {
+        (self.get_backlog_factor() - SLOWDOWN_BACKLOG_FACTOR) / (MAX_BACKLOG_FACTOR - SLOWDOWN_BACKLOG_FACTOR)
     }
 
     pub fn is_checkpoint_due(&self) -> bool {
@@ -184,7 +187,7 @@ impl Node {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
-        self.get_backlog_factor() >= 1
+        self.get_backlog_factor() >= 1.0
             || self.get_replay_bytes() as f64 >= interval_share * interval_bytes as f64
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())

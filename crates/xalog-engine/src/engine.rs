@@ -14,7 +14,7 @@ use xalog_log::{Environment, Log, LogError, StoreId};
 use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::{
-    admission::Admission,
+    admission::{Admission, AdmissionQueue},
     checkpoint::{self, Checkpointer},
     cleaner::Cleaner,
     error::{Failure, StoreError},
@@ -55,6 +55,7 @@ pub(crate) struct Node {
     pub state: State,
     pub locks: LockTable,
     pub admission: Admission,
+    pub admission_queue: AdmissionQueue,
     pub reserve: Arc<Reserve>,
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
@@ -97,10 +98,9 @@ impl Node {
             .send_if_modified(|current| current.is_none().then(|| *current = Some(failure)).is_some());
         self.lifetime.is_stopped.store(true, Ordering::Release);
         self.state.index.stop();
-        self.admission.throttle_ended.notify_waiters();
     }
 
-    async fn wait_until_stopped(&self) -> Failure {
+    pub async fn wait_until_stopped(&self) -> Failure {
         let mut receiver = self.lifetime.failure.subscribe();
         let failure = receiver.wait_for(Option::is_some).await.expect("the node owns the sender");
         failure.clone().expect("the value was just checked")
@@ -212,6 +212,7 @@ impl Engine {
         let node = Arc::new(recover_node(environment, data_directory, options, progress)?);
         let engine = Self(Arc::new(Handle(node.clone())));
         node.start_monitor()?;
+        node.start_admission();
         node.start_checkpointer();
         node.start_cleaner();
         node.start_warm_up();
@@ -230,7 +231,7 @@ impl Engine {
     }
 
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
-    /// and throttling. Dropping the future of an `Execute` rolls its branch back.
+    /// and admission. Dropping the future of an `Execute` rolls its branch back.
     pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
         let node = self.get_node();
         let read_barrier = ReadBarrier::for_request(&node.log, &request);
@@ -261,17 +262,6 @@ impl Engine {
 
     pub async fn wait_until_durable(&self, sequence: u64) -> Result<(), Failure> {
         self.get_node().log.wait_until_durable(sequence).await.map_err(|error| StoreError::from(error).into())
-    }
-
-    /// Whether new branches are being delayed until the log or background work catches up. No
-    /// decision is needed for that, so a server may stop reading a stream that starts branches.
-    pub fn is_throttled(&self) -> bool {
-        self.get_node().is_throttled()
-    }
-
-    /// Waits, for a bounded time, until [`Self::is_throttled`] is false.
-    pub async fn wait_until_unthrottled(&self) {
-        self.get_node().wait_until_unthrottled().await;
     }
 
     pub fn get_store_id(&self) -> StoreId {

@@ -19,7 +19,7 @@ use crate::{
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
     engine::{Node, Reply},
     escrow::SharedCounter,
-    operations::{Runner, estimate_request_memory, stores_values},
+    operations::{Runner, stores_values},
     reads::ReadPriority,
     records::{LogRecord, Outcome, Vote, encode_record},
     refusal::Refusal,
@@ -65,13 +65,8 @@ impl Node {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
         self.prefetch_operations(Some(&id), &request.operations);
-        let is_new_branch = request.branch_token.is_empty();
-        let read_priority =
-            if is_new_branch { ReadPriority::for_new_work(client) } else { ReadPriority::Admitted };
-        let branch = if is_new_branch {
-            if self.is_throttled() {
-                Box::pin(self.delay_new_branch(estimate_request_memory(&request.operations))).await?;
-            }
+        let read_priority = self.admit_execute(&request, client).await?;
+        let branch = if request.branch_token.is_empty() {
             self.with_branch(&id, read_priority, |shard, known| {
                 self.start_branch(shard, known, &id, &request, client)
             })
@@ -116,14 +111,6 @@ impl Node {
             Ok(Reply::new(response, durable_at))
         });
         reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
-    }
-
-    /// The request is charged while it waits, so that throttled requests cannot exhaust memory.
-    async fn delay_new_branch(&self, request_memory: usize) -> Result<(), Refusal> {
-        let mut charge = MemoryCharge::default();
-        charge.add_bytes(request_memory, &self.admission, &self.options.limits)?;
-        let _guard = DropGuard(Some(|| charge.release_reservation(&self.admission)));
-        self.admit_branch().await
     }
 
     fn start_branch(

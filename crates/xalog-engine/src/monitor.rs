@@ -50,20 +50,6 @@ impl Node {
         }
     }
 
-    fn update_throttle(&self) -> bool {
-        let is_behind = self.is_checkpoint_behind()
-            || self.state.index.is_compaction_behind()
-            || self.is_cleaner_behind();
-        // On a full volume, background work may be waiting for the deletes that this would delay.
-        let is_throttled = is_behind && !self.admission.is_storage_full.load(Ordering::Relaxed);
-        match (self.admission.is_throttled.swap(is_throttled, Ordering::Relaxed), is_throttled) {
-            (true, false) => self.admission.throttle_ended.notify_waiters(),
-            (false, true) => self.counters.add_throttle(),
-            _ => {}
-        }
-        is_throttled
-    }
-
     /// The free space and the reserve.
     pub fn measure_usable_bytes(&self) -> Result<u64, LogError> {
         let path = self.log.get_path();

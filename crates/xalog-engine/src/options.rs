@@ -2,6 +2,7 @@ use std::time::Duration;
 
 /// Segment histories may take this much memory beside the cache. More is taken from the cache.
 const BASE_HISTORY_BYTES: usize = 16 << 20;
+const MIN_ADMISSION_QUEUE_BYTES: usize = 16 << 20;
 
 /// Limits on new work. None applies at restart or to the decision of a prepared branch.
 #[derive(Clone, Debug)]
@@ -36,6 +37,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// Memory of the requests that wait for admission. They start together at worst, so it is a small
+    /// part of what they may then take.
+    pub(crate) fn get_admission_queue_bytes(&self) -> usize {
+        (self.max_branch_memory_bytes / 8).max(MIN_ADMISSION_QUEUE_BYTES)
+    }
+
     /// Memory that reads outside any branch may use together, even if branches hold all of
     /// `max_branch_memory_bytes`.
     pub(crate) fn get_min_read_memory_bytes(&self) -> usize {

@@ -4,19 +4,16 @@
 //! A request's first cold read waits for admission, and its later ones do not. In a single queue, an
 //! overloaded disk would advance every request a little and finish none before its client's timeout.
 
-use std::{hash::BuildHasher, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use futures::future::OptionFuture;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::{Instant, timeout},
-};
+use tokio::time::Instant;
 use xalog_index::{Entry, Generation, IndexError, Key, Value};
 use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId, file_system::ReadMode};
 use xalog_proto::ErrorCode;
 
 use crate::{
+    admission::AdmissionTicket,
     branch_id::BranchId,
     branches::{BranchShard, Known},
     engine::Node,
@@ -29,54 +26,18 @@ use crate::{
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one
 /// that needs more goes to a blocking thread.
 const MAX_LOAD_COUNT: usize = 2;
-/// Enough to keep the disk busy.
-const MAX_FIRST_COLD_READ_COUNT: usize = 128;
-/// Clients whose names have equal hashes share a queue.
-const CLIENT_QUEUE_COUNT: usize = 256;
-/// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
-const COLD_READ_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub enum ReadPriority {
     /// New work, which is refused if the disk is overloaded.
-    Unadmitted { queue_index: u8 },
+    Unadmitted(AdmissionTicket),
     /// A decision, or work that has already started.
     Admitted,
 }
 
 impl ReadPriority {
     pub fn for_new_work(client: &str) -> Self {
-        Self::Unadmitted { queue_index: FixedState::default().hash_one(client) as u8 }
-    }
-}
-
-/// A request passes its client's queue before the shared one. So a client's backlog waits in its own
-/// queue, and delays another client by a bounded number of reads.
-pub struct ColdReadAdmission {
-    client_queues: Vec<Semaphore>,
-    shared_queue: Semaphore,
-}
-
-impl Default for ColdReadAdmission {
-    fn default() -> Self {
-        let create_queue = || Semaphore::new(MAX_FIRST_COLD_READ_COUNT);
-        Self {
-            client_queues: (0..CLIENT_QUEUE_COUNT).map(|_| create_queue()).collect(),
-            shared_queue: create_queue(),
-        }
-    }
-}
-
-impl ColdReadAdmission {
-    async fn acquire_permits(&self, queue_index: u8) -> Result<[SemaphorePermit<'_>; 2], Refusal> {
-        let acquisition = async {
-            let client_permit = self.client_queues[usize::from(queue_index)].acquire().await.ok()?;
-            Some([client_permit, self.shared_queue.acquire().await.ok()?])
-        };
-        timeout(COLD_READ_ADMISSION_TIMEOUT, acquisition).await.ok().flatten().ok_or_else(|| {
-            let message = format!("the queue of disk reads is longer than {COLD_READ_ADMISSION_TIMEOUT:?}");
-            Refusal::new(ErrorCode::Overloaded, message)
-        })
+        Self::Unadmitted(AdmissionTicket::new(client, None))
     }
 }
 
@@ -149,22 +110,20 @@ impl Node {
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         mut failure: ReadFailure,
     ) -> Result<T, Refusal> {
-        let (mut load_count, mut _permits) = (0, None);
+        let (mut load_count, mut _permit) = (0, None);
         loop {
+            // Taken before any await, because it belongs to this thread's latest read.
+            let load =
+                self.environment.file_system.take_missed_read().filter(|_| load_count < MAX_LOAD_COUNT);
+            let start_time = Instant::now();
+            if !matches!(failure, ReadFailure::Store(_))
+                && let ReadPriority::Unadmitted(ticket) = std::mem::replace(priority, ReadPriority::Admitted)
+            {
+                _permit = Some(self.admission_queue.admit_disk_read(ticket).await?);
+            }
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
-                    let load = self
-                        .environment
-                        .file_system
-                        .take_missed_read()
-                        .filter(|_| load_count < MAX_LOAD_COUNT);
                     load_count += 1;
-                    let start_time = Instant::now();
-                    if let ReadPriority::Unadmitted { queue_index } =
-                        std::mem::replace(priority, ReadPriority::Admitted)
-                    {
-                        _permits = Some(self.admission.cold_reads.acquire_permits(queue_index).await?);
-                    }
                     let result = if OptionFuture::from(load).await == Some(true) {
                         read(self, ReadMode::CachedOnly)
                     } else {

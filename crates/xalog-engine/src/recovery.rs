@@ -17,6 +17,7 @@ use xalog_log::{
 };
 
 use crate::{
+    admission::AdmissionQueue,
     branches::{BranchTable, Heuristic, PreparedBranch},
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
     counter_recovery::HeldCounters,
@@ -201,6 +202,7 @@ fn assemble_node(
         state,
         locks,
         admission,
+        admission_queue: AdmissionQueue::new(options.limits.get_admission_queue_bytes()),
         reserve,
         checkpointer: Checkpointer::new(published),
         cleaner: Default::default(),

@@ -132,6 +132,7 @@ pub struct EngineStatus {
     pub cleaner_written_bytes: u64,
     pub is_throttled: bool,
     pub throttle_count: u64,
+    pub admission_waiter_count: u64,
     pub log: LogStatistics,
     pub index: IndexStatistics,
 }
@@ -317,6 +318,7 @@ impl Node {
             cleaner_written_bytes: load(&counters.cleaner_written_bytes),
             is_throttled: self.is_throttled(),
             throttle_count: load(&counters.throttle_count),
+            admission_waiter_count: self.admission_queue.get_waiter_count() as u64,
             log: self.log.get_statistics(),
             index: self.state.index.get_statistics(),
         }

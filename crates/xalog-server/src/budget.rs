@@ -9,14 +9,16 @@ use tokio::sync::Notify;
 
 /// The limits of one kind of memory, and its use by all streams together.
 pub(crate) struct Pool {
+    /// A stream may use this much even if the others have exhausted `total_limit`.
+    stream_minimum: usize,
     stream_limit: usize,
     total_limit: usize,
     total_bytes: AtomicUsize,
 }
 
 impl Pool {
-    pub fn new(stream_limit: usize, total_limit: usize) -> Arc<Self> {
-        Arc::new(Self { stream_limit, total_limit, total_bytes: AtomicUsize::new(0) })
+    pub fn new(stream_minimum: usize, stream_limit: usize, total_limit: usize) -> Arc<Self> {
+        Arc::new(Self { stream_minimum, stream_limit, total_limit, total_bytes: AtomicUsize::new(0) })
     }
 
     pub fn get_total_bytes(&self) -> usize {
@@ -40,16 +42,19 @@ impl Budget {
         })
     }
 
-    /// A stream that holds nothing always has capacity, so stalled streams that exhaust the pool
-    /// cannot stop it, and a stream without capacity only ever waits for its own releases.
+    /// A stream's limit shrinks in proportion to what the others hold, so stalled streams leave most of
+    /// the remainder free. A stream without capacity holds something, and waits only for its own releases.
     pub fn has_capacity(&self) -> bool {
-        let stream_bytes = self.stream_bytes.load(Relaxed);
-        stream_bytes == 0
-            || (stream_bytes < self.pool.stream_limit && self.pool.get_total_bytes() < self.pool.total_limit)
+        let (pool, stream_bytes) = (&*self.pool, self.stream_bytes.load(Relaxed));
+        if stream_bytes < pool.stream_minimum {
+            return true;
+        }
+        let available_bytes = (pool.total_limit + stream_bytes).saturating_sub(pool.get_total_bytes());
+        stream_bytes < available_bytes * pool.stream_limit / pool.total_limit
     }
 
     /// Whether this stream is over its own limit while the node holds twice its total.
-    pub fn is_overdrawn(&self) -> bool {
+    pub fn exceeds_hard_limit(&self) -> bool {
         self.stream_bytes.load(Relaxed) >= self.pool.stream_limit
             && self.pool.get_total_bytes() >= 2 * self.pool.total_limit
     }
@@ -92,22 +97,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stalled_streams_that_exhaust_the_pool_leave_others_one_reservation_at_a_time() {
-        let pool = Pool::new(10, 15);
-        let (stalled, other) = (Budget::new(&pool), Budget::new(&pool));
-        let stalled_reservation = stalled.reserve_bytes(30);
-        assert!(!stalled.has_capacity() && stalled.is_overdrawn());
-        assert!(other.has_capacity());
-        let _reservation = other.reserve_bytes(1);
-        assert!(!other.has_capacity() && !other.is_overdrawn());
-        drop(stalled_reservation);
-        assert!(other.has_capacity());
-        assert_eq!(pool.get_total_bytes(), 1);
+    fn each_stalled_stream_gets_a_share_of_the_remainder_and_at_least_the_minimum() {
+        let pool = Pool::new(3, 32, 64);
+        let fill_stream = |_| {
+            let budget = Budget::new(&pool);
+            std::iter::from_fn(|| budget.has_capacity().then(|| budget.reserve_bytes(1))).collect()
+        };
+        let streams: Vec<Vec<_>> = (0..7).map(fill_stream).collect();
+        assert_eq!(streams.iter().map(Vec::len).collect::<Vec<_>>(), [32, 16, 8, 4, 3, 3, 3]);
+        let (large, small) = (Budget::new(&pool), Budget::new(&pool));
+        let reservations = [large.reserve_bytes(64), small.reserve_bytes(4)];
+        assert!(large.exceeds_hard_limit() && !small.exceeds_hard_limit());
+        drop((streams, reservations));
+        assert_eq!(pool.get_total_bytes(), 0);
     }
 
     #[test]
     fn one_release_admits_every_waiter_that_fits() {
-        let budget = Budget::new(&Pool::new(10, 100));
+        let budget = Budget::new(&Pool::new(1, 10, 100));
         let reservation = budget.reserve_bytes(10);
         let mut waiters: Vec<_> = (0..3).map(|_| budget.wait_to_reserve(5).boxed()).collect();
         let mut poll_waiters = || waiters.iter_mut().filter_map(|waiter| waiter.now_or_never()).collect();

@@ -3,7 +3,6 @@
 //! `docs/protocol.md` describes what clients see, and `docs/metrics.md` what Prometheus sees.
 
 mod admin;
-mod admission;
 mod budget;
 mod connection;
 mod fencing;
@@ -14,6 +13,7 @@ mod metrics;
 mod mirror;
 mod multiplex;
 mod node;
+mod pools;
 mod prometheus;
 mod replies;
 mod request_metrics;

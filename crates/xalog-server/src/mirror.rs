@@ -10,8 +10,8 @@ use xalog_engine::Environment;
 use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 
 use crate::{
-    admission::Pools,
     metrics::{Metric, list_metrics},
+    pools::Pools,
     prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
     transport::{accept_connections, start_transport},

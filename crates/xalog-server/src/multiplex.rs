@@ -24,12 +24,12 @@ use xalog_engine::Reply;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 
 use crate::{
-    admission::PendingBudgets,
     budget::{Budget, Reservation},
     connection::ConnectionInfo,
     fencing::{Fence, FenceRegistry},
     framing::{decode_stream, encode_stream},
     node::{Node, OpenEngine},
+    pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
     status_code::{convert_to_status, create_error, create_stopping_error},
@@ -108,7 +108,7 @@ struct MultiplexStream {
     stop_signal: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
     pending_budgets: PendingBudgets,
     /// Aborted when the stream is dropped.
-    tasks: JoinSet<Option<HeldReply>>,
+    tasks: JoinSet<HeldReply>,
     /// Ordered by `durable_at`.
     held_replies: VecDeque<HeldReply>,
     /// These join `held_replies` once their epoch round is confirmed.
@@ -153,8 +153,7 @@ impl MultiplexStream {
             let response = Response::Error(create_error(ErrorCode::InvalidArgument, message));
             return self.hold_reply(self.session.reserve_reply(header, Reply::new(response, 0)));
         };
-        let starts_branch = matches!(&request, Request::Execute(request) if request.branch_token.is_empty());
-        let admission = self.pending_budgets.admit_request(&mut request);
+        let charge = self.pending_budgets.assign_budget(&mut request);
         let read = copy_read(&request);
         let session = self.session.clone();
         let future = async move { session.handle_request(request).await };
@@ -172,23 +171,14 @@ impl MultiplexStream {
                 self.hold_reply(self.session.reserve_reply(header, result));
             }
             Poll::Pending => {
-                if starts_branch && self.session.engine.is_throttled() {
-                    // A pipelined load is paused here, long before the engine would have to refuse it.
-                    let (session, reservation) = (self.session.clone(), admission.reserve_for_pause());
-                    self.tasks.spawn(async move {
-                        let _reservation = reservation;
-                        session.engine.wait_until_unthrottled().await;
-                        None
-                    });
-                }
-                let (session, reservation) = (self.session.clone(), admission.reserve_memory());
+                let (session, reservation) = (self.session.clone(), charge.reserve_memory());
                 self.tasks.spawn(async move {
                     let _reservation = reservation;
                     let handle_request = |request| session.handle_request(request);
                     let reply =
                         wait_for_reply_capacity(&session.reply_budget, reply.await, read, handle_request)
                             .await;
-                    Some(session.reserve_reply(header, reply))
+                    session.reserve_reply(header, reply)
                 });
             }
         }
@@ -235,8 +225,7 @@ impl MultiplexStream {
     /// Each of the `poll_` methods returns whether it changed the state.
     fn poll_tasks(&mut self, context: &mut Context<'_>) -> bool {
         match self.tasks.poll_join_next(context) {
-            Poll::Ready(Some(Ok(Some(held)))) => self.hold_reply(held),
-            Poll::Ready(Some(Ok(None))) => {}
+            Poll::Ready(Some(Ok(held))) => self.hold_reply(held),
             // Only a runtime that is shutting down cancels a task.
             Poll::Ready(Some(Err(_))) => self.stop_requests(),
             Poll::Ready(None) | Poll::Pending => return false,

@@ -10,8 +10,8 @@ use xalog_mirror::MirroredNode;
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 
 use crate::{
-    admission::Pools,
     fencing::FenceRegistry,
+    pools::Pools,
     request_metrics::RequestMetrics,
     status_code::{convert_to_status, create_error, create_stopping_error},
 };

@@ -44,7 +44,7 @@ pub(crate) async fn wait_for_reply_capacity<F: Future<Output = Reply>>(
         let _reservation = budget.wait_to_reserve(size).await;
         return Box::pin(handle_request(Request::Read(read))).await;
     }
-    if !budget.is_overdrawn() {
+    if !budget.exceeds_hard_limit() {
         return reply;
     }
     let message = format!("a response of {size} bytes was discarded: too many responses are unread");

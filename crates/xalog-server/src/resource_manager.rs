@@ -6,9 +6,9 @@ use tonic::{Extensions, Status, Streaming};
 use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
-    admission::PendingBudgets,
     connection::ConnectionInfo,
     node::Node,
+    pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
     status_code::{convert_to_status, create_stopping_error},
@@ -31,7 +31,7 @@ impl ResourceManagerService {
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         let mut request = call.into_inner();
         let call = Call::from(&request);
-        let reservation = self.pending_budgets.admit_request(&mut request).reserve_memory();
+        let reservation = self.pending_budgets.assign_budget(&mut request).reserve_memory();
         let run_request = async {
             let (read, handle_request) = (copy_read(&request), |request| engine.handle(request, &client));
             wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await

@@ -13,8 +13,8 @@ use futures::{
 use support::*;
 use tonic::Streaming;
 use xalog_client::{
-    Client,
-    operation::{get, put},
+    AdminClient, Client,
+    operation::{get, put, scan},
 };
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
@@ -195,15 +195,27 @@ async fn unread_responses_that_cannot_be_recomputed_are_discarded_past_a_bound()
 }
 
 #[tokio::test]
-async fn a_pipelined_load_of_many_times_the_branch_memory_is_slowed_and_not_refused() {
+async fn a_pipelined_load_of_many_times_the_branch_memory_completes_by_resending_what_is_refused() {
     let node = TestNode::start_with(&["--branch-memory", "32MiB"]);
     let client = node.create_client();
     let create_request = |index: usize| {
         create_execute(&index.to_string(), vec![put(index.to_string(), vec![7; 1 << 20])], Completion::Commit)
     };
-    for result in join_all((0..300).map(|index| client.execute(create_request(index)))).await {
-        result.unwrap();
-    }
+    let mut indexes: Vec<_> = (0..300).collect();
+    // The XIDs are reused, which fails if a branch has started and then run out of memory.
+    wait_until("every branch has committed", async || {
+        let results = join_all(indexes.iter().map(|index| client.execute(create_request(*index)))).await;
+        let mut errors = results.into_iter().map(Result::err);
+        indexes.retain(|_| {
+            errors
+                .next()
+                .unwrap()
+                .inspect(|error| assert_eq!(error.get_code(), Some(ErrorCode::Overloaded), "{error}"))
+                .is_some()
+        });
+        indexes.is_empty()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -240,4 +252,45 @@ async fn other_keys_stay_readable_while_in_doubt_branches_and_their_waiters_fill
     check_reads(&client).await;
     client.commit(create_commit("holder")).await.unwrap();
     assert!(join_all(waiters).await.into_iter().all(|result| result.unwrap().results[0].value() == b"new"));
+}
+
+#[tokio::test]
+async fn clients_that_stop_reading_their_scans_leave_another_client_its_group_commit() {
+    const SCAN_COUNT: usize = 40;
+    const BRANCH_COUNT: usize = 1000;
+    let node = TestNode::start_with(&["--threads", "2", "--sync-interval", "10ms"]);
+    let client = node.create_client();
+    let admin = AdminClient::new(&node.process.get_endpoint(), build_client_options()).unwrap();
+    let get_metric = async |name: &str| admin.get_status().await.unwrap().metrics[name] as usize;
+    try_put(&client, "tariff", vec![7; 1000]).await.unwrap();
+    prepare_branch(&client, "holder", vec![put("large", vec![7; 512 << 10])]).await;
+    let read = ReadRequest { operations: vec![scan("l", "m", 0)], ..create_get("", LONG_TIMEOUT) };
+    let mut requests = vec![Request::Read(read); SCAN_COUNT];
+    requests.push(Request::GetStoreInfo(GetStoreInfoRequest::default()));
+    let mut stalled_streams = join_all((0..140).map(|_| open_stream(&node, requests.clone()))).await;
+    for (responses, _) in &mut stalled_streams {
+        assert_eq!(responses.message().await.unwrap().unwrap().request_id, SCAN_COUNT as u64);
+    }
+    client.commit(create_commit("holder")).await.unwrap();
+    // This write queues behind every scan, so they have all run although their clients read nothing.
+    let mut writer = create_branch(&client, "writer").with_lock_timeout(LONG_TIMEOUT);
+    writer.execute_and_commit(vec![put("large", vec![7; 512 << 10])]).await.unwrap();
+    wait_until("unread responses fill their pool", async || {
+        get_metric("unsent_response_bytes").await >= 128 << 20
+    })
+    .await;
+
+    let create_request = |name: String| {
+        Request::Execute(create_execute(
+            &name,
+            vec![get("tariff"), put(&*name, "booking")],
+            Completion::Commit,
+        ))
+    };
+    let requests = (0..BRANCH_COUNT).map(|index| create_request(index.to_string())).collect();
+    let (responses, _sender) = open_stream(&node, requests).await;
+    let responses: Vec<_> = responses.take(BRANCH_COUNT).map(Result::unwrap).collect().await;
+    assert!(responses.iter().all(|message| matches!(message.response, Some(Response::Execute(_)))));
+    let sync_count = responses.chunk_by(|left, right| left.synced_position == right.synced_position).count();
+    assert!(sync_count < BRANCH_COUNT / 2, "{BRANCH_COUNT} pipelined commits took {sync_count} syncs");
 }

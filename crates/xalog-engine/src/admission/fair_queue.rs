@@ -33,7 +33,12 @@ pub struct FairQueue<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { clients: BTreeMap::new(), last_served_client_id: 0, last_sequence: 0, size: QueueSize::default() }
+        Self {
+            clients: BTreeMap::new(),
+            last_served_client_id: 0,
+            last_sequence: 0,
+            size: QueueSize::default(),
+        }
     }
 }
 

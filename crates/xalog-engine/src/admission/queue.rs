@@ -35,8 +35,14 @@ const MAX_WAIT: Duration = Duration::from_secs(2);
 /// A client with [`MIN_PIPELINE_LENGTH`] waiters gets no more while its oldest has waited this long.
 const MAX_PIPELINE_DELAY: Duration = Duration::from_millis(500);
 const MIN_PIPELINE_LENGTH: usize = 64;
+/// The range of `retry_after_us`, before a jitter of 50%.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Enough to keep the disk busy.
 const DISK_READ_SLOT_COUNT: usize = 128;
+/// Memory of the writes that are admitted, but that their request threads have not run yet. Without this
+/// bound, a busy thread would accumulate them and then start them all at once.
+const MAX_STARTING_BYTES: usize = 2 << 20;
 const DISPATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What the queue knows about one request.
@@ -77,13 +83,19 @@ impl WaitList {
     /// A new request is expected to wait as long as the oldest one of its client has, or as the stall has lasted.
     fn estimate_wait(&self, client_id: u64) -> Duration {
         let arrival_time = self.waiters.get_oldest_entry(client_id).map(|waiter| waiter.arrival_time);
-        arrival_time.into_iter().chain(self.stall_start_time).min().map_or(Duration::ZERO, |time| time.elapsed())
+        arrival_time
+            .into_iter()
+            .chain(self.stall_start_time)
+            .min()
+            .map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Returns the reason why the request of `ticket` may not wait. The last waiter may exceed `max_bytes`.
     fn check_limits(&self, ticket: &AdmissionTicket, max_bytes: usize) -> Result<(), String> {
         let (total, own) = (self.waiters.get_size(), self.waiters.get_client_size(ticket.client_id));
-        if own.entry_count + total.entry_count >= MAX_WAITER_COUNT || own.byte_count + total.byte_count >= max_bytes {
+        if own.entry_count + total.entry_count >= MAX_WAITER_COUNT
+            || own.byte_count + total.byte_count >= max_bytes
+        {
             return Err(format!(
                 "the admission queue is full with {} requests of {} bytes, {} of them from this connection",
                 total.entry_count, total.byte_count, own.entry_count
@@ -107,7 +119,10 @@ struct QueueState {
     write_list: WaitList,
     disk_read_list: WaitList,
     write_rate: WriteRateLimiter,
+    starting_bytes: usize,
     disk_read_count: usize,
+    /// From 0 to 1. Irrational steps cover that range evenly.
+    retry_jitter: f64,
 }
 
 impl QueueState {
@@ -120,16 +135,27 @@ impl QueueState {
 
     fn has_capacity(&self, resource: Resource) -> bool {
         match resource {
-            Resource::WriteRate => self.write_rate.has_capacity(),
+            Resource::WriteRate => self.starting_bytes < MAX_STARTING_BYTES && self.write_rate.has_capacity(),
             Resource::DiskRead => self.disk_read_count < DISK_READ_SLOT_COUNT,
         }
     }
 
     fn consume_capacity(&mut self, resource: Resource, request_bytes: usize) {
         match resource {
-            Resource::WriteRate => self.write_rate.consume_bytes(request_bytes),
+            Resource::WriteRate => {
+                self.write_rate.consume_bytes(request_bytes);
+                self.starting_bytes += request_bytes + WAITER_OVERHEAD;
+            }
             Resource::DiskRead => self.disk_read_count += 1,
         }
+    }
+
+    fn release_capacity(&mut self, resource: Resource, request_bytes: usize) {
+        match resource {
+            Resource::WriteRate => self.starting_bytes -= request_bytes + WAITER_OVERHEAD,
+            Resource::DiskRead => self.disk_read_count -= 1,
+        }
+        self.admit_waiters(resource);
     }
 
     fn admit_waiters(&mut self, resource: Resource) {
@@ -143,12 +169,19 @@ impl QueueState {
         }
     }
 
-    fn create_refusal(&mut self, resource: Resource, _ticket: &AdmissionTicket, reason: &str) -> Refusal {
+    fn create_refusal(&mut self, resource: Resource, ticket: &AdmissionTicket, reason: &str) -> Refusal {
         let cause = match resource {
             Resource::WriteRate => self.write_rate.describe_limit(),
             Resource::DiskRead => format!("{DISK_READ_SLOT_COUNT} requests are reading the disk"),
         };
-        Refusal::new(ErrorCode::Overloaded, format!("{cause}; {reason}"))
+        let expected_wait = self.get_list(resource).estimate_wait(ticket.client_id);
+        // Clients follow the delay exactly, so requests that are refused together need different ones.
+        self.retry_jitter = (self.retry_jitter + std::f64::consts::SQRT_2).fract();
+        let retry_delay =
+            expected_wait.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY).mul_f64(0.5 + self.retry_jitter);
+        let mut refusal = Refusal::new(ErrorCode::Overloaded, format!("{cause}; {reason}"));
+        refusal.error.retry_after_us = retry_delay.as_micros() as u32;
+        refusal
     }
 }
 
@@ -156,6 +189,7 @@ impl QueueState {
 pub struct AdmissionPermit<'a> {
     queue: &'a AdmissionQueue,
     resource: Resource,
+    request_bytes: usize,
     entry_id: Option<EntryId>,
 }
 
@@ -163,9 +197,8 @@ impl Drop for AdmissionPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.queue.state.lock();
         let waiter = self.entry_id.and_then(|id| state.get_list(self.resource).waiters.remove_entry(id));
-        if waiter.is_none() && self.resource == Resource::DiskRead {
-            state.disk_read_count -= 1;
-            state.admit_waiters(Resource::DiskRead);
+        if waiter.is_none() {
+            state.release_capacity(self.resource, self.request_bytes);
         }
     }
 }
@@ -200,13 +233,15 @@ impl AdmissionQueue {
         self.is_limiting_writes.load(Relaxed) || unsynced_bytes > MAX_UNSYNCED_BYTES
     }
 
-    /// Returns whether `backlog` starts a period of pressure.
-    pub fn set_backlog(&self, backlog: Backlog, unsynced_bytes: u64) -> bool {
+    /// See [`Backlog::pressure`].
+    pub fn get_pressure(&self) -> f64 {
+        self.state.lock().write_rate.get_pressure()
+    }
+
+    pub fn set_backlog(&self, backlog: Backlog, unsynced_bytes: u64) {
         let mut state = self.state.lock();
-        let had_pressure = state.write_rate.has_pressure();
         state.write_rate.set_backlog(backlog);
         self.dispatch_writes(&mut state, unsynced_bytes);
-        state.write_rate.has_pressure() && !had_pressure
     }
 
     /// Counts a write that does not wait against the rate of those that do.
@@ -241,9 +276,9 @@ impl AdmissionQueue {
     }
 
     fn dispatch_writes(&self, state: &mut QueueState, unsynced_bytes: u64) {
-        state.write_rate.refill_balance(unsynced_bytes);
+        state.write_rate.refill_balance(unsynced_bytes + state.starting_bytes as u64);
         state.admit_waiters(Resource::WriteRate);
-        let is_limiting = state.write_rate.has_pressure() || !state.write_list.waiters.is_empty();
+        let is_limiting = state.write_rate.get_pressure() > 0.0 || !state.write_list.waiters.is_empty();
         self.is_limiting_writes.store(is_limiting, Relaxed);
     }
 
@@ -257,7 +292,7 @@ impl AdmissionQueue {
             let mut state = self.state.lock();
             if state.has_capacity(resource) {
                 state.consume_capacity(resource, request_bytes);
-                return Ok(AdmissionPermit { queue: self, resource, entry_id: None });
+                return Ok(AdmissionPermit { queue: self, resource, request_bytes, entry_id: None });
             }
             let (list, arrival_time) = (state.get_list(resource), Instant::now());
             list.stall_start_time.get_or_insert(arrival_time);
@@ -273,7 +308,7 @@ impl AdmissionQueue {
             let entry_id = list.waiters.push_entry(ticket.client_id, waiter, request_bytes + WAITER_OVERHEAD);
             (entry_id, grant_receiver, arrival_time)
         };
-        let permit = AdmissionPermit { queue: self, resource, entry_id: Some(entry_id) };
+        let permit = AdmissionPermit { queue: self, resource, request_bytes, entry_id: Some(entry_id) };
         if timeout(ticket.max_wait, grant_receiver).await.is_err() {
             let reason = format!("the request was not admitted within {:.0?}", ticket.max_wait);
             return Err(self.state.lock().create_refusal(resource, ticket, &reason));

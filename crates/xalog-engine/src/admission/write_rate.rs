@@ -32,6 +32,8 @@ pub struct WriteRateLimiter {
     backlog: Backlog,
     /// Rises with `backlog` at once, and falls over [`RAMP_DURATION`].
     pressure: f64,
+    /// Includes admitted requests that are not logged yet. Past the limit, large ones would wait for the
+    /// log in branch memory.
     unsynced_bytes: u64,
     /// Negative after a request that was larger than the balance.
     balance_bytes: f64,
@@ -69,6 +71,7 @@ impl WriteRateLimiter {
 
     /// The debt is bounded, because started branches add to it without waiting.
     pub fn consume_bytes(&mut self, byte_count: usize) {
+        self.unsynced_bytes += byte_count as u64;
         self.balance_bytes = (self.balance_bytes - byte_count as f64).max(-(MAX_UNSYNCED_BYTES as f64));
     }
 
@@ -76,16 +79,19 @@ impl WriteRateLimiter {
         self.balance_bytes >= 0.0 && self.compute_rate() > 0.0
     }
 
-    pub fn has_pressure(&self) -> bool {
-        self.pressure > 0.0
+    pub fn get_pressure(&self) -> f64 {
+        self.pressure
     }
 
     pub fn describe_limit(&self) -> String {
-        if self.has_pressure() && self.unsynced_bytes <= MAX_UNSYNCED_BYTES {
+        if self.pressure > 0.0 && self.unsynced_bytes <= MAX_UNSYNCED_BYTES {
             let (work_name, rate) = (self.backlog.work_name, self.compute_rate());
             format!("{work_name} is behind, which limits new branches to {rate:.0} bytes/s")
         } else {
-            format!("the log has {} unsynced bytes, with a limit of {MAX_UNSYNCED_BYTES}", self.unsynced_bytes)
+            format!(
+                "the log has {} unsynced bytes, with a limit of {MAX_UNSYNCED_BYTES}",
+                self.unsynced_bytes
+            )
         }
     }
 

@@ -39,6 +39,8 @@ use crate::{
 };
 
 const THREAD_COUNT: usize = 2;
+/// New branches are slowed within this share of the limit on the log's files.
+const SLOWDOWN_SHARE: f64 = 1.0 / 32.0;
 
 #[derive(Default)]
 pub struct Cleaner {
@@ -55,16 +57,24 @@ pub struct Cleaner {
 }
 
 impl Node {
-    /// Whether the log's files are about to exceed the bound on log space. It is false unless a pass
-    /// or a checkpoint is going to remove some, so throttling always ends.
-    pub fn is_cleaner_behind(&self) -> bool {
+    /// 0 where new branches begin to be slowed, and 1 at the limit on the log's files, where they stop. It
+    /// is 0 unless a pass or a checkpoint is going to remove some, so throttling always ends.
+    pub fn compute_cleaner_pressure(&self) -> f64 {
         // The limit is zero before the first plan.
         let max_log_bytes = self.cleaner.max_log_bytes.load(Ordering::Relaxed);
-        self.options.is_cleaner_enabled
+        let will_remove_files = self.options.is_cleaner_enabled
             && max_log_bytes > 0
             && (self.cleaner.has_victims.load(Ordering::Relaxed)
-                || !self.state.segments.lock().retired.is_empty())
-            && self.log.get_manifest().sum_segment_lengths() + self.log.get_recyclable_bytes() > max_log_bytes
+                || !self.state.segments.lock().retired.is_empty());
+        if !will_remove_files {
+            return 0.0;
+        }
+        let log_bytes = self.log.get_manifest().sum_segment_lengths() + self.log.get_recyclable_bytes();
+        1.0 + (log_bytes as f64 / max_log_bytes as f64 - 1.0) / SLOWDOWN_SHARE
+    }
+
+    pub fn is_cleaner_behind(&self) -> bool {
+        self.compute_cleaner_pressure() > 0.0
     }
 
     pub fn start_cleaner(self: &Arc<Self>) {

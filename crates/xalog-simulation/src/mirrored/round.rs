@@ -36,8 +36,8 @@ use crate::{
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(100);
 /// Faults end after this time, so that every wait must end too.
 const FAULT_DURATION: Duration = Duration::from_secs(20);
-/// A throttled request is refused after 10 s. The throttle may begin a little before the log stalls.
-const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(9);
+/// A throttled request is refused after 2 s. The throttle may begin a little before the log stalls.
+const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]

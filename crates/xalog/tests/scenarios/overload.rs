@@ -4,14 +4,14 @@
 use std::{os::unix::fs::PermissionsExt, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use h2::{SendStream, client::SendRequest};
 use prost::Message;
 use tokio::{net::TcpStream, task::JoinHandle, time::sleep};
 use xalog_client::operation::*;
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
-use crate::{fixture::*, support::*};
+use crate::{fixture::*, support::*, tracer::Tracer};
 
 /// Runs `overload` while branches that were prepared before it are committed one by one.
 async fn run_with_decisions(mut node: TestNode, overload: impl AsyncFnOnce(&TestNode)) {
@@ -82,7 +82,7 @@ fn create_write(name: &str, key_index: usize, value_length: usize) -> ExecuteReq
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root"]
-async fn thousands_of_pipelined_large_writes_are_slowed_and_not_refused() {
+async fn thousands_of_pipelined_large_writes_succeed_or_are_refused_without_effect() {
     const WRITE_COUNT: usize = 2000;
     let _permit = acquire_large_test_permit().await;
     run_with_decisions(start_capped_node(), async |node| {
@@ -92,9 +92,20 @@ async fn thousands_of_pipelined_large_writes_are_slowed_and_not_refused() {
         });
         let mut stub = ResourceManagerClient::new(node.connect_channel().await);
         let responses = stub.multiplex(stream::iter(requests)).await.unwrap().into_inner();
-        let responses: Vec<_> = responses.map(|message| message.unwrap().response.unwrap()).collect().await;
-        assert_eq!(responses.iter().find(|response| !matches!(response, Response::Execute(_))), None);
+        let responses: Vec<_> = responses.map(Result::unwrap).collect().await;
         assert_eq!(responses.len(), WRITE_COUNT);
+        let client = node.create_client();
+        for MultiplexResponse { request_id, response, .. } in responses {
+            let expected_state = match response.unwrap() {
+                Response::Execute(_) => BranchState::Committed,
+                Response::Error(error) if error.code() == ErrorCode::Overloaded && request_id >= 32 => {
+                    BranchState::Unspecified
+                }
+                response => panic!("{response:?}"),
+            };
+            let request = GetBranchRequest { xid: Some(create_xid(&request_id.to_string())) };
+            assert_eq!(client.get_branch(request).await.unwrap().state(), expected_state);
+        }
     })
     .await;
 }
@@ -282,4 +293,33 @@ async fn connections_cannot_take_the_file_descriptors_that_the_store_needs() {
         assert_free(&node.create_client(), "key").await;
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root"]
+async fn decisions_and_probes_overtake_the_new_branches_that_wait_for_admission_on_their_stream() {
+    const BRANCH_COUNT: usize = 100;
+    let node = TestNode::start_with(&[&SMALL_SEGMENTS[..], &["--branch-memory=128MiB"]].concat());
+    let client = node.create_client();
+    prepare_branch(&client, "held", vec![put("key", "value")]).await;
+    let tracer =
+        Tracer::attach_to_paths(&node, "openat", "delay_enter=600s", &["index/checkpoint.tmp"]).await;
+    // More than five checkpoint intervals of 4 MiB.
+    commit_operations(&client, create_puts(&create_rows("large", 3, 8 * MIB))).await.unwrap();
+    wait_until("new branches are throttled", async || node.get_metric("throttles_total").await > 0).await;
+
+    let writes =
+        (0..BRANCH_COUNT).map(|index| client.execute(create_write(&index.to_string(), index, 128 << 10)));
+    let mut writes: Vec<_> = writes.map(Box::pin).collect();
+    let commit = client.commit(create_commit("held"));
+    let (recover, probe) = (client.recover(Default::default()), client.get_store_info(Default::default()));
+    // This read waits for no sync, and its response shows that the node has run every request before it.
+    assert_eq!(try_get(&client, "other").await.unwrap(), None);
+    assert!(writes[0].as_mut().now_or_never().is_none(), "the stream was paused until its waiters timed out");
+    let refusal = assert_refused(writes.pop().unwrap().await, ErrorCode::Overloaded);
+    assert!(refusal.message.contains("checkpointing is behind") && refusal.message.contains("queue is full"));
+    tokio::try_join!(commit, recover, probe).unwrap();
+    assert_eq!(try_get(&client, "key").await.unwrap().unwrap(), "value");
+    drop(tracer);
+    commit_with_retries(&client, vec![put("key", "new")]).await;
 }

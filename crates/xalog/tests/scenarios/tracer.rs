@@ -19,10 +19,23 @@ pub struct Tracer {
 impl Tracer {
     /// `injection` has the syntax of `strace --inject`. Its `when` counts the calls of each thread.
     pub async fn attach(node: &TestNode, system_calls: &str, injection: &str) -> Self {
+        Self::attach_to_paths(node, system_calls, injection, &[]).await
+    }
+
+    /// Unless `paths` is empty, only calls on those paths within the data directory are affected.
+    pub async fn attach_to_paths(
+        node: &TestNode,
+        system_calls: &str,
+        injection: &str,
+        paths: &[&str],
+    ) -> Self {
         let [trace_path, message_path] = ["trace", "messages"].map(|name| node.directory.path().join(name));
         let mut command = Command::new("strace");
         command.args(["-f", "-s", "0", "-p", &node.get_process_id().to_string(), "-o"]).arg(&trace_path);
         command.args([format!("--trace={system_calls}"), format!("--inject={system_calls}:{injection}")]);
+        for path in paths {
+            command.arg("-P").arg(node.process.data_directory.join(path));
+        }
         command.stderr(fs::File::create(&message_path).unwrap());
         let mut tracer = Self { child: spawn_dependent_child(command).unwrap(), trace_path };
         wait_until("strace has attached", async || {

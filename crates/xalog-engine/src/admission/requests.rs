@@ -1,0 +1,83 @@
+//! Connects the [`super::AdmissionQueue`] to the node's requests and to its background work.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use xalog_proto::ExecuteRequest;
+
+use super::{queue::AdmissionTicket, write_rate::Backlog};
+use crate::{engine::Node, operations::estimate_request_memory, reads::ReadPriority, refusal::Refusal};
+
+/// Compaction reports only whether it is behind, so its pressure rises by this much at each update. The
+/// monitor updates every 10 ms under pressure.
+const COMPACTION_PRESSURE_STEP: f64 = 0.02;
+
+impl Node {
+    pub fn start_admission(self: &Arc<Self>) {
+        self.spawn_worker("admission", |node| {
+            Box::pin(node.admission_queue.run_dispatcher(|| node.log.get_pending_bytes()))
+        });
+    }
+
+    /// Whether the rate of new branches is limited.
+    pub fn is_throttled(&self) -> bool {
+        self.admission_queue.is_limiting_writes(self.log.get_pending_bytes())
+    }
+
+    /// Delays or refuses only the first request of a branch. A refusal logs nothing and leaves the XID unused.
+    pub async fn admit_execute(
+        &self,
+        request: &ExecuteRequest,
+        client: &str,
+    ) -> Result<ReadPriority, Refusal> {
+        if !request.branch_token.is_empty() {
+            if self.is_throttled() {
+                self.admission_queue.record_write(estimate_request_memory(&request.operations));
+            }
+            return Ok(ReadPriority::Admitted);
+        }
+        let remaining_time = request.remaining_time_ms.map(|time_ms| Duration::from_millis(time_ms.into()));
+        let mut ticket = AdmissionTicket::new(client, remaining_time);
+        if self.is_throttled() {
+            Box::pin(self.wait_for_write_rate(&mut ticket, estimate_request_memory(&request.operations)))
+                .await?;
+        }
+        Ok(ReadPriority::Unadmitted(ticket))
+    }
+
+    async fn wait_for_write_rate(
+        &self,
+        ticket: &mut AdmissionTicket,
+        request_bytes: usize,
+    ) -> Result<(), Refusal> {
+        tokio::select! {
+            biased;
+            result = self.admission_queue.admit_write(ticket, request_bytes, self.log.get_pending_bytes()) => result,
+            _ = self.wait_until_stopped() => Err(self.refuse_stopped()),
+        }
+    }
+
+    /// Passes the largest backlog to the queue. Returns [`Self::is_throttled`].
+    pub fn update_throttle(&self) -> bool {
+        let compaction_pressure = match self.state.index.is_compaction_behind() {
+            true => self.admission_queue.get_pressure() + COMPACTION_PRESSURE_STEP,
+            false => 0.0,
+        };
+        let backlogs = [
+            Backlog { pressure: self.compute_checkpoint_pressure(), work_name: "checkpointing" },
+            Backlog { pressure: compaction_pressure, work_name: "index compaction" },
+            Backlog { pressure: self.compute_cleaner_pressure(), work_name: "log cleaning" },
+        ];
+        let backlog = backlogs.into_iter().max_by(|left, right| left.pressure.total_cmp(&right.pressure));
+        // On a full volume, background work may be waiting for the deletes that this would delay.
+        let backlog = backlog.filter(|_| !self.admission.is_storage_full.load(Ordering::Relaxed));
+        let had_pressure = self.admission_queue.get_pressure() > 0.0;
+        self.admission_queue.set_backlog(backlog.unwrap_or_default(), self.log.get_pending_bytes());
+        if !had_pressure && self.admission_queue.get_pressure() > 0.0 {
+            self.counters.add_throttle();
+        }
+        self.is_throttled()
+    }
+}

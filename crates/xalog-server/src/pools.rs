@@ -1,0 +1,85 @@
+//! Bounds on the memory of requests and responses that wait.
+//!
+//! A stream must keep reading while its requests wait for locks or for admission, because a decision may
+//! come next. So these waiters have a budget of their own. Beyond it a request runs with `lock_timeout_ms`
+//! 0, and the engine's admission queue and branch memory bound the rest. The stream pauses only for waits
+//! that a decision would share: the log's sync, the lookup of outcomes, or a client that does not read.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use xalog_proto::Request;
+
+use crate::{
+    budget::{Budget, Pool, Reservation},
+    framing::RECEIVE_LIMIT,
+};
+
+const MIB: usize = 1 << 20;
+/// Approximate memory of a waiting request beyond its message: its task, future and timer.
+const REQUEST_OVERHEAD: usize = 4096;
+
+pub(crate) struct Pools {
+    /// Responses that are not yet handed to the transport.
+    pub replies: Arc<Pool>,
+    /// Waiting `Execute` and `Read` requests.
+    pub operation_waiters: Arc<Pool>,
+    /// All other waiting requests. The engine refuses none of them for overload.
+    pub other_waiters: Arc<Pool>,
+    /// One permit for each byte of the large requests that are being received.
+    pub receive_permits: Arc<Semaphore>,
+}
+
+impl Default for Pools {
+    fn default() -> Self {
+        Self {
+            replies: Pool::new(MIB, 16 * MIB, 128 * MIB),
+            operation_waiters: Pool::new(MIB / 16, 128 * MIB, 256 * MIB),
+            other_waiters: Pool::new(MIB / 16, 4 * MIB, 64 * MIB),
+            receive_permits: Arc::new(Semaphore::new(RECEIVE_LIMIT)),
+        }
+    }
+}
+
+pub(crate) struct PendingBudgets {
+    operation_waiters: Arc<Budget>,
+    other_waiters: Arc<Budget>,
+}
+
+/// What a request takes if it has to wait.
+pub(crate) struct WaiterCharge<'a> {
+    budget: &'a Arc<Budget>,
+    size: usize,
+}
+
+impl WaiterCharge<'_> {
+    pub fn reserve_memory(&self) -> Reservation {
+        self.budget.reserve_bytes(self.size)
+    }
+}
+
+impl PendingBudgets {
+    pub fn new(pools: &Pools) -> Self {
+        Self {
+            operation_waiters: Budget::new(&pools.operation_waiters),
+            other_waiters: Budget::new(&pools.other_waiters),
+        }
+    }
+
+    pub fn can_accept_request(&self) -> bool {
+        self.other_waiters.has_capacity()
+    }
+
+    pub fn assign_budget(&self, request: &mut Request) -> WaiterCharge<'_> {
+        let size = request.encoded_len() + REQUEST_OVERHEAD;
+        let lock_timeout_ms = match request {
+            Request::Execute(request) => &mut request.lock_timeout_ms,
+            Request::Read(request) => &mut request.lock_timeout_ms,
+            _ => return WaiterCharge { budget: &self.other_waiters, size },
+        };
+        if !self.operation_waiters.has_capacity() {
+            *lock_timeout_ms = Some(0);
+        }
+        WaiterCharge { budget: &self.operation_waiters, size }
+    }
+}

@@ -126,11 +126,15 @@ impl NodeSession {
         self.commit_operations(|| vec![operation::put(key, value)]).await.map(drop)
     }
 
-    /// Tries to delete `key` without waiting for its lock, and rolls back if that succeeds.
     pub async fn probe_write(&self, key: Vec<u8>) -> Result<(), ClientError> {
+        self.probe_operation(operation::delete(key)).await
+    }
+
+    /// Tries `operation` without waiting for its lock, and rolls back if it succeeds.
+    pub async fn probe_operation(&self, operation: Operation) -> Result<(), ClientError> {
         let mut branch =
             Branch::new(&self.client, self.xids.allocate_xid()).with_lock_timeout(Duration::ZERO);
-        branch.execute(vec![operation::delete(key)]).await?;
+        branch.execute(vec![operation]).await?;
         branch.rollback().await.map(drop)
     }
 

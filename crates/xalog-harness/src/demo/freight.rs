@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use xalog_client::operation;
 use xalog_coordinator::Branch;
+use xalog_proto::Operation;
 
 pub const NODE_NAMES: [&str; 3] = ["inventory", "billing", "shipments"];
+pub const INVENTORY_NODE: usize = 0;
 pub const BILLING_NODE: usize = 1;
 pub const SAILING_COUNT: usize = 50;
 pub const CUSTOMER_COUNT: usize = 200;
-const SLOTS_PER_SAILING: i64 = 110;
+pub const SLOTS_PER_SAILING: i64 = 110;
 const CREDIT_PER_CUSTOMER: i64 = 40_000;
 const PRICE_PER_SLOT: i64 = 900;
 
@@ -21,7 +23,7 @@ pub struct FreightBooking {
     pub slot_count: i64,
 }
 
-fn format_sailing_key(sailing: usize) -> String {
+pub fn format_sailing_key(sailing: usize) -> String {
     format!("sailing/{sailing:02}/free-slots")
 }
 
@@ -29,9 +31,13 @@ pub fn format_customer_key(customer: usize) -> String {
     format!("customer/{customer:03}/credit")
 }
 
+/// Undecided bookings share the counter, and no combination of their outcomes makes it negative.
+pub fn build_decrement(key: String, amount: i64) -> Operation {
+    operation::increment(key, -amount, Some(0), None)
+}
+
 /// One write of a booking.
 enum Change {
-    /// Refused if the integer would become negative.
     Subtract(String, i64),
     Insert(String, String),
 }
@@ -43,7 +49,7 @@ impl FreightBooking {
 
     pub fn build_branches(&self) -> Vec<Branch> {
         let build_operation = |change| match change {
-            Change::Subtract(key, amount) => operation::add(key, -amount, Some(0)),
+            Change::Subtract(key, amount) => build_decrement(key, amount),
             Change::Insert(key, value) => operation::put(key, value),
         };
         let build_branch = |(node_index, changes): (usize, Vec<Change>)| Branch {
@@ -71,6 +77,10 @@ impl FreightBooking {
     }
 }
 
+pub fn parse_counter(value: &[u8]) -> i64 {
+    i64::from_be_bytes(value.try_into().expect("a counter has 8 bytes"))
+}
+
 /// The rows that each node must hold.
 pub struct ExpectedRows(pub [BTreeMap<Vec<u8>, Vec<u8>>; 3]);
 
@@ -92,8 +102,7 @@ impl ExpectedRows {
                 match change {
                     Change::Insert(key, value) => rows.insert(key.into(), value.into()),
                     Change::Subtract(key, amount) => {
-                        let stored =
-                            i64::from_be_bytes(rows[key.as_bytes()][..].try_into().expect("8 bytes"));
+                        let stored = parse_counter(&rows[key.as_bytes()]);
                         rows.insert(key.into(), (stored - amount).to_be_bytes().into())
                     }
                 };

@@ -11,8 +11,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use freight::{
-    BILLING_NODE, CUSTOMER_COUNT, ExpectedRows, FreightBooking, NODE_NAMES, SAILING_COUNT,
-    format_customer_key,
+    BILLING_NODE, CUSTOMER_COUNT, ExpectedRows, FreightBooking, INVENTORY_NODE, NODE_NAMES, SAILING_COUNT,
+    SLOTS_PER_SAILING, build_decrement, format_customer_key, format_sailing_key, parse_counter,
 };
 use futures::{StreamExt, future::try_join_all, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -32,6 +32,7 @@ const BOOKING_COUNT: usize = 2000;
 const CONCURRENCY: usize = 8;
 /// The first half get a commit decision before the crash.
 const IN_DOUBT_COUNT: usize = 4;
+const IN_DOUBT_SLOT_COUNT: i64 = 2;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 struct InDoubtBooking {
@@ -51,10 +52,11 @@ struct Demo<'a> {
 pub async fn run_demo(executable: &Path, directory: &Path) -> Result<()> {
     let start_time = Instant::now();
     let mut demo = Demo::start_nodes(executable, directory).await?;
-    let coordinator = demo.open_coordinator().await?;
-    demo.run_bookings(&coordinator).await?;
+    let coordinator = demo.open_coordinator("coordinator").await?;
+    demo.run_random_bookings(&coordinator).await?;
     let bookings = demo.crash_between_phases(coordinator).await?;
     demo.check_in_doubt_branches(&bookings).await?;
+    demo.sell_sailing(bookings[IN_DOUBT_COUNT - 1].booking).await?;
     demo.resolve_bookings(&bookings).await?;
     demo.audit_rows().await?;
     Ok(writeln!(io::stdout(), "\nAll checks passed in {:.1} s.", start_time.elapsed().as_secs_f64())?)
@@ -103,15 +105,14 @@ impl<'a> Demo<'a> {
         Ok(())
     }
 
-    async fn open_coordinator(&self) -> Result<Coordinator> {
+    async fn open_coordinator(&self, name: &str) -> Result<Coordinator> {
         // The demo repeats decisions, so the nodes must keep their outcomes.
         let options =
             CoordinatorOptions { release_interval: None, delivery_timeout: TIMEOUT, ..Default::default() };
-        Ok(Coordinator::open(&self.directory.join("coordinator"), &self.cluster.get_endpoints(), options)
-            .await?)
+        Ok(Coordinator::open(&self.directory.join(name), &self.cluster.get_endpoints(), options).await?)
     }
 
-    async fn run_bookings(&mut self, coordinator: &Coordinator) -> Result<()> {
+    async fn run_random_bookings(&mut self, coordinator: &Coordinator) -> Result<()> {
         print_step(&format!(
             "2. Run {BOOKING_COUNT} bookings: each takes slots, charges a customer and adds a shipment"
         ))?;
@@ -123,20 +124,8 @@ impl<'a> Demo<'a> {
             customer: random.random_range(IN_DOUBT_COUNT..CUSTOMER_COUNT),
             slot_count: random.random_range(1..=4),
         });
-        let run_booking = |booking: FreightBooking| async move {
-            let outcome = coordinator
-                .run_with_retries(|transaction| transaction.execute_and_commit(booking.build_branches()));
-            (booking, outcome.await.result)
-        };
-        let (start_time, mut committed_count) = (Instant::now(), 0);
-        let mut outcomes = stream::iter(bookings).map(run_booking).buffer_unordered(CONCURRENCY);
-        while let Some((booking, result)) = outcomes.next().await {
-            if !result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::ConditionFailed)) {
-                result?;
-                self.expected_rows.apply_booking(&booking);
-                committed_count += 1;
-            }
-        }
+        let start_time = Instant::now();
+        let committed_count = self.run_bookings(coordinator, bookings).await?;
         print_detail(format!(
             "{committed_count} committed by two-phase commit in {:.2} s",
             start_time.elapsed().as_secs_f64()
@@ -145,6 +134,29 @@ impl<'a> Demo<'a> {
         Ok(print_detail(format!(
             "{refused_count} found no free slots or no credit, and were rolled back on every node"
         ))?)
+    }
+
+    /// Returns the number that committed. The others failed a counter's bound.
+    async fn run_bookings(
+        &mut self,
+        coordinator: &Coordinator,
+        bookings: impl Iterator<Item = FreightBooking>,
+    ) -> Result<usize> {
+        let run_booking = |booking: FreightBooking| async move {
+            let outcome = coordinator
+                .run_with_retries(|transaction| transaction.execute_and_commit(booking.build_branches()));
+            (booking, outcome.await.result)
+        };
+        let mut committed_count = 0;
+        let mut outcomes = stream::iter(bookings).map(run_booking).buffer_unordered(CONCURRENCY);
+        while let Some((booking, result)) = outcomes.next().await {
+            if !result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::ConditionFailed)) {
+                result?;
+                self.expected_rows.apply_booking(&booking);
+                committed_count += 1;
+            }
+        }
+        Ok(committed_count)
     }
 
     async fn crash_between_phases(&mut self, coordinator: Coordinator) -> Result<Vec<InDoubtBooking>> {
@@ -157,7 +169,7 @@ impl<'a> Demo<'a> {
                 number: BOOKING_COUNT + index,
                 sailing: index,
                 customer: index,
-                slot_count: 2,
+                slot_count: IN_DOUBT_SLOT_COUNT,
             };
             let (prepared, _) = coordinator.begin().execute_and_prepare(booking.build_branches()).await?;
             let (xid, has_commit_decision) = (prepared.get_xid(), index < IN_DOUBT_COUNT / 2);
@@ -201,7 +213,7 @@ impl<'a> Demo<'a> {
                 are_invisible &= get_blocking_xid(&billing.probe_read(key.into()).await) == Some(xid);
             }
         }
-        check_claim(are_locked, "locked: a write to their keys is refused, naming the branch")?;
+        check_claim(are_locked, "locked: a delete of their keys is refused, naming the branch")?;
         check_claim(are_invisible, "invisible: a read of their keys is refused too")?;
         let other_key = format_customer_key(IN_DOUBT_COUNT).into_bytes();
         let is_available = billing.probe_write(other_key.clone()).await.is_ok()
@@ -210,9 +222,44 @@ impl<'a> Demo<'a> {
         check_claim(is_available, "available: another customer's row can be locked and read at once")
     }
 
+    async fn sell_sailing(&mut self, in_doubt_booking: FreightBooking) -> Result<()> {
+        let FreightBooking { number, sailing, slot_count: held_count, .. } = in_doubt_booking;
+        print_step(&format!(
+            "5. Sell sailing {sailing} through a second coordinator, while booking {number} holds {held_count} of its {SLOTS_PER_SAILING} slots"
+        ))?;
+        let free_count = (SLOTS_PER_SAILING - held_count) as usize;
+        // The bookings in doubt hold these customers' credit too.
+        let bookings = (0..free_count).map(|index| FreightBooking {
+            number: BOOKING_COUNT + IN_DOUBT_COUNT + index,
+            sailing,
+            customer: index % IN_DOUBT_COUNT,
+            slot_count: 1,
+        });
+        let coordinator = self.open_coordinator("second-coordinator").await?;
+        let sold_count = self.run_bookings(&coordinator, bookings).await?;
+        coordinator.close().await;
+        check_claim(
+            sold_count == free_count,
+            &format!("still selling: the other {free_count} slots are sold"),
+        )?;
+        check_claim(
+            self.probe_slots(sailing, held_count).await == Err(Some(ErrorCode::LockConflict)),
+            &format!("never oversold: a request for the last {held_count} gets a retryable refusal"),
+        )?;
+        check_claim(
+            self.probe_slots(sailing, held_count + 1).await == Err(Some(ErrorCode::ConditionFailed)),
+            &format!("sold out: a request for {} fails, whatever the decision will be", held_count + 1),
+        )
+    }
+
+    async fn probe_slots(&self, sailing: usize, slot_count: i64) -> Result<(), Option<ErrorCode>> {
+        let decrement = build_decrement(format_sailing_key(sailing), slot_count);
+        self.sessions[INVENTORY_NODE].probe_operation(decrement).await.map_err(|error| error.get_code())
+    }
+
     async fn resolve_bookings(&mut self, bookings: &[InDoubtBooking]) -> Result<()> {
-        print_step("5. Restart the coordinator: it commits what its log says and rolls back the rest")?;
-        let coordinator = self.open_coordinator().await?;
+        print_step("6. Restart the coordinator: it commits what its log says and rolls back the rest")?;
+        let coordinator = self.open_coordinator("coordinator").await?;
         let report = coordinator.recover(TIMEOUT).await;
         coordinator.close().await;
         let (committed_count, rolled_back_count) =
@@ -224,7 +271,7 @@ impl<'a> Demo<'a> {
             report.is_complete() && listings.iter().all(HashSet::is_empty),
             "no node has a branch in doubt",
         )?;
-        let mut are_final = true;
+        let (mut are_final, mut are_slots_free) = (true, true);
         for InDoubtBooking { booking, xid, has_commit_decision } in bookings {
             let branch = Branch::new(&self.sessions[BILLING_NODE].client, xid.clone());
             let (commit, rollback) = (branch.commit().await.map(drop), branch.rollback().await.map(drop));
@@ -234,13 +281,16 @@ impl<'a> Demo<'a> {
                 && conflicting.is_err_and(|error| error.get_code() == Some(ErrorCode::AlreadyDecided));
             if *has_commit_decision {
                 self.expected_rows.apply_booking(booking);
+            } else {
+                are_slots_free &= self.probe_slots(booking.sailing, booking.slot_count).await.is_ok();
             }
         }
+        check_claim(are_slots_free, "the slots of the rolled-back bookings can be sold again")?;
         check_claim(are_final, "a repeated decision succeeds, and a conflicting one is refused")
     }
 
     async fn audit_rows(&mut self) -> Result<()> {
-        print_step("6. kill -9 every node, restart them, and audit every row")?;
+        print_step("7. kill -9 every node, restart them, and audit every row")?;
         self.cluster.nodes.iter_mut().try_for_each(|node| node.restart())?;
         self.connect_sessions().await?;
         for ((name, session), expected_rows) in
@@ -255,6 +305,7 @@ impl<'a> Demo<'a> {
                 &format!("{name}: all {} rows match the committed bookings", rows.len()),
             )?;
         }
-        Ok(())
+        let free_counts = self.expected_rows.0[INVENTORY_NODE].values().map(|value| parse_counter(value));
+        check_claim(free_counts.min() >= Some(0), "no sailing is oversold")
     }
 }

@@ -5,7 +5,10 @@ mod support;
 use futures::future::join_all;
 use serde_json::json;
 use support::*;
-use xalog_client::{Branch, operation::put};
+use xalog_client::{
+    Branch,
+    operation::{increment, put},
+};
 use xalog_proto::{ErrorCode, Xid};
 
 async fn start_node() -> (TestNode, xalog_client::Client) {
@@ -29,6 +32,34 @@ async fn rows_can_be_written_read_scanned_and_deleted() {
     assert_eq!(scan(&["--limit", "1", "--json"]), "{\"key\":\"a/1\",\"value\":\"-5\"}\n");
     node.run_command(&["delete", "a/1"]).assert_success();
     node.run_command(&["get", "a/1"]).assert_failure(3, "absent");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn counters_are_written_incremented_and_printed_as_numbers() {
+    let (node, client) = start_node().await;
+    let run_command = |line: &str| node.run_command(&line.split(' ').collect::<Vec<_>>());
+    run_command("put --counter slots 10").assert_success();
+    run_command("increment credit -5 --minimum -5 --maximum -1").assert_success();
+    prepare_branch(&client, "holder", vec![increment("slots", -6, Some(0), None)]).await;
+    run_command("increment slots -3 --minimum 0").assert_success();
+    run_command("increment slots -2 --minimum 0 --lock-timeout 0s").assert_failure(5, "1:holder:");
+    run_command("increment slots -8 --minimum 0").assert_failure(4, "CONDITION_FAILED");
+    run_command("get slots --read-committed --lock-timeout 0s").assert_failure(5, "1:holder:");
+    client.commit(create_commit("holder")).await.unwrap();
+    assert_eq!(run_command("get slots --counter --read-committed").assert_success(), "1\n");
+    assert_eq!(run_command("scan --counter").assert_success(), "credit\t-5\nslots\t1\n");
+    assert_eq!(
+        run_command("get credit --counter --json").parse_json(),
+        json!({ "key": "credit", "value": -5 })
+    );
+
+    run_command("increment slots 1 --maximum 1").assert_failure(4, "CONDITION_FAILED");
+    run_command("increment slots 1 --minimum 2 --maximum 1").assert_failure(2, "minimum 2 exceeds maximum 1");
+    run_command("put --counter slots 1.5").assert_failure(2, "not a signed 64-bit integer");
+    run_command("put text 10").assert_success();
+    for line in ["increment text 1", "get text --counter", "scan --counter"] {
+        run_command(line).assert_failure(2, "2 bytes, but a counter has 8");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,4 +1,4 @@
-//! `get`, `put`, `delete` and `scan`.
+//! `get`, `put`, `increment`, `delete` and `scan`.
 
 use std::{
     ffi::OsString,
@@ -21,7 +21,7 @@ use crate::{
     output::{escape_bytes, insert_json_bytes, print_line},
 };
 
-/// "xcli" in ASCII: the format ID of the one-phase commits of `put` and `delete`.
+/// "xcli" in ASCII: the format ID of the one-phase commits of `put`, `increment` and `delete`.
 const FORMAT_ID: i32 = 0x7863_6c69;
 const SCAN_PAGE_ROW_COUNT: u64 = 10_000;
 
@@ -52,13 +52,27 @@ impl RowArguments {
         if self.hex { hex::encode(bytes) } else { escape_bytes(bytes) }
     }
 
-    fn format_json_row(&self, key: &[u8], value: &[u8]) -> serde_json::Value {
-        if self.hex {
-            return json!({ "key_hex": hex::encode(key), "value_hex": hex::encode(value) });
+    fn format_value(&self, value: RowValue) -> String {
+        match value {
+            RowValue::Bytes(bytes) => self.format_bytes(bytes),
+            RowValue::Counter(number) => number.to_string(),
         }
+    }
+
+    fn format_json_row(&self, key: &[u8], value: RowValue) -> serde_json::Value {
         let mut row = json!({});
-        insert_json_bytes(&mut row, "key", key);
-        insert_json_bytes(&mut row, "value", value);
+        let mut insert_bytes = |name: &str, bytes: &[u8]| {
+            if self.hex {
+                row[format!("{name}_hex")] = hex::encode(bytes).into();
+            } else {
+                insert_json_bytes(&mut row, name, bytes);
+            }
+        };
+        insert_bytes("key", key);
+        match value {
+            RowValue::Bytes(bytes) => insert_bytes("value", bytes),
+            RowValue::Counter(number) => row["value"] = number.into(),
+        }
         row
     }
 
@@ -88,6 +102,24 @@ impl RowArguments {
     }
 }
 
+enum RowValue<'a> {
+    Bytes(&'a [u8]),
+    Counter(i64),
+}
+
+impl<'a> RowValue<'a> {
+    fn parse_value(key: &[u8], value: &'a [u8], is_counter: bool) -> anyhow::Result<Self> {
+        if !is_counter {
+            return Ok(Self::Bytes(value));
+        }
+        value.try_into().map(i64::from_be_bytes).map(Self::Counter).map_err(|_| {
+            let (key, length) = (escape_bytes(key), value.len());
+            ExitStatus::InvalidArgument
+                .with_message(format!("key {key} has a value of {length} bytes, but a counter has 8"))
+        })
+    }
+}
+
 /// Print the committed value of a key
 #[derive(Args)]
 pub struct GetArguments {
@@ -95,6 +127,12 @@ pub struct GetArguments {
     /// Write the value's bytes as they are, without escapes or a newline
     #[arg(long, conflicts_with = "json")]
     raw: bool,
+    /// Print the value, an 8-byte counter, as a decimal number
+    #[arg(long, conflicts_with = "raw")]
+    counter: bool,
+    /// Wait only for the key's current writers, and delay no later one
+    #[arg(long)]
+    read_committed: bool,
     /// Print the key and the value as a JSON object
     #[arg(long)]
     json: bool,
@@ -102,9 +140,11 @@ pub struct GetArguments {
     row: RowArguments,
 }
 
-pub async fn run_get(GetArguments { key, raw, json, row }: GetArguments) -> anyhow::Result<()> {
+pub async fn run_get(arguments: GetArguments) -> anyhow::Result<()> {
+    let GetArguments { key, raw, counter, read_committed, json, row } = arguments;
     let key = row.parse_bytes(&key)?;
-    let result = row.run_read(&row.connection.create_client()?, operation::get(key.clone())).await?;
+    let read = if read_committed { operation::get_committed(&key[..]) } else { operation::get(&key[..]) };
+    let result = row.run_read(&row.connection.create_client()?, read).await?;
     let Some(value) = result.value else {
         return Err(ExitStatus::NotFound.with_message(format!("key {} is absent", row.format_bytes(&key))));
     };
@@ -112,11 +152,8 @@ pub async fn run_get(GetArguments { key, raw, json, row }: GetArguments) -> anyh
         io::stdout().write_all(&value)?;
         return Ok(io::stdout().flush()?);
     }
-    Ok(print_line(if json {
-        row.format_json_row(&key, &value).to_string()
-    } else {
-        row.format_bytes(&value)
-    })?)
+    let value = RowValue::parse_value(&key, &value, counter)?;
+    Ok(print_line(if json { row.format_json_row(&key, value).to_string() } else { row.format_value(value) })?)
 }
 
 /// Write a key and commit in one phase
@@ -128,16 +165,52 @@ pub struct PutArguments {
     /// Take the value's bytes from this file
     #[arg(long, value_name = "FILE", conflicts_with = "value")]
     value_file: Option<PathBuf>,
+    /// Store VALUE, a decimal number, as an 8-byte counter
+    #[arg(long, conflicts_with = "value_file")]
+    counter: bool,
     #[command(flatten)]
     row: RowArguments,
 }
 
-pub async fn run_put(PutArguments { key, value, value_file, row }: PutArguments) -> anyhow::Result<()> {
+fn encode_counter(argument: &OsString) -> anyhow::Result<Vec<u8>> {
+    let number = argument.to_string_lossy().parse::<i64>().map_err(|error| {
+        ExitStatus::InvalidArgument
+            .with_message(format!("{argument:?} is not a signed 64-bit integer: {error}"))
+    })?;
+    Ok(number.to_be_bytes().into())
+}
+
+pub async fn run_put(arguments: PutArguments) -> anyhow::Result<()> {
+    let PutArguments { key, value, value_file, counter, row } = arguments;
     let value = match value_file {
         Some(path) => fs::read(&path).with_context(|| format!("cannot read --value-file {path:?}"))?,
+        None if counter => encode_counter(&value.unwrap_or_default())?,
         None => row.parse_bytes(&value.unwrap_or_default())?,
     };
     row.run_write(operation::put(row.parse_bytes(&key)?, value)).await
+}
+
+/// Add to an 8-byte counter and commit in one phase
+///
+/// An absent key counts as 0. It does not wait for other branches' increments, unless a bound depends on them.
+#[derive(Args)]
+#[command(allow_negative_numbers = true)]
+pub struct IncrementArguments {
+    key: OsString,
+    delta: i64,
+    /// Refuse a sum below this
+    #[arg(long, value_name = "NUMBER")]
+    minimum: Option<i64>,
+    /// Refuse a sum above this
+    #[arg(long, value_name = "NUMBER")]
+    maximum: Option<i64>,
+    #[command(flatten)]
+    row: RowArguments,
+}
+
+pub async fn run_increment(arguments: IncrementArguments) -> anyhow::Result<()> {
+    let IncrementArguments { key, delta, minimum, maximum, row } = arguments;
+    row.run_write(operation::increment(row.parse_bytes(&key)?, delta, minimum, maximum)).await
 }
 
 /// Delete a key and commit in one phase
@@ -167,6 +240,9 @@ pub struct ScanArguments {
     /// Print at most this many rows
     #[arg(long, value_name = "ROW_COUNT")]
     limit: Option<u64>,
+    /// Print the values, which must all be 8-byte counters, as decimal numbers
+    #[arg(long)]
+    counter: bool,
     /// Print one JSON object for each row
     #[arg(long)]
     json: bool,
@@ -181,7 +257,7 @@ fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
 }
 
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
-    let ScanArguments { start_key, end_key, prefix, limit, json, row } = arguments;
+    let ScanArguments { start_key, end_key, prefix, limit, counter, json, row } = arguments;
     let has_prefix = prefix.is_some();
     let mut start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
     let end_key = if has_prefix {
@@ -196,10 +272,11 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
         let page_limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
         let page = row.run_read(&client, operation::scan(start_key, end_key.clone(), page_limit)).await?;
         for entry in &page.rows {
+            let value = RowValue::parse_value(&entry.key, &entry.value, counter)?;
             if json {
-                writeln!(output, "{}", row.format_json_row(&entry.key, &entry.value))?;
+                writeln!(output, "{}", row.format_json_row(&entry.key, value))?;
             } else {
-                writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_bytes(&entry.value))?;
+                writeln!(output, "{}\t{}", row.format_bytes(&entry.key), row.format_value(value))?;
             }
         }
         remaining_count = remaining_count.saturating_sub(page.rows.len() as u64);

@@ -49,6 +49,10 @@ def test_explicit_rollback_ends_the_block_without_an_exception(client, expected_
     ("operation", "error_class"),
     [
         (lambda transaction: transaction.add(b"n", -1, minimum=0), xalog.ConditionFailedError),
+        (lambda transaction: transaction.increment(b"n", -1, minimum=0), xalog.ConditionFailedError),
+        (lambda transaction: transaction.increment(b"n", 1, maximum=0), xalog.ConditionFailedError),
+        (lambda transaction: transaction.increment(b"a", 1), xalog.XalogError),
+        (lambda transaction: transaction.increment(b"n", None), TypeError),
         (lambda transaction: transaction.check(b"a", b"other"), xalog.ConditionFailedError),
         (lambda transaction: transaction.put(b"b", bytes(9 << 20)), xalog.XalogError),
         (lambda transaction: transaction.put(b"b", None), TypeError),
@@ -82,6 +86,34 @@ def test_lock_conflict_names_the_holder(client):
             client.get(b"a")
     copy = pickle.loads(pickle.dumps(caught.value))
     assert (copy.xid, copy.retryable) == (transaction.xid, True)
+
+
+def test_read_committed_holds_no_lock_and_sees_no_undecided_write(client):
+    with client.begin_transaction() as reader:
+        assert reader.get(b"tariff", read_committed=True) is None
+        with client.begin_transaction() as writer:
+            writer.put(b"tariff", b"900")
+            with pytest.raises(xalog.LockConflictError):
+                client.get(b"tariff", read_committed=True)
+        assert reader.get(b"tariff", read_committed=True) == b"900"
+
+
+def test_counter_sells_beside_a_branch_in_doubt_and_is_never_oversold(client, node, xid):
+    def change_slots(delta):
+        with suppress(xalog.LockConflictError):
+            with client.begin_transaction() as transaction:
+                transaction.increment(b"slots", delta, minimum=0)
+            return delta
+        return 0
+
+    change_slots(30)
+    with client.start_branch(xid) as branch:
+        branch.increment(b"slots", -6, minimum=0)
+    node.restart(client)
+    with ThreadPoolExecutor(8) as executor:
+        assert sum(executor.map(change_slots, [-1] * 40)) == -24
+    client.commit(xid)
+    assert client.get(b"slots") == bytes(8)
 
 
 def test_timeout_rolls_back(client, node, connect):

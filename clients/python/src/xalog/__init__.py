@@ -12,8 +12,10 @@ from xalog._errors import (
     OutcomeUnknownError,
     StaleStoreError,
     UnavailableError,
+    UndeliveredDecisionError,
     XalogError,
 )
+from xalog._retry import run_with_retries
 from xalog._xid import BranchState, Xid
 
 __all__ = [
@@ -33,6 +35,8 @@ __all__ = [
     "TlsFiles",
     "Transaction",
     "UnavailableError",
+    "UndeliveredDecisionError",
     "XalogError",
     "Xid",
+    "run_with_retries",
 ]

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import contextlib
+import operator
 from collections.abc import Callable, Iterator
 from types import TracebackType
 
 from xalog._channel import Channel, convert_timeout
 from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
 from xalog._reader import Reader, check_bytes
+from xalog._retry import current_retry_state, record_commit
 from xalog._xid import BranchState, Xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
 
@@ -50,6 +52,22 @@ class _Session(Reader):
         )
         return int.from_bytes(result.value, "big", signed=True)
 
+    def increment(
+        self, key: bytes, delta: int, *, minimum: int | None = None, maximum: int | None = None
+    ) -> None:
+        """Adds delta to an 8-byte counter. Unlike `add`, it shares the key with other branches' increments.
+
+        An absent key counts as 0. Raises ConditionFailedError if the sum is outside the bounds whichever of
+        those branches commit, and waits as for a lock if that depends on their outcomes.
+        """
+        self._run_operation(
+            lambda: proto.Operation(
+                increment=proto.Increment(
+                    key=check_bytes("key", key), delta=operator.index(delta), minimum=minimum, maximum=maximum
+                )
+            )
+        )
+
     def check(self, key: bytes, expected_value: bytes | None) -> None:
         """Raises ConditionFailedError unless the key holds expected_value, or is absent when that is None."""
         self._run_operation(
@@ -88,9 +106,11 @@ class _Session(Reader):
                 raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=self.xid)
             if self.state is not BranchState.ROLLED_BACK:
                 raise XalogError(ErrorCode.INVALID_STATE, message, state=self.state)
-            is_retryable = isinstance(self._failure, XalogError) and self._failure.retryable
             reason = f" after {self._failure}" if self._failure else ""
-            raise AlreadyDecidedError(ErrorCode.ALREADY_DECIDED, message + reason, is_retryable, self.state)
+            error = AlreadyDecidedError(ErrorCode.ALREADY_DECIDED, message + reason, state=self.state)
+            if isinstance(self._failure, XalogError):
+                error.retryable, error.retry_time = self._failure.retryable, self._failure.retry_time
+            raise error
         try:
             self._channel.pin_store_id()
             yield
@@ -108,6 +128,9 @@ class _Session(Reader):
         request.xid.CopyFrom(encode_xid(self.xid))
         request.branch_token = self._token
         request.lock_timeout_ms = self._channel.lock_timeout_ms
+        if retry_state := current_retry_state.get():
+            request.transaction_age_ms = retry_state.get_age_ms()
+            request.remaining_time_ms = retry_state.get_remaining_time_ms()
         if not self._is_started:
             request.branch_timeout_ms = self._timeout_ms
         self._is_started = True
@@ -150,6 +173,7 @@ class Transaction(_Session):
                 raise
             self.state = BranchState.COMMITTED
             self._failure = None
+        record_commit()
 
 
 class Branch(_Session):
@@ -194,6 +218,7 @@ def resolve_outcome(channel: Channel, xid: Xid) -> bool:
         )
     except XalogError as error:
         if isinstance(error, AlreadyDecidedError) and error.state is BranchState.COMMITTED:
+            record_commit()
             return True
         message = f"the outcome of XID {xid} is unknown: {error.message}"
         raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=xid) from error

@@ -10,8 +10,15 @@ from datetime import datetime, timezone
 
 from xalog._branch import Branch, Transaction, resolve_outcome
 from xalog._channel import Channel, TlsFiles
-from xalog._errors import AlreadyDecidedError, ErrorCode, HeuristicError
+from xalog._errors import (
+    AlreadyDecidedError,
+    ErrorCode,
+    HeuristicError,
+    UnavailableError,
+    UndeliveredDecisionError,
+)
 from xalog._reader import Reader
+from xalog._retry import current_retry_state, record_commit
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
 
@@ -80,7 +87,8 @@ class Client(Reader):
         return Branch(self._channel, xid, timeout)
 
     def commit(self, xid: Xid) -> None:
-        """Commits a prepared branch. Idempotent; after UnavailableError, call it again."""
+        """Commits a prepared branch. Idempotent; after UndeliveredDecisionError, call it again."""
+        record_commit()
         self._send_decision("Commit", proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
 
     def rollback(self, xid: Xid) -> None:
@@ -124,6 +132,8 @@ class Client(Reader):
         request = proto.ReadRequest(
             operations=[build_operation()], lock_timeout_ms=self._channel.lock_timeout_ms
         )
+        if retry_state := current_retry_state.get():
+            request.lock_timeout_ms = min(request.lock_timeout_ms, retry_state.get_remaining_time_ms())
         return self._channel.call("Read", request, proto.ReadResponse).results[0]
 
     def _send_decision(
@@ -134,6 +144,8 @@ class Client(Reader):
     ) -> None:
         try:
             response = self._channel.call_with_retries(method, request, response_class)
+        except UnavailableError as error:
+            raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
         except AlreadyDecidedError as error:
             # Either decision is correct for a branch that voted read-only.
             if error.state is BranchState.READ_ONLY:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import time
 from dataclasses import dataclass
 
 from xalog._xid import BranchState, Xid, decode_xid
@@ -42,6 +43,8 @@ class XalogError(Exception):
     """The branch's state after the request, where the node knows it."""
     xid: Xid | None = None
     """The holder of a conflicting lock, or the transaction whose outcome is unknown."""
+    retry_time: float | None = None
+    """The `time.monotonic()` at which the node advises the next attempt, if it does."""
 
     def __post_init__(self) -> None:
         # pickle rebuilds an exception from args, as when it leaves a worker process.
@@ -52,11 +55,11 @@ class XalogError(Exception):
 
 
 class LockConflictError(XalogError):
-    """The branch `xid` held a conflicting lock for the whole lock timeout."""
+    """The branch `xid` holds a conflicting lock."""
 
 
 class ConditionFailedError(XalogError):
-    """A `check` or an `add` failed."""
+    """A `check`, an `add` or an `increment` failed."""
 
 
 class AlreadyDecidedError(XalogError):
@@ -73,6 +76,10 @@ class StaleStoreError(XalogError):
 
 class UnavailableError(XalogError):
     """The request got no answer. It may or may not have taken effect."""
+
+
+class UndeliveredDecisionError(UnavailableError):
+    """`Client.commit` or `Client.rollback` got no answer. Repeat that call, and not the work."""
 
 
 class OutcomeUnknownError(XalogError):
@@ -94,4 +101,5 @@ def decode_error(error: proto.Error, endpoint: str) -> XalogError:
     error_class = HeuristicError if is_heuristic else _ERROR_CLASSES.get(code, XalogError)
     blocking_xid = decode_xid(error.blocking_xid) if error.HasField("blocking_xid") else None
     message = f"node {endpoint}: {error.message}"
-    return error_class(code, message, error.retryable, BranchState(error.state), blocking_xid)
+    retry_time = time.monotonic() + error.retry_after_us / 1e6 if error.retry_after_us else None
+    return error_class(code, message, error.retryable, BranchState(error.state), blocking_xid, retry_time)

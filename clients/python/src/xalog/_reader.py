@@ -13,9 +13,12 @@ class Reader(abc.ABC):
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
         """The operation is built inside the call, so that an invalid argument also fails a branch."""
 
-    def get(self, key: bytes) -> bytes | None:
-        """Returns the key's value, or None if it is absent."""
-        return self._read_value(key, for_update=False)
+    def get(self, key: bytes, *, read_committed: bool = False) -> bytes | None:
+        """Returns the key's value, or None if it is absent.
+
+        With read_committed it takes no lock and delays no writer, so this read alone is not serializable.
+        """
+        return self._read_value(key, read_committed=read_committed)
 
     def scan(
         self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None
@@ -34,9 +37,15 @@ class Reader(abc.ABC):
             lambda: proto.Operation(scan=proto.Scan(start_key=start_key, end_key=end_key, limit=limit))
         )
 
-    def _read_value(self, key: bytes, *, for_update: bool) -> bytes | None:
+    def _read_value(
+        self, key: bytes, *, for_update: bool = False, read_committed: bool = False
+    ) -> bytes | None:
         result = self._run_operation(
-            lambda: proto.Operation(get=proto.Get(key=check_bytes("key", key), for_update=for_update))
+            lambda: proto.Operation(
+                get=proto.Get(
+                    key=check_bytes("key", key), for_update=for_update, read_committed=read_committed
+                )
+            )
         )
         return result.value if result.HasField("value") else None
 

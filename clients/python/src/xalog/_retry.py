@@ -1,0 +1,77 @@
+"""Retries with a deadline, at the times that the nodes advise."""
+
+from __future__ import annotations
+
+import random
+import time
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import TypeVar
+
+from xalog._channel import convert_timeout
+from xalog._errors import UndeliveredDecisionError, XalogError
+
+_Result = TypeVar("_Result")
+
+_MIN_BACKOFF = 0.001
+_MAX_BACKOFF = 0.1
+_MAX_AGE_MS = 2**32 - 1
+
+
+class RetryState:
+    """What the attempts of one `run_with_retries` call share."""
+
+    def __init__(self, timeout: float) -> None:
+        self._timeout_ms = convert_timeout("timeout", timeout)
+        self._start_time = time.monotonic()
+        self.deadline = self._start_time + timeout
+        self.has_commit = False
+
+    def get_age_ms(self) -> int:
+        return min(int((time.monotonic() - self._start_time) * 1000), _MAX_AGE_MS)
+
+    def get_remaining_time_ms(self) -> int:
+        return max(self._timeout_ms - self.get_age_ms(), 0)
+
+
+current_retry_state: ContextVar[RetryState | None] = ContextVar("xalog_retry_state", default=None)
+
+
+def record_commit() -> None:
+    """Ends the current retries, because another attempt would repeat the committed writes."""
+    if state := current_retry_state.get():
+        state.has_commit = True
+
+
+def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.0) -> _Result:
+    """Calls run_attempt until it returns, fails for good, or cannot start again within timeout seconds.
+
+    Each call must use new XIDs, and roll back its prepared branches before it raises. Its requests on this
+    thread tell the node the work's age and remaining time. No attempt follows one that committed anything on
+    this thread, or that raised UndeliveredDecisionError or OutcomeUnknownError.
+    """
+    state = RetryState(timeout)
+    token = current_retry_state.set(state)
+    try:
+        return _run_attempts(run_attempt, state)
+    finally:
+        current_retry_state.reset(token)
+        if state.has_commit:
+            # An enclosing call must not repeat the commit either.
+            record_commit()
+
+
+def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
+    backoff = _MIN_BACKOFF
+    while True:
+        try:
+            return run_attempt()
+        except XalogError as error:
+            if not error.retryable or state.has_commit or isinstance(error, UndeliveredDecisionError):
+                raise
+            now = time.monotonic()
+            retry_time = max(now, error.retry_time or now + backoff * random.uniform(0.5, 1))
+            if retry_time >= state.deadline:
+                raise
+        time.sleep(retry_time - now)
+        backoff = min(2 * backoff, _MAX_BACKOFF)

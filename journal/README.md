@@ -53,6 +53,7 @@ An option marked † was rejected by argument, and not built.
 | [Simulation](simulation.md) | Check each reply, and track what it reveals | A search for a linearization† |
 | [History checker](history-checker.md) | Record in a proxy; order versions by their locks | Recording in the application† or the node† |
 | [Benchmark audit](benchmark-audit.md) | A linear hash of counters and keys | A model of every row†; totals only† |
+| [Benchmark processes](benchmark-processes.md) | Child processes join a group; goodput and refusals beside latency | Pipes to the parent†; one latency for commits and refusals† |
 
 ## Records
 

@@ -1,118 +1,45 @@
 //! Ordered iteration, through the block cache, over one run and over the merge of several.
 
-use std::sync::Arc;
-
 use xalog_log::file_system::ReadMode;
 
 use crate::{
-    Entry, IndexError,
-    key::compare_keys,
+    Direction, Entry, IndexError,
     storage::Storage,
-    table::{Partition, Root, Table, block::Block},
+    table::{
+        Table,
+        cursor::{TablePosition, TableReader},
+    },
 };
-
-/// A position in one table file.
-struct TablePosition {
-    root: Arc<Root>,
-    partition_index: usize,
-    partition: Arc<Partition>,
-    block_index: usize,
-    block: Arc<Block>,
-    record_offset: usize,
-}
-
-#[derive(Clone, Copy)]
-struct TableReader<'a> {
-    storage: &'a Storage,
-    table: &'a Table,
-    mode: ReadMode,
-}
-
-impl TableReader<'_> {
-    fn load_partition(&self, root: &Root, index: usize) -> Result<Arc<Partition>, IndexError> {
-        let load = || self.table.file.read_partition(self.storage, root.fences.extents[index], self.mode);
-        self.storage.cache.get_or_load_shared(&root.partitions, index, load)
-    }
-
-    fn load_block(&self, partition: &Partition, index: usize) -> Result<Arc<Block>, IndexError> {
-        let load = || self.table.file.read_block(self.storage, partition.fences.extents[index], self.mode);
-        self.storage.cache.get_or_load_shared(&partition.blocks, index, load)
-    }
-
-    /// Returns a position at most one restart interval before `key`.
-    fn seek(&self, key: &[u8]) -> Result<TablePosition, IndexError> {
-        let root = self.table.file.get_root(self.storage, self.mode)?;
-        let partition_index = root.fences.find_child(key);
-        let partition = self.load_partition(&root, partition_index)?;
-        let block_index = partition.fences.find_child(key);
-        let block = self.load_block(&partition, block_index)?;
-        let record_offset = block.find_restart(key);
-        Ok(TablePosition { root, partition_index, partition, block_index, block, record_offset })
-    }
-
-    /// Returns false at the end of the table.
-    #[cold]
-    fn advance_block(&self, position: &mut TablePosition) -> Result<bool, IndexError> {
-        position.block_index += 1;
-        if position.block_index == position.partition.fences.extents.len() {
-            position.partition_index += 1;
-            if position.partition_index == position.root.fences.extents.len() {
-                return Ok(false);
-            }
-            position.partition = self.load_partition(&position.root, position.partition_index)?;
-            position.block_index = 0;
-        }
-        position.block = self.load_block(&position.partition, position.block_index)?;
-        position.record_offset = 0;
-        Ok(true)
-    }
-
-    #[inline]
-    fn read_next(
-        &self,
-        position: &mut TablePosition,
-        key: &mut Vec<u8>,
-    ) -> Result<Option<Entry>, IndexError> {
-        loop {
-            let entry = position.block.read_next(&mut position.record_offset, key).map_err(|_| {
-                self.table.file.report_malformed_block(
-                    self.storage,
-                    position.partition.fences.extents[position.block_index],
-                )
-            })?;
-            if entry.is_some() || !self.advance_block(position)? {
-                return Ok(entry);
-            }
-        }
-    }
-}
 
 /// Points at an entry of a run.
 struct RunCursor<'a> {
     reader: TableReader<'a>,
     position: TablePosition,
-    later_tables: &'a [Table],
+    first_bound: &'a [u8],
+    unread_tables: &'a [Table],
     key: Vec<u8>,
     entry: Entry,
 }
 
 impl<'a> RunCursor<'a> {
-    /// Finds the first entry at or after `start`.
+    /// Finds the first entry after `first_bound`.
     fn seek(
         storage: &'a Storage,
         tables: &'a [Table],
-        start: &[u8],
+        first_bound: &'a [u8],
+        direction: Direction,
         mode: ReadMode,
     ) -> Result<Option<Self>, IndexError> {
-        let mut later_tables = &tables[tables.partition_point(|table| &*table.last_key < start)..];
-        while let Some(table) = later_tables.split_off_first() {
-            let reader = TableReader { storage, table, mode };
-            let start = start.max(&table.first_key);
-            let mut position = reader.seek(start)?;
+        let mut tables = tables.iter();
+        while let Some(table) = direction.take_next(&mut tables) {
+            let reader = TableReader { storage, table, direction, mode };
+            let bound = first_bound.max(&table.first_key);
+            let mut position = reader.seek(bound)?;
             let mut key = Vec::new();
             while let Some(entry) = reader.read_next(&mut position, &mut key)? {
-                if *key >= *start {
-                    return Ok(Some(Self { reader, position, later_tables, key, entry }));
+                if !direction.is_before_bound(&key, bound) {
+                    let unread_tables = tables.as_slice();
+                    return Ok(Some(Self { reader, position, first_bound, unread_tables, key, entry }));
                 }
             }
         }
@@ -126,33 +53,42 @@ impl<'a> RunCursor<'a> {
             self.entry = entry;
             return Ok(true);
         }
-        let next = Self::seek(self.reader.storage, self.later_tables, &[], self.reader.mode)?;
+        self.advance_table()
+    }
+
+    #[cold]
+    fn advance_table(&mut self) -> Result<bool, IndexError> {
+        let TableReader { storage, direction, mode, .. } = self.reader;
+        let next = Self::seek(storage, self.unread_tables, self.first_bound, direction, mode)?;
         Ok(next.map(|cursor| *self = cursor).is_some())
     }
 }
 
 /// Of the entries with equal keys, it yields that of the first run.
 pub(crate) struct MergeCursor<'a> {
+    direction: Direction,
     cursors: Vec<RunCursor<'a>>,
-    /// Indexes of the unfinished cursors, as a binary min-heap on key and then index.
+    /// Indexes of the unfinished cursors, as a binary min-heap on key, in `direction`, and then index.
     heap: Vec<usize>,
     key: Vec<u8>,
 }
 
 impl<'a> MergeCursor<'a> {
+    /// Each of `runs` should have only tables with a key after `first_bound`; the others cost a seek.
     pub fn seek(
         storage: &'a Storage,
         runs: impl IntoIterator<Item = &'a [Table]>,
-        start: &[u8],
+        first_bound: &'a [u8],
+        direction: Direction,
         mode: ReadMode,
     ) -> Result<Self, IndexError> {
         let mut cursors = Vec::new();
         for tables in runs {
-            cursors.extend(RunCursor::seek(storage, tables, start, mode)?);
+            cursors.extend(RunCursor::seek(storage, tables, first_bound, direction, mode)?);
         }
         let mut heap: Vec<usize> = (0..cursors.len()).collect();
-        heap.sort_by_key(|index| &cursors[*index].key);
-        Ok(Self { cursors, heap, key: Vec::new() })
+        heap.sort_by(|left, right| direction.compare_keys(&cursors[*left].key, &cursors[*right].key));
+        Ok(Self { direction, cursors, heap, key: Vec::new() })
     }
 
     /// Returns the key that `read_next` will yield.
@@ -182,7 +118,8 @@ impl<'a> MergeCursor<'a> {
             self.heap.swap_remove(0);
         }
         let is_less = |left: usize, right: usize| {
-            compare_keys(&self.cursors[left].key, &self.cursors[right].key).then(left.cmp(&right)).is_lt()
+            let key_order = self.direction.compare_keys(&self.cursors[left].key, &self.cursors[right].key);
+            key_order.then(left.cmp(&right)).is_lt()
         };
         let mut parent = 0;
         while let Some(left) = self.heap.get(2 * parent + 1) {

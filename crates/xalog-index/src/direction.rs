@@ -14,10 +14,6 @@ pub enum Direction {
 }
 
 impl Direction {
-    pub fn get_opposite(self) -> Self {
-        self.orient_pair(Self::Ascending, Self::Descending).1
-    }
-
     /// Converts `(lower, upper)` to `(first, last)`, and back.
     #[inline]
     pub fn orient_pair<T>(self, left: T, right: T) -> (T, T) {
@@ -30,10 +26,16 @@ impl Direction {
     /// Yields the ascending `items` in this direction.
     #[inline]
     pub fn orient_items<T>(self, mut items: impl DoubleEndedIterator<Item = T>) -> impl Iterator<Item = T> {
-        std::iter::from_fn(move || match self {
+        std::iter::from_fn(move || self.take_next(&mut items))
+    }
+
+    /// Removes the first in this direction of the ascending `items`.
+    #[inline]
+    pub fn take_next<T>(self, items: &mut impl DoubleEndedIterator<Item = T>) -> Option<T> {
+        match self {
             Self::Ascending => items.next(),
             Self::Descending => items.next_back(),
-        })
+        }
     }
 
     /// Compares two keys, or two bounds. The one that a scan reaches first is less.
@@ -59,6 +61,7 @@ impl Direction {
 
     /// The bound from which a scan reaches `key` first.
     pub fn get_bound_before(self, key: &[u8]) -> Key {
-        self.get_opposite().get_bound_after(key)
+        let (_, opposite) = self.orient_pair(Self::Ascending, Self::Descending);
+        opposite.get_bound_after(key)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use arc_swap::ArcSwap;
 use xalog_log::file_system::ReadMode;
 
-use crate::{Key, cursor::MergeCursor, key::compare_keys, storage::Storage, tree::Run};
+use crate::{Direction, Key, cursor::MergeCursor, key::compare_keys, storage::Storage, tree::Run};
 
 /// A seek costs about ten lookups, and gains nothing if keys are random. So only one absent key in
 /// this many starts one. Tests have few keys, and must use the ranges too.
@@ -55,9 +55,12 @@ impl EmptyRanges {
         {
             return;
         }
-        let runs = runs.iter().map(|run| &*run.tables);
+        let runs = runs.iter().map(|run| run.select_tables(key, None));
         // A damaged block is reported by a read that needs it.
-        let Ok(cursor) = MergeCursor::seek(storage, runs, key, ReadMode::CachedOnly) else { return };
+        let Ok(cursor) = MergeCursor::seek(storage, runs, key, Direction::Ascending, ReadMode::CachedOnly)
+        else {
+            return;
+        };
         let range = EmptyRange { start: key.into(), end: cursor.peek_key().map(Key::from) };
         self.ranges.rcu(|ranges| {
             let mut ranges = Vec::clone(ranges);

@@ -4,7 +4,7 @@
 
 use std::{
     collections::BTreeSet,
-    ops::{Bound, Deref},
+    ops::Deref,
     sync::atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
@@ -12,8 +12,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use xalog_log::spinning::spin_to_lock;
 
 use crate::{
-    Key,
-    key::compare_keys,
+    Direction, Key,
     memtable::{SHARD_COUNT, Shard},
 };
 
@@ -67,15 +66,18 @@ pub(crate) struct KeyOrder {
 
 /// Keeps the first `limit` keys of a range, which may arrive in any order.
 struct Selection<'a> {
-    start: &'a [u8],
-    end: &'a mut Key,
+    first_bound: &'a [u8],
+    last_bound: &'a mut Key,
+    direction: Direction,
     limit: usize,
     keys: Vec<Key>,
 }
 
 impl Selection<'_> {
     fn add_key(&mut self, key: &[u8]) {
-        if compare_keys(key, self.end).is_lt() && compare_keys(key, self.start).is_ge() {
+        if self.direction.is_before_bound(key, self.last_bound)
+            && !self.direction.is_before_bound(key, self.first_bound)
+        {
             self.keys.push(key.into());
             if self.keys.len() > 2 * self.limit {
                 self.apply_limit();
@@ -85,7 +87,9 @@ impl Selection<'_> {
 
     fn apply_limit(&mut self) {
         if self.keys.len() > self.limit {
-            *self.end = self.keys.select_nth_unstable(self.limit).1.clone();
+            let compare_keys = |left: &Key, right: &Key| self.direction.compare_keys(left, right);
+            let (_, next_key, _) = self.keys.select_nth_unstable_by(self.limit, compare_keys);
+            *self.last_bound = self.direction.get_bound_before(next_key);
             self.keys.truncate(self.limit);
         }
     }
@@ -105,16 +109,17 @@ impl KeyOrder {
         self.memory_bytes.load(Ordering::Relaxed)
     }
 
-    /// Returns the first `limit` keys of `start..end` in any order, and lowers `end` to the next key
-    /// if there is one. Returns `None` if `get_shard` does.
+    /// Returns the first `limit` keys between the bounds, in any order. If there is another, moves
+    /// `last_bound` before it. Returns `None` if `get_shard` does.
     pub fn list_keys<S: Deref<Target = Shard>>(
         &self,
         get_shard: impl Fn(usize) -> Option<S>,
-        start: &[u8],
-        end: &mut Key,
+        first_bound: &[u8],
+        last_bound: &mut Key,
+        direction: Direction,
         limit: usize,
     ) -> Option<Vec<Key>> {
-        let mut selection = Selection { start, end, limit, keys: Vec::new() };
+        let mut selection = Selection { first_bound, last_bound, direction, limit, keys: Vec::new() };
         let sorted = if self.unsorted_shards.list_shard_indexes().next().is_none() {
             spin_to_lock(|| self.sorted.try_read()).unwrap_or_else(|| self.sorted.read())
         } else {
@@ -124,12 +129,10 @@ impl KeyOrder {
             }
             RwLockWriteGuard::downgrade(sorted)
         };
-        let later_keys = sorted.keys.range((Bound::Included(Key::from(start)), Bound::Unbounded));
-        for key in later_keys.take(limit + 1) {
-            if *key >= *selection.end {
-                break;
-            }
-            selection.add_key(key);
+        let (start, end) = direction.orient_pair(Key::from(first_bound), selection.last_bound.clone());
+        if start < end {
+            let keys = direction.orient_items(sorted.keys.range(start..end));
+            selection.keys.extend(keys.take(limit + 1).cloned());
         }
         drop(sorted);
         selection.apply_limit();

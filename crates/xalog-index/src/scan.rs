@@ -1,4 +1,4 @@
-//! Range scans.
+//! Range scans in either direction.
 
 use std::{mem, sync::Arc};
 
@@ -6,7 +6,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use xalog_log::file_system::ReadMode;
 
 use crate::{
-    Entry, Generation, Index, IndexError, Key,
+    Direction, Entry, Generation, Index, IndexError, Key,
     cursor::MergeCursor,
     deleted_ranges::{Gap, RangeList},
     key::hash_key,
@@ -27,7 +27,7 @@ const FIRST_BATCH_DIVISOR: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanPage {
-    /// In ascending key order, without tombstones.
+    /// In the scan's direction, without tombstones.
     pub entries: Vec<(Key, Entry)>,
     /// At least the version of each of `entries` and of each tombstone that the scan skipped.
     pub max_version: u64,
@@ -45,13 +45,14 @@ pub struct ScanWitness {
 
 struct Scan<'a> {
     index: &'a Index,
-    start: &'a [u8],
+    first_bound: &'a [u8],
+    direction: Direction,
     limit: usize,
     mode: ReadMode,
     deleted_ranges: &'a RangeList,
     page: ScanPage,
     tombstone_count: usize,
-    /// The first key that was skipped since the last returned entry.
+    /// The first tombstone since the last returned entry.
     gap_first_key: Option<Key>,
     gap_tombstone_count: usize,
 }
@@ -61,30 +62,37 @@ impl<'a> Scan<'a> {
         self.page.entries.len() >= self.limit
     }
 
-    /// Returns the end of the deleted range that contains `key`, where the scan must continue.
-    fn skip_deleted_range(&mut self, key: &[u8]) -> Option<&'a Key> {
-        let range = self.deleted_ranges.find_confirmed(key)?;
-        self.page.max_version = self.page.max_version.max(range.max_version);
-        self.gap_first_key.get_or_insert_with(|| key.into());
-        Some(&range.confirmed_end)
+    /// The bound after the last entry, or the first bound.
+    fn get_covered_bound(&self) -> Key {
+        let last_entry = self.page.entries.last();
+        last_entry.map_or_else(|| self.first_bound.into(), |(key, _)| self.direction.get_bound_after(key))
     }
 
-    fn close_gap(&mut self, end: &[u8]) {
-        if let Some(first_key) = self.gap_first_key.take()
-            && mem::take(&mut self.gap_tombstone_count) >= MIN_RECORDED_TOMBSTONE_COUNT
-        {
-            let successor = self.page.entries.last().map(|(key, _)| Key::from_parts(&[key, &[0]]));
-            let start = successor.as_deref().unwrap_or(self.start);
-            let gap = Gap { start, first_key: &first_key, end, max_version: self.page.max_version };
+    /// If a deleted range follows `bound`, returns the bound after it, where the scan must continue.
+    fn skip_deleted_range(&mut self, bound: &[u8]) -> Option<&'a Key> {
+        let range = self.deleted_ranges.find_confirmed(bound, self.direction)?;
+        self.page.max_version = self.page.max_version.max(range.max_version);
+        Some(self.direction.orient_pair(&range.confirmed.start, &range.confirmed.end).1)
+    }
+
+    #[inline]
+    fn close_gap(&mut self, get_last_bound: impl FnOnce() -> Key) {
+        let Some(tombstone_key) = self.gap_first_key.take() else { return };
+        let tombstone_count = mem::take(&mut self.gap_tombstone_count);
+        if tombstone_count >= MIN_RECORDED_TOMBSTONE_COUNT {
+            let (start, end) = self.direction.orient_pair(self.get_covered_bound(), get_last_bound());
+            let gap =
+                Gap { range: start..end, tombstone_key, tombstone_count, max_version: self.page.max_version };
             self.index.deleted_ranges.record_gap(self.deleted_ranges, &gap);
         }
     }
 
-    /// Returns the key at which the scan must continue, if it is not the next one.
+    /// Returns the bound at which the scan must continue, if it skips keys.
     fn visit_entry(&mut self, key: &[u8], entry: Entry) -> Result<Option<&'a Key>, IndexError> {
         self.page.max_version = self.page.max_version.max(entry.version);
         if !entry.is_tombstone() {
-            self.close_gap(key);
+            let direction = self.direction;
+            self.close_gap(|| direction.get_bound_before(key));
             self.page.entries.push((key.into(), entry));
             return Ok(None);
         }
@@ -94,72 +102,80 @@ impl<'a> Scan<'a> {
         if self.mode == ReadMode::CachedOnly && self.tombstone_count > MAX_CACHED_TOMBSTONE_COUNT {
             return Err(IndexError::WouldBlock);
         }
+        // The key is not a row, so the bound below it serves both directions.
         Ok(self.skip_deleted_range(key))
     }
 
-    /// Scans the prefix of `start..end` in which no memtable has more than `batch_size` entries, and
-    /// returns the key at which to continue.
-    fn scan_batch(&mut self, start: &[u8], end: &[u8], batch_size: usize) -> Result<Key, IndexError> {
-        let mut end = Key::from(end);
+    /// Scans from `first_bound` towards `last_bound` for at most `batch_size` entries of each memtable,
+    /// and returns the bound at which to continue.
+    fn scan_batch(
+        &mut self,
+        first_bound: &[u8],
+        last_bound: &[u8],
+        batch_size: usize,
+    ) -> Result<Key, IndexError> {
+        let (mut last_bound, direction) = (Key::from(last_bound), self.direction);
         let snapshot = self.index.snapshot.load();
         let lock_shard = |index| self.index.lock_active_shard(&snapshot, index);
-        let Some(active_keys) = snapshot.key_order.list_keys(lock_shard, start, &mut end, batch_size) else {
-            return Ok(start.into());
+        let Some(active_keys) =
+            snapshot.key_order.list_keys(lock_shard, first_bound, &mut last_bound, direction, batch_size)
+        else {
+            return Ok(first_bound.into());
         };
         // Each key with its frozen memtable, unless it is in the active one.
         let mut memtable_keys: Vec<(Key, Option<&FrozenMemtable>)> =
             active_keys.into_iter().map(|key| (key, None)).collect();
         for memtable in &snapshot.frozen_memtables {
+            let get_shard = |index| memtable.shards.get(index);
             let keys =
-                memtable.key_order.list_keys(|index| memtable.shards.get(index), start, &mut end, batch_size);
+                memtable.key_order.list_keys(get_shard, first_bound, &mut last_bound, direction, batch_size);
             memtable_keys.extend(keys.into_iter().flatten().map(|key| (key, Some(&**memtable))));
         }
         // The sort is stable, so the newest memtable of each key remains.
-        memtable_keys.retain(|(key, _)| *key < end);
-        memtable_keys.sort_by(|left, right| left.0.cmp(&right.0));
+        memtable_keys.retain(|(key, _)| direction.is_before_bound(key, &last_bound));
+        memtable_keys.sort_by(|left, right| direction.compare_keys(&left.0, &right.0));
         memtable_keys.dedup_by(|left, right| left.0 == right.0);
 
-        let runs = snapshot
-            .list_runs()
-            .map(|run| &run.tables[..run.tables.partition_point(|table| table.first_key < end)]);
-        let mut cursor = MergeCursor::seek(&self.index.storage, runs, start, self.mode)?;
+        let (start, end) = direction.orient_pair(first_bound, &last_bound);
+        let runs = snapshot.list_runs().map(|run| run.select_tables(start, Some(end)));
+        let mut cursor = MergeCursor::seek(&self.index.storage, runs, first_bound, direction, self.mode)?;
         let mut memtable_keys = memtable_keys.iter().peekable();
         while !self.is_complete() {
-            let table_key = cursor.peek_key().filter(|key| *key < &*end);
-            let next_key = if let Some((key, frozen_memtable)) =
-                memtable_keys.next_if(|(key, _)| table_key.is_none_or(|other| &**key <= other))
-            {
-                if table_key == Some(key) {
-                    cursor.read_next()?;
-                }
-                let hash = hash_key(key);
-                let entry = match frozen_memtable {
-                    Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
-                    None => self.index.get_active_entry(&snapshot, key),
+            let table_key = cursor.peek_key().filter(|key| direction.is_before_bound(key, &last_bound));
+            let is_next =
+                |key: &Key| table_key.is_none_or(|other| direction.compare_keys(key, other).is_le());
+            let next_bound =
+                if let Some((key, frozen_memtable)) = memtable_keys.next_if(|(key, _)| is_next(key)) {
+                    if table_key == Some(key) {
+                        cursor.read_next()?;
+                    }
+                    let hash = hash_key(key);
+                    let entry = match frozen_memtable {
+                        Some(memtable) => memtable.shards[get_shard_index(hash)].get(key, hash),
+                        None => self.index.get_active_entry(&snapshot, key),
+                    };
+                    let Some(entry) = entry else { return Ok(direction.get_bound_before(key)) };
+                    if frozen_memtable.is_none() {
+                        self.page.witness.active_entries.push((key.clone(), entry));
+                    }
+                    self.visit_entry(key, entry)?
+                } else if table_key.is_some()
+                    && let Some((key, entry)) = cursor.read_next()?
+                {
+                    self.visit_entry(key, entry)?
+                } else {
+                    break;
                 };
-                let Some(entry) = entry else { return Ok(key.clone()) };
-                if frozen_memtable.is_none() {
-                    self.page.witness.active_entries.push((key.clone(), entry));
-                }
-                self.visit_entry(key, entry)?
-            } else if table_key.is_some()
-                && let Some((key, entry)) = cursor.read_next()?
-            {
-                self.visit_entry(key, entry)?
-            } else {
-                break;
-            };
-            if let Some(next_key) = next_key {
-                return Ok(next_key.clone());
+            if let Some(next_bound) = next_bound {
+                return Ok(next_bound.clone());
             }
         }
-        Ok(end)
+        Ok(last_bound)
     }
 }
 
 impl Index {
-    /// Returns the first `limit` entries of `start..end` that are not tombstones. The result is exact
-    /// for keys that are not inserted concurrently.
+    /// An ascending [`Self::scan_in_direction`].
     pub fn scan(
         &self,
         start: &[u8],
@@ -167,11 +183,26 @@ impl Index {
         limit: usize,
         mode: ReadMode,
     ) -> Result<ScanPage, IndexError> {
+        self.scan_in_direction(start, end, Direction::Ascending, limit, mode)
+    }
+
+    /// Returns the first `limit` entries of `start..end`, in `direction`, that are not tombstones. The
+    /// result is exact for keys that are not inserted concurrently.
+    pub fn scan_in_direction(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        direction: Direction,
+        limit: usize,
+        mode: ReadMode,
+    ) -> Result<ScanPage, IndexError> {
+        let (first_bound, last_bound) = direction.orient_pair(start, end);
         let generation = self.get_generation();
         let deleted_ranges = &self.deleted_ranges.load_list();
         let mut scan = Scan {
             index: self,
-            start,
+            first_bound,
+            direction,
             limit,
             mode,
             deleted_ranges,
@@ -183,22 +214,21 @@ impl Index {
             gap_first_key: None,
             gap_tombstone_count: 0,
         };
-        let mut position = scan.skip_deleted_range(start).map_or_else(|| start.into(), Key::clone);
+        let mut position =
+            scan.skip_deleted_range(first_bound).map_or_else(|| first_bound.into(), Key::clone);
         let mut batch_size = limit / FIRST_BATCH_DIVISOR + MIN_BATCH_SIZE;
-        while &*position < end && !scan.is_complete() {
+        while direction.compare_keys(&position, last_bound).is_lt() && !scan.is_complete() {
             batch_size = batch_size.min(MAX_BATCH_SIZE);
-            position = scan.scan_batch(&position, end, batch_size)?;
+            position = scan.scan_batch(&position, last_bound, batch_size)?;
             // Only tombstones make a scan need more keys than it has rows left to return.
             let spare_count = 4 * scan.tombstone_count + MIN_BATCH_SIZE;
             batch_size = (4 * batch_size).min((limit - scan.page.entries.len()).saturating_add(spare_count));
         }
-        scan.close_gap(end);
-        let scanned_end = match scan.page.entries.last().filter(|_| scan.is_complete()) {
-            Some((key, _)) => Key::from_parts(&[key, &[0]]),
-            None => end.into(),
-        };
+        scan.close_gap(|| last_bound.into());
+        let covered_bound = if scan.is_complete() { scan.get_covered_bound() } else { last_bound.into() };
         let witness = &mut scan.page.witness;
-        (witness.generation, witness.range) = (generation, (start.into(), scanned_end));
+        (witness.generation, witness.range) =
+            (generation, direction.orient_pair(first_bound.into(), covered_bound));
         Ok(scan.page)
     }
 
@@ -210,8 +240,9 @@ impl Index {
             return false;
         }
         let lock_shard = |index| self.lock_active_shard(&snapshot, index);
+        let limit = active_entries.len() + 1;
         let keys =
-            snapshot.key_order.list_keys(lock_shard, start, &mut end.clone(), active_entries.len() + 1);
+            snapshot.key_order.list_keys(lock_shard, start, &mut end.clone(), Direction::Ascending, limit);
         let is_unchanged =
             |(key, entry): &(Key, Entry)| self.get_active_entry(&snapshot, key) == Some(*entry);
         keys.is_some_and(|keys| keys.len() == active_entries.len()) && active_entries.iter().all(is_unchanged)

@@ -44,6 +44,14 @@ impl Run {
         compare_keys(&table.first_key, last_key).is_le().then_some(table)
     }
 
+    /// Returns the tables whose ranges intersect `start..end`. Without `end` there is no upper bound.
+    pub fn select_tables(&self, start: &[u8], end: Option<&[u8]>) -> &[Table] {
+        let tables =
+            &self.tables[self.tables.partition_point(|table| compare_keys(&table.last_key, start).is_lt())..];
+        &tables[..tables
+            .partition_point(|table| end.is_none_or(|end| compare_keys(&table.first_key, end).is_lt()))]
+    }
+
     pub fn count_entries(&self) -> u64 {
         self.tables.iter().map(|table| u64::from(table.file.metadata.entry_count)).sum()
     }

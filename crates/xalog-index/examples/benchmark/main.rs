@@ -18,7 +18,10 @@ use std::{
 use clap::Parser;
 use hdrhistogram::Histogram;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_index::{Entry, IndexOptions, Value};
+use xalog_index::{
+    Direction::{Ascending, Descending},
+    Entry, IndexOptions, Value,
+};
 
 use crate::{
     driver::{measure_log_syncs, run_workers},
@@ -216,19 +219,24 @@ impl Arguments {
         let get_absent_key = |number: u64| {
             assert_eq!(subject.get(&self.get_key(scatter(number) % self.key_count * 2 + 1)), None)
         };
-        let scan_rows = |number: u64| {
-            let start = self.get_row_key(scatter(number % 100) % self.key_count);
-            assert!(subject.count_range(&start, &[1], 20) > 0);
-        };
         time_operations(300_000, get_hot_key);
         let hot_time = time_operations(300_000, |number| get_hot_key(number + 300_000));
         time_operations(300_000, get_absent_key);
         let absent_time = time_operations(300_000, |number| get_absent_key(number + 300_000));
-        time_operations(100, scan_rows);
-        let scan_time = time_operations(10_000, scan_rows);
-        println!(
-            "one thread: hot get {hot_time:.2}, absent get {absent_time:.2}, 20-row scan {scan_time:.1} us"
-        );
+        println!("one thread: hot get {hot_time:.2}, absent get {absent_time:.2} us");
+        for (direction, last_bound) in [(Ascending, [1]), (Descending, [0])] {
+            for row_count in [20, 1000] {
+                let scan_rows = |number: u64| {
+                    let first_bound = self.get_row_key(scatter(number % 100) % self.key_count);
+                    let (start, end) = direction.orient_pair(&first_bound[..], &last_bound);
+                    assert!(
+                        subject.count_range(start, &Ascending.get_bound_after(end), direction, row_count) > 0
+                    );
+                };
+                time_operations(1000, scan_rows);
+                println!("{direction:?} {row_count}-row scan: {:.1} us", time_operations(10_000, scan_rows));
+            }
+        }
     }
 
     fn time_queue(&self, subject: &Subject) {
@@ -238,7 +246,7 @@ impl Arguments {
         let time = time_operations(5000, |number| {
             subject.insert(&get_key(number + 1), create_location(number));
             subject.insert(&get_key(number), tombstone);
-            assert_eq!(subject.count_range(&get_key(0), &get_key(u64::MAX), 2), 1);
+            assert_eq!(subject.count_range(&get_key(0), &get_key(u64::MAX), Ascending, 2), 1);
         });
         println!("queue: {time:.1} us per push, pop and scan from the start");
     }
@@ -268,8 +276,9 @@ impl Arguments {
         let insert_time = time_operations(200_000, |number| {
             subject.insert(&self.get_row_key(scatter(number) % self.key_count), create_location(number));
         });
-        let scan_time =
-            time_operations(1, |_| assert!(subject.count_range(&self.get_row_key(0), &[1], 20) > 0));
+        let scan_time = time_operations(1, |_| {
+            assert!(subject.count_range(&self.get_row_key(0), &[1], Ascending, 20) > 0)
+        });
         println!("replay: {insert_time:.2} us per insert, first scan {:.1} ms", scan_time / 1e3);
     }
 }

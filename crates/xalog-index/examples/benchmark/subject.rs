@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use xalog_index::{Entry, Index, IndexOptions, Value};
+use xalog_index::{Direction, Entry, Index, IndexOptions, Value};
 use xalog_log::file_system::{OsFileSystem, ReadMode};
 
 /// Outcomes with an earlier time are obsolete.
@@ -40,8 +40,8 @@ impl Subject {
         self.index.get(key, ReadMode::Blocking).unwrap()
     }
 
-    pub fn count_range(&self, start: &[u8], end: &[u8], limit: usize) -> usize {
-        self.index.scan(start, end, limit, ReadMode::Blocking).unwrap().entries.len()
+    pub fn count_range(&self, start: &[u8], end: &[u8], direction: Direction, limit: usize) -> usize {
+        self.index.scan_in_direction(start, end, direction, limit, ReadMode::Blocking).unwrap().entries.len()
     }
 
     /// Makes every earlier insert survive a restart.

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Every this many records, a key is stored whole.
-const RESTART_INTERVAL: usize = 16;
+pub(super) const RESTART_INTERVAL: usize = 16;
 /// Of the two varints that start a record.
 const MAX_LENGTHS_SIZE: usize = 16;
 const MAX_PREFETCHED_SIZE: usize = 2560;
@@ -126,10 +126,27 @@ impl Block {
         Some(Self { records_length: get_records_length(&bytes)?, bytes: bytes.into() })
     }
 
+    #[inline]
+    fn get_restarts(&self) -> &[[u8; 4]] {
+        self.bytes[self.records_length..self.bytes.len() - 4].as_chunks().0
+    }
+
+    pub fn get_records_length(&self) -> usize {
+        self.records_length
+    }
+
+    /// Returns the offsets from the last restart record at or before `offset` to the next one.
+    pub fn find_restart_interval(&self, offset: usize) -> Range<usize> {
+        let get_offset = |restart: &[u8; 4]| u32::from_le_bytes(*restart) as usize;
+        let restarts = self.get_restarts();
+        let (earlier, later) =
+            restarts.split_at(restarts.partition_point(|restart| get_offset(restart) <= offset));
+        earlier.last().map_or(0, get_offset)..later.first().map_or(self.records_length, get_offset)
+    }
+
     /// Returns the offset of the last restart record whose key is at most `key`, or 0.
     pub fn find_restart(&self, key: &[u8]) -> usize {
-        let (records, restarts) = self.bytes[..self.bytes.len() - 4].split_at(self.records_length);
-        let restarts = restarts.as_chunks().0;
+        let (records, restarts) = (&self.bytes[..self.records_length], self.get_restarts());
         let get_offset = |index: usize| u32::from_le_bytes(restarts[index]) as usize;
         let index = find_partition_point(1, restarts.len(), |index| {
             let record = records.get(get_offset(index)..).and_then(|mut input| read_record(&mut input));
@@ -166,7 +183,7 @@ impl Block {
     /// Decodes the record at `offset` and advances it. `key` holds the previous key and receives this one.
     #[inline]
     pub fn read_next(&self, offset: &mut usize, key: &mut Vec<u8>) -> Result<Option<Entry>, MalformedBlock> {
-        let mut input = &self.bytes[*offset..self.records_length];
+        let mut input = self.bytes.get(*offset..self.records_length).ok_or(MalformedBlock)?;
         if input.is_empty() {
             return Ok(None);
         }

@@ -2,6 +2,7 @@
 //! filter, and data blocks.
 
 pub(crate) mod block;
+pub(crate) mod cursor;
 pub(crate) mod fences;
 mod filter;
 pub(crate) mod writer;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_index::{Entry, Index, IndexOptions, Replacement, Value};
+use xalog_index::{Direction, Entry, Index, IndexOptions, Replacement, Value};
 use xalog_log::file_system::ReadMode::Blocking;
 
 use crate::support::*;
@@ -117,9 +117,20 @@ fn replacements_of_one_key_are_atomic() {
 
 #[test]
 fn scans_see_each_completed_insert_into_a_deleted_range() {
+    check_inserts_into_a_deleted_range(Direction::Ascending);
+    check_inserts_into_a_deleted_range(Direction::Descending);
+}
+
+fn check_inserts_into_a_deleted_range(direction: Direction) {
     const KEY_COUNT: u64 = 300;
-    let scan_head =
-        |index: &Index| index.scan(&[], END_KEY, 1, Blocking).unwrap().entries.pop().map(|(key, _)| key);
+    let scan_head = |index: &Index| {
+        index
+            .scan_in_direction(&[], END_KEY, direction, 1, Blocking)
+            .unwrap()
+            .entries
+            .pop()
+            .map(|(key, _)| key)
+    };
     let check: Task = &|index, random| {
         for _ in 0..100 {
             insert_entries(index, 0..KEY_COUNT, create_location);

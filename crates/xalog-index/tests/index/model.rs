@@ -2,8 +2,8 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{
-    Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState, Replacement,
-    Value,
+    Direction, Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState,
+    Replacement, Value,
 };
 use xalog_log::{
     file_system::ReadMode,
@@ -204,7 +204,7 @@ impl Simulation {
         }
     }
 
-    fn check_scan(&mut self) {
+    fn check_scan(&mut self, direction: Direction) {
         // Repeated starts exercise what a scan remembers of earlier ones.
         let start = if self.random.random() {
             self.generate_key()
@@ -213,16 +213,17 @@ impl Simulation {
         };
         let end = if self.random.random() { self.generate_key() } else { END_KEY.into() };
         let limit = [0, 1, 2, 20, 500][self.random.random_range(0..5)];
-        let page = read_in_any_mode(|mode| self.index.scan(&start, &end, limit, mode));
-        assert!(page.entries.len() <= limit && page.entries.is_sorted_by(|left, right| left.0 < right.0));
+        let page =
+            read_in_any_mode(|mode| self.index.scan_in_direction(&start, &end, direction, limit, mode));
+        assert!(page.entries.len() <= limit);
+        assert!(page.entries.is_sorted_by(|left, right| direction.compare_keys(&left.0, &right.0).is_lt()));
         assert!(page.entries.iter().all(|(_, entry)| is_live(entry) && entry.version <= page.max_version));
         let is_covered = |key: &Key| {
-            *key < end
-                && (page.entries.len() < limit || page.entries.last().is_some_and(|last| *key <= last.0))
+            page.entries.len() < limit
+                || page.entries.last().is_some_and(|last| direction.compare_keys(key, &last.0).is_le())
         };
-        let covered: Model = self
-            .model
-            .range(start.clone()..)
+        let covered: Model = direction
+            .orient_items(self.model.range::<Key, _>(&start..(&end).max(&start)))
             .take_while(|(key, _)| is_covered(key))
             .map(|(key, entry)| (key.clone(), *entry))
             .collect();
@@ -245,7 +246,8 @@ impl Simulation {
         }
         if self.index.is_scan_current(&page.witness) {
             assert_eq!(
-                read_in_any_mode(|mode| self.index.scan(&start, &end, limit, mode)).entries,
+                read_in_any_mode(|mode| self.index.scan_in_direction(&start, &end, direction, limit, mode))
+                    .entries,
                 page.entries
             );
         }
@@ -308,7 +310,10 @@ impl Simulation {
                 500..720 => self.check_get(),
                 720..730 => self.check_peek_all(),
                 730..780 => self.check_replace(),
-                780..870 => self.check_scan(),
+                780..870 => {
+                    self.check_scan(Direction::Ascending);
+                    self.check_scan(Direction::Descending);
+                }
                 870..890 => {
                     self.index.freeze();
                     self.frozen_model = self.model.clone();

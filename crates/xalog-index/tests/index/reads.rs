@@ -1,6 +1,9 @@
 //! What reads cost, and when they block.
 
-use xalog_index::{IndexError, IndexOptions};
+use xalog_index::{
+    Direction::{Ascending, Descending},
+    IndexError, IndexOptions,
+};
 use xalog_log::{
     file_system::ReadMode::{Blocking, CachedOnly},
     simulated_disk::IoKind,
@@ -133,5 +136,52 @@ fn a_scan_stays_current_until_an_insert_into_the_range_that_it_covered() {
         let page = index.scan(&create_key(10), END_KEY, 5, Blocking).unwrap();
         index.insert(create_key(number), create_location(1000 + number));
         assert_eq!(index.is_scan_current(&page.witness), is_current, "key {number}");
+    }
+}
+
+#[test]
+fn a_descending_scan_reads_as_many_blocks_as_an_ascending_one() {
+    let (_, index) =
+        create_index(&IndexOptions { cache_size: 0, table_size: 1 << 20, ..IndexOptions::default() });
+    for parity in [0, 1] {
+        insert_entries(&index, (parity..200_000).step_by(2), create_location);
+        flush_memtable(&index);
+    }
+    for numbers in [0..200_000, 70_001..70_021] {
+        let [ascending_count, descending_count] = [Ascending, Descending].map(|direction| {
+            let read_count = index.get_statistics().block_read_count;
+            let (start, end) = match direction {
+                Ascending => (create_key(numbers.start), END_KEY.into()),
+                Descending => (create_key(0), create_key(numbers.end)),
+            };
+            let page =
+                index.scan_in_direction(&start, &end, direction, numbers.clone().count(), Blocking).unwrap();
+            let versions = page.entries.iter().map(|(_, entry)| entry.version);
+            assert!(versions.eq(direction.orient_items(numbers.clone())));
+            index.get_statistics().block_read_count - read_count
+        });
+        // Each run reads one entry beyond the last row.
+        assert!(descending_count <= ascending_count + 2, "{descending_count} and {ascending_count} reads");
+    }
+}
+
+/// A `CachedOnly` scan fails if it passes more than 4,096 tombstones one by one.
+#[test]
+fn queues_and_stacks_skip_their_tombstones_in_each_direction() {
+    for push_direction in [Ascending, Descending] {
+        for pop_direction in [Ascending, Descending] {
+            let (_, index) = create_index(&get_small_options());
+            let scan_first_entry =
+                || index.scan_in_direction(&[], END_KEY, pop_direction, 1, CachedOnly).unwrap().entries.pop();
+            for numbers in Vec::from_iter(push_direction.orient_items(0..6000)).chunks(3) {
+                insert_entries(&index, numbers.iter().copied(), create_location);
+                let lowest_number = numbers[0].min(numbers[2]);
+                for number in pop_direction.orient_items(lowest_number..lowest_number + 3) {
+                    assert_eq!(scan_first_entry(), Some((create_key(number), create_location(number))));
+                    index.insert(create_key(number), create_tombstone(number));
+                }
+                assert_eq!(scan_first_entry(), None);
+            }
+        }
     }
 }

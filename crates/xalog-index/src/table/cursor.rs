@@ -1,0 +1,159 @@
+//! Iteration over one table file in either direction, through the block cache.
+
+use std::sync::Arc;
+
+use xalog_log::file_system::ReadMode;
+
+use super::{
+    Partition, Root, Table,
+    block::{Block, MalformedBlock, RESTART_INTERVAL},
+};
+use crate::{Direction, Entry, IndexError, storage::Storage};
+
+pub(crate) struct TablePosition {
+    root: Arc<Root>,
+    partition_index: usize,
+    partition: Arc<Partition>,
+    block_index: usize,
+    block: Arc<Block>,
+    /// Separates the records of `block` that have been decoded from the others.
+    record_offset: usize,
+    /// Only for a descending scan.
+    stack: RecordStack,
+}
+
+/// Reverses the records of one restart interval, which can only be decoded in ascending order.
+#[derive(Default)]
+struct RecordStack {
+    keys: Vec<u8>,
+    /// Each with the offset of its key in `keys`.
+    entries: Vec<(usize, Entry)>,
+}
+
+impl RecordStack {
+    #[inline]
+    fn push_record(&mut self, key: &[u8], entry: Entry) {
+        if self.entries.is_empty() {
+            self.entries.reserve(RESTART_INTERVAL);
+            self.keys.reserve(RESTART_INTERVAL * key.len());
+        }
+        self.entries.push((self.keys.len(), entry));
+        self.keys.extend_from_slice(key);
+    }
+
+    #[inline]
+    fn pop_record(&mut self, key: &mut Vec<u8>) -> Option<Entry> {
+        let (key_offset, entry) = self.entries.pop()?;
+        key.clear();
+        key.extend_from_slice(&self.keys[key_offset..]);
+        self.keys.truncate(key_offset);
+        Some(entry)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct TableReader<'a> {
+    pub storage: &'a Storage,
+    pub table: &'a Table,
+    pub direction: Direction,
+    pub mode: ReadMode,
+}
+
+impl TableReader<'_> {
+    fn load_partition(&self, root: &Root, index: usize) -> Result<Arc<Partition>, IndexError> {
+        let load = || self.table.file.read_partition(self.storage, root.fences.extents[index], self.mode);
+        self.storage.cache.get_or_load_shared(&root.partitions, index, load)
+    }
+
+    fn load_block(&self, partition: &Partition, index: usize) -> Result<Arc<Block>, IndexError> {
+        let load = || self.table.file.read_block(self.storage, partition.fences.extents[index], self.mode);
+        self.storage.cache.get_or_load_shared(&partition.blocks, index, load)
+    }
+
+    /// Returns a position at most one restart interval before `bound`.
+    pub fn seek(&self, bound: &[u8]) -> Result<TablePosition, IndexError> {
+        let root = self.table.file.get_root(self.storage, self.mode)?;
+        let partition_index = root.fences.find_child(bound);
+        let partition = self.load_partition(&root, partition_index)?;
+        let block_index = partition.fences.find_child(bound);
+        let block = self.load_block(&partition, block_index)?;
+        let restart_offset = block.find_restart(bound);
+        let record_offset = match self.direction {
+            Direction::Ascending => restart_offset,
+            Direction::Descending => block.find_restart_interval(restart_offset).end,
+        };
+        let stack = RecordStack::default();
+        Ok(TablePosition { root, partition_index, partition, block_index, block, record_offset, stack })
+    }
+
+    /// Returns false at the end of the table.
+    #[cold]
+    fn advance_block(&self, position: &mut TablePosition) -> Result<bool, IndexError> {
+        let direction = self.direction;
+        let find_next_index = |index: usize, count: usize| {
+            direction.orient_pair(index.checked_sub(1), (index + 1 < count).then_some(index + 1)).1
+        };
+        if let Some(index) = find_next_index(position.block_index, position.partition.fences.extents.len()) {
+            position.block_index = index;
+        } else if let Some(index) =
+            find_next_index(position.partition_index, position.root.fences.extents.len())
+        {
+            position.partition_index = index;
+            position.partition = self.load_partition(&position.root, index)?;
+            position.block_index = direction.orient_pair(0, position.partition.fences.extents.len() - 1).0;
+        } else {
+            return Ok(false);
+        }
+        position.block = self.load_block(&position.partition, position.block_index)?;
+        position.record_offset = direction.orient_pair(0, position.block.get_records_length()).0;
+        Ok(true)
+    }
+
+    /// `key` holds the previous key and receives the next. Returns `None` at the end of the table.
+    #[inline]
+    pub fn read_next(
+        &self,
+        position: &mut TablePosition,
+        key: &mut Vec<u8>,
+    ) -> Result<Option<Entry>, IndexError> {
+        loop {
+            let entry = match self.direction {
+                Direction::Ascending => position.block.read_next(&mut position.record_offset, key),
+                Direction::Descending => position.read_previous_record(key),
+            };
+            let entry = entry.map_err(|_| {
+                let extent = position.partition.fences.extents[position.block_index];
+                self.table.file.report_malformed_block(self.storage, extent)
+            })?;
+            if entry.is_some() || !self.advance_block(position)? {
+                // An ascending scan seeks past the trimmed entries.
+                let has_reached_trimmed_entry = self.table.is_trimmed
+                    && self.direction == Direction::Descending
+                    && **key < *self.table.first_key;
+                return Ok(entry.filter(|_| !has_reached_trimmed_entry));
+            }
+        }
+    }
+}
+
+impl TablePosition {
+    /// Returns `None` at the start of the block.
+    #[inline]
+    fn read_previous_record(&mut self, key: &mut Vec<u8>) -> Result<Option<Entry>, MalformedBlock> {
+        if self.stack.entries.is_empty() && self.record_offset > 0 {
+            self.decode_previous_interval(key)?;
+        }
+        Ok(self.stack.pop_record(key))
+    }
+
+    fn decode_previous_interval(&mut self, key: &mut Vec<u8>) -> Result<(), MalformedBlock> {
+        let mut offsets = self.block.find_restart_interval(self.record_offset - 1);
+        self.record_offset = offsets.start;
+        key.clear();
+        while !offsets.is_empty() {
+            let entry = self.block.read_next(&mut offsets.start, key)?.ok_or(MalformedBlock)?;
+            self.stack.push_record(key, entry);
+        }
+        Ok(())
+    }
+}

@@ -19,6 +19,7 @@ def test_block_commits_and_reads_its_own_writes(client):
         assert transaction.add(b"n", -5) == -5
         assert transaction.get_for_update(b"b") is None
         assert list(transaction.scan(b"a", b"d")) == [(b"a", b""), (b"c", b"3")]
+        assert list(transaction.scan(b"a", b"d", limit=1, reverse=True)) == [(b"c", b"3")]
     assert transaction.state is xalog.BranchState.COMMITTED
     assert (client.get(b"a"), client.get(b"b")) == (b"", None)
     assert [key for key, _ in client.scan()] == [b"a", b"c", b"n"]
@@ -134,6 +135,8 @@ def test_scan_continues_past_the_response_size_limit(client):
             transaction.put(key, value)
     assert list(client.scan()) == rows
     assert list(client.scan(limit=7)) == rows[:7]
+    assert list(client.scan(reverse=True)) == rows[::-1]
+    assert list(client.scan(b"\1", b"\7", limit=3, reverse=True)) == rows[6:3:-1]
 
 
 def test_threads_sharing_a_client_lose_no_update(node, connect):

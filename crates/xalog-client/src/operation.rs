@@ -48,5 +48,15 @@ pub fn check(key: impl Into<Vec<u8>>, expected_value: Option<Vec<u8>>) -> Operat
 
 /// An empty `end_key` means no upper bound, and `limit` 0 no row limit.
 pub fn scan(start_key: impl Into<Vec<u8>>, end_key: impl Into<Vec<u8>>, limit: u32) -> Operation {
-    wrap_kind(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit }))
+    wrap_kind(Kind::Scan(Scan {
+        start_key: start_key.into(),
+        end_key: end_key.into(),
+        limit,
+        ..Scan::default()
+    }))
+}
+
+/// Like [`scan`], in descending order. A result's `resume_key` is the `end_key` of the next page.
+pub fn scan_reverse(start_key: impl Into<Vec<u8>>, end_key: impl Into<Vec<u8>>, limit: u32) -> Operation {
+    wrap_kind(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse: true }))
 }

@@ -102,7 +102,7 @@ pub(crate) enum KeyClaims {
 }
 
 /// Returns the key and whether the operation shares it. How far a scan reaches is not known in
-/// advance, so it counts as a read of its first key.
+/// advance, so it counts as a read of its first key. That of a reverse scan is unknown too.
 pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
     Some(match operation.kind.as_ref()? {
         Kind::Get(get) if get.read_committed => return None,
@@ -112,6 +112,7 @@ pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
         Kind::Delete(delete) => (&delete.key[..], false),
         Kind::Add(add) => (&add.key[..], false),
         Kind::Check(check) => (&check.key[..], true),
+        Kind::Scan(scan) if scan.reverse => return None,
         Kind::Scan(scan) => (&scan.start_key[..], true),
     })
 }

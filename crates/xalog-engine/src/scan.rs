@@ -28,7 +28,7 @@ impl Runner<'_> {
         }
         let query = ScanQuery {
             range,
-            direction: Direction::Ascending,
+            direction: if scan.reverse { Direction::Descending } else { Direction::Ascending },
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
@@ -36,7 +36,8 @@ impl Runner<'_> {
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
         let rows = self.read_planned_rows(plan.rows).await?;
-        let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec());
+        // No row is below the empty key, and as an `end_key` it would restart the scan.
+        let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec()).filter(|key| !key.is_empty());
         Ok(OperationResult { value: None, rows, resume_key })
     }
 

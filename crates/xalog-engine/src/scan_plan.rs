@@ -162,14 +162,15 @@ impl Planner<'_> {
 
 impl Runner<'_> {
     pub async fn plan_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
-        let position = query.range.get_bounds(query.direction).0.clone();
+        let direction = query.direction;
+        let position = query.range.get_bounds(direction).0.clone();
         let mut planner =
             Planner { query, plan: ScanPlan::default(), position, gap_key_count: 0, has_skipped_gap: false };
         let mut next_range = planner.find_next_range(&self.lock_workspace()?.scan_gaps);
         while let Some(range) = next_range {
             let (KeyRange { start, end }, row_limit) = (range.clone(), planner.get_page_row_limit());
             let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-                Ok(node.state.index.scan(&start, &end, row_limit, mode)?)
+                Ok(node.state.index.scan_in_direction(&start, &end, direction, row_limit, mode)?)
             });
             let page = read.await?;
             let workspace = self.lock_workspace()?;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use support::*;
 use xalog_engine::{EngineOptions, LockTarget};
-use xalog_proto::{Completion, ErrorCode, ExecuteRequest, Increment, Operation, operation::Kind};
+use xalog_proto::{Completion, ErrorCode, ExecuteRequest, Operation};
 
 /// Two operations for each row reach the limit of a branch.
 const ROW_COUNT: usize = 50_000;
@@ -16,23 +16,21 @@ fn build_key(index: usize) -> String {
     format!("{index:06}")
 }
 
-fn build_increment(key: &str) -> Operation {
-    Operation { kind: Some(Kind::Increment(Increment { key: key.into(), delta: 1, ..Increment::default() })) }
-}
-
 /// The operations of one branch, each with the keys that it must return.
 struct Script {
     node: TestNode,
+    /// Of the next scans.
+    is_reverse: bool,
     rows: BTreeSet<usize>,
     steps: Vec<(Operation, Vec<usize>)>,
 }
 
 impl Script {
-    async fn load_rows(indexes: impl Iterator<Item = usize>) -> Self {
+    async fn load_rows(indexes: impl Iterator<Item = usize>, is_reverse: bool) -> Self {
         let (node, rows) = (TestNode::create(EngineOptions::default()), BTreeSet::from_iter(indexes));
         let operations = rows.iter().map(|index| put(&build_key(*index), [1; 8])).collect();
         node.start("load", operations, Completion::Commit).await.unwrap();
-        Self { node, rows, steps: Vec::new() }
+        Self { node, is_reverse, rows, steps: Vec::new() }
     }
 
     fn add_get(&mut self, index: usize) {
@@ -46,7 +44,7 @@ impl Script {
 
     fn add_increment(&mut self, index: usize) {
         self.rows.insert(index);
-        self.steps.push((build_increment(&build_key(index)), Vec::new()));
+        self.steps.push((increment(&build_key(index), 1), Vec::new()));
     }
 
     fn add_delete(&mut self, index: usize) {
@@ -55,8 +53,11 @@ impl Script {
     }
 
     fn add_scan(&mut self, start: usize, end: usize, limit: usize) -> Vec<usize> {
-        let indexes: Vec<_> = self.rows.range(start..end).take(limit).copied().collect();
-        self.steps.push((scan(&build_key(start), &build_key(end), limit as u32), indexes.clone()));
+        let rows = self.rows.range(start..end).copied();
+        let indexes: Vec<_> =
+            if self.is_reverse { rows.rev().take(limit).collect() } else { rows.take(limit).collect() };
+        let operation = build_scan(&build_key(start), &build_key(end), limit as u32, self.is_reverse);
+        self.steps.push((operation, indexes.clone()));
         indexes
     }
 
@@ -111,56 +112,67 @@ impl Script {
 
 #[tokio::test(start_paused = true)]
 async fn draining_a_queue_takes_linear_work_and_its_locks_survive_a_restart() {
-    let mut script = Script::load_rows(0..ROW_COUNT).await;
-    (0..ROW_COUNT).for_each(|_| _ = script.add_pop(1));
-    script.check_linear_work(usize::MAX).await;
-    let node = script.node.lose_power().await;
-    let insertion = node.start("insert", vec![put("025000-gap", "")], Completion::Commit).await;
-    assert_eq!(get_code(insertion), ErrorCode::LockConflict);
-    node.commit("x").await.unwrap();
-    assert_eq!(node.read(scan("", "", 0)).await.unwrap().rows, []);
+    for is_reverse in [false, true] {
+        let mut script = Script::load_rows(0..ROW_COUNT, is_reverse).await;
+        (0..ROW_COUNT).for_each(|_| _ = script.add_pop(1));
+        script.check_linear_work(usize::MAX).await;
+        let node = script.node.lose_power().await;
+        let insertion = node.start("insert", vec![put("025000-gap", "")], Completion::Commit).await;
+        assert_eq!(get_code(insertion), ErrorCode::LockConflict);
+        node.commit("x").await.unwrap();
+        assert_eq!(node.read(scan("", "", 0)).await.unwrap().rows, []);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn draining_a_queue_behind_its_first_row_takes_linear_work_in_many_requests() {
-    let mut script = Script::load_rows(0..4000).await;
-    (1..4000).for_each(|_| _ = script.add_pop(2));
-    script.check_linear_work(1).await;
+    for is_reverse in [false, true] {
+        let mut script = Script::load_rows(0..4000, is_reverse).await;
+        (1..4000).for_each(|_| _ = script.add_pop(2));
+        script.check_linear_work(1).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn reinserting_deleted_rows_takes_linear_work() {
-    let (mut script, mut random) = (Script::load_rows(0..4000).await, StdRng::seed_from_u64(1));
-    let mut deleted_indexes = Vec::new();
-    while let Some(index) = script.add_pop(1) {
-        deleted_indexes.push(index);
-        script.add_put(deleted_indexes[random.random_range(0..deleted_indexes.len())]);
-        script.add_pop(1);
+    for is_reverse in [false, true] {
+        let (mut script, mut random) =
+            (Script::load_rows(0..4000, is_reverse).await, StdRng::seed_from_u64(1));
+        let mut deleted_indexes = Vec::new();
+        while let Some(index) = script.add_pop(1) {
+            deleted_indexes.push(index);
+            script.add_put(deleted_indexes[random.random_range(0..deleted_indexes.len())]);
+            script.add_pop(1);
+        }
+        script.check_linear_work(100).await;
     }
-    script.check_linear_work(100).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn scans_over_locks_on_absent_keys_take_linear_work() {
-    let mut script = Script::load_rows([0, 4000].into_iter()).await;
-    for index in 1..4000 {
-        if index % 2 == 0 {
-            script.add_get(index);
-        } else {
-            script.add_put(index);
-            script.add_delete(index);
+    for is_reverse in [false, true] {
+        let mut script = Script::load_rows([0, 4000].into_iter(), is_reverse).await;
+        for index in 1..4000 {
+            if index % 2 == 0 {
+                script.add_get(index);
+            } else {
+                script.add_put(index);
+                script.add_delete(index);
+            }
+            script.add_scan(0, ROW_COUNT, 10);
         }
-        script.add_scan(0, ROW_COUNT, 10);
+        script.check_linear_work(100).await;
     }
-    script.check_linear_work(100).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn nested_scans_over_deleted_rows_take_linear_work() {
-    let mut script = Script::load_rows(0..4000).await;
-    (0..4000).for_each(|index| script.add_delete(index));
-    (1..=2000).for_each(|radius| drop(script.add_scan(2000 - radius, 2000 + radius, 1)));
-    script.check_linear_work(100).await;
+    for is_reverse in [false, true] {
+        let mut script = Script::load_rows(0..4000, is_reverse).await;
+        (0..4000).for_each(|index| script.add_delete(index));
+        (1..=2000).for_each(|radius| drop(script.add_scan(2000 - radius, 2000 + radius, 1)));
+        script.check_linear_work(100).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -168,8 +180,9 @@ async fn random_scans_and_writes_match_a_set() {
     const KEY_COUNT: usize = 1000;
     for seed in 0..10 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut script = Script::load_rows((0..KEY_COUNT).filter(|_| random.random_bool(0.7))).await;
+        let mut script = Script::load_rows((0..KEY_COUNT).filter(|_| random.random_bool(0.7)), false).await;
         for _ in 0..1000 {
+            script.is_reverse = random.random();
             let start = random.random_range(0..KEY_COUNT);
             let end = start + random.random_range(1..200);
             match random.random_range(0..100) {
@@ -188,8 +201,8 @@ async fn random_scans_and_writes_match_a_set() {
 #[tokio::test(start_paused = true)]
 async fn a_scan_reads_its_own_increments_and_conflicts_only_with_holders_in_its_covered_range() {
     let node = TestNode::create(get_small_options());
-    node.start("holder", vec![build_increment("b")], Completion::Prepare).await.unwrap();
-    let build_operations = |limit| vec![build_increment("a"), build_increment("b"), scan("", "", limit)];
+    node.start("holder", vec![increment("b", 1)], Completion::Prepare).await.unwrap();
+    let build_operations = |limit| vec![increment("a", 1), increment("b", 1), scan("", "", limit)];
     let response = node.start("x", build_operations(1), Completion::Commit).await.unwrap();
     assert_eq!(response.results[2].rows[0].value[..], 1i64.to_be_bytes());
     assert_eq!(

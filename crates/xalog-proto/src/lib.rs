@@ -19,6 +19,17 @@ pub const STORE_ID_METADATA: &str = "xalog-store-id";
 /// The trailer in which a failed call carries its [`Error`].
 pub const ERROR_TRAILER: &str = "xalog-error-bin";
 
+impl Scan {
+    /// Narrows the range to the keys that a result with `resume_key` did not cover.
+    pub fn apply_resume_key(&mut self, resume_key: Vec<u8>) {
+        if self.reverse {
+            self.end_key = resume_key;
+        } else {
+            self.start_key = resume_key;
+        }
+    }
+}
+
 impl Request {
     /// `None` if the call has no XID, or the field is unset.
     pub fn get_xid(&self) -> Option<&Xid> {

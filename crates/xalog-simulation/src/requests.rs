@@ -26,7 +26,12 @@ pub fn build_check(key: &[u8], expected_value: Option<Vec<u8>>) -> Operation {
 }
 
 pub fn build_scan(start_key: &[u8], end_key: &[u8], limit: u32) -> Operation {
-    Operation { kind: Some(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit })) }
+    build_scan_in_direction(start_key, end_key, limit, false)
+}
+
+pub fn build_scan_in_direction(start_key: &[u8], end_key: &[u8], limit: u32, reverse: bool) -> Operation {
+    let scan = Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse };
+    Operation { kind: Some(Kind::Scan(scan)) }
 }
 
 /// Starts a branch that does not wait for locks.

@@ -197,7 +197,8 @@ impl Workload {
         } else if start_key == end_key {
             end_key.push(0);
         }
-        build_scan(&start_key, &end_key, choose_one(&mut self.random, &[0, 0, 1, 3]))
+        let limit = choose_one(&mut self.random, &[0, 0, 1, 3]);
+        build_scan_in_direction(&start_key, &end_key, limit, self.random.random())
     }
 
     fn generate_operation(&mut self, model: &Model) -> Operation {

@@ -29,6 +29,7 @@ async fn rows_can_be_written_read_scanned_and_deleted() {
     assert_eq!(scan(&[]), "a/1\t-5\na/2\tHämeenlinna\nb\t\n");
     assert_eq!(scan(&["--prefix", "a/"]), "a/1\t-5\na/2\tHämeenlinna\n");
     assert_eq!(scan(&["a/2", "b"]), "a/2\tHämeenlinna\n");
+    assert_eq!(scan(&["--prefix", "a/", "--reverse", "--limit", "1"]), "a/2\tHämeenlinna\n");
     assert_eq!(scan(&["--limit", "1", "--json"]), "{\"key\":\"a/1\",\"value\":\"-5\"}\n");
     node.run_command(&["delete", "a/1"]).assert_success();
     node.run_command(&["get", "a/1"]).assert_failure(3, "absent");
@@ -83,6 +84,7 @@ async fn scan_and_recover_follow_every_page() {
     create_branch(&client, "load").execute_and_commit(operations).await.unwrap();
     let expected: String = (0..25_000).map(|index| format!("row/{index:05}\tvalue\n")).collect();
     assert!(node.run_command(&["scan"]).assert_success() == expected);
+    assert!(node.run_command(&["scan", "--reverse"]).assert_success().lines().eq(expected.lines().rev()));
 
     let names: Vec<String> = (0..2500).map(|index| index.to_string()).collect();
     join_all(names.iter().map(|name| prepare_branch(&client, name, vec![put(&**name, "")]))).await;

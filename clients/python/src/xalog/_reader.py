@@ -21,20 +21,30 @@ class Reader(abc.ABC):
         return self._read_value(key, read_committed=read_committed)
 
     def scan(
-        self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None
+        self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None, reverse: bool = False
     ) -> Iterator[tuple[bytes, bytes]]:
-        """Yields the rows in [start_key, end_key) in ascending order. An empty end_key means no bound."""
+        """Yields the rows in [start_key, end_key) in ascending order, or descending if reverse is set.
+
+        An empty end_key means no upper bound.
+        """
         while limit != 0:
-            page = self._scan_page(start_key, end_key, limit or 0)
+            page = self._scan_page(start_key, end_key, limit or 0, reverse=reverse)
             yield from ((row.key, row.value) for row in page.rows)
             if not page.HasField("resume_key"):
                 return
-            start_key = page.resume_key
+            if reverse:
+                end_key = page.resume_key
+            else:
+                start_key = page.resume_key
             limit = None if limit is None else limit - len(page.rows)
 
-    def _scan_page(self, start_key: bytes, end_key: bytes, limit: int) -> proto.OperationResult:
+    def _scan_page(
+        self, start_key: bytes, end_key: bytes, limit: int, *, reverse: bool
+    ) -> proto.OperationResult:
         return self._run_operation(
-            lambda: proto.Operation(scan=proto.Scan(start_key=start_key, end_key=end_key, limit=limit))
+            lambda: proto.Operation(
+                scan=proto.Scan(start_key=start_key, end_key=end_key, limit=limit, reverse=reverse)
+            )
         )
 
     def _read_value(

@@ -37,7 +37,12 @@ pub fn delete(key: &str) -> Operation {
 }
 
 pub fn scan(start_key: &str, end_key: &str, limit: u32) -> Operation {
-    Operation { kind: Some(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit })) }
+    build_scan(start_key, end_key, limit, false)
+}
+
+pub fn build_scan(start_key: &str, end_key: &str, limit: u32, reverse: bool) -> Operation {
+    let scan = Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse };
+    Operation { kind: Some(Kind::Scan(scan)) }
 }
 
 pub fn get_code<T: std::fmt::Debug>(result: Result<T, Error>) -> ErrorCode {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_client::operation::{add, delete, get, get_for_update, put, scan};
+use xalog_client::operation::{add, delete, get, get_for_update, put, scan, scan_reverse};
 use xalog_proto::Operation;
 
 /// Few and skewed, so that transactions conflict and segments fill with garbage.
@@ -98,7 +98,7 @@ impl OperationGenerator {
             });
             match self.random.random_range(0..10) {
                 0 => operations.push(get(key)),
-                1 => operations.push(scan(key.clone(), key + "~", 0)),
+                1 => operations.push(self.create_scan(key.clone(), key + "~", 0)),
                 _ => {}
             }
         }
@@ -109,11 +109,19 @@ impl OperationGenerator {
         let (prefix, index) = self.choose_key_index();
         let end_key = format_key(prefix, index + self.random.random_range(1..=MAX_SCAN_WIDTH));
         match self.random.random_range(0..10) {
-            0..2 => scan(format_key(prefix, index), end_key, 0),
-            2 => scan(format_key(prefix, index), end_key, self.random.random_range(1..4)),
+            0..2 => self.create_scan(format_key(prefix, index), end_key, 0),
+            2 => {
+                let limit = self.random.random_range(1..4);
+                self.create_scan(format_key(prefix, index), end_key, limit)
+            }
             3 if self.hot_key_ratio > 0.0 => get(self.choose_counter()),
             _ => get(format_key(prefix, index)),
         }
+    }
+
+    fn create_scan(&mut self, start_key: String, end_key: String, limit: u32) -> Operation {
+        let build_scan = if self.random.random() { scan_reverse } else { scan };
+        build_scan(start_key, end_key, limit)
     }
 
     fn choose_counter(&mut self) -> String {

@@ -82,7 +82,8 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         }
         Kind::Scan(scan) => {
             let (start_key, end_key) = (scan.start_key.escape_ascii(), scan.end_key.escape_ascii());
-            write!(formatter, " scan({start_key}, {end_key}, limit={})", scan.limit)
+            let name = if scan.reverse { "scan_reverse" } else { "scan" };
+            write!(formatter, " {name}({start_key}, {end_key}, limit={})", scan.limit)
         }
     })
 }

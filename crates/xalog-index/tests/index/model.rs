@@ -204,7 +204,8 @@ impl Simulation {
         }
     }
 
-    fn check_scan(&mut self, direction: Direction) {
+    fn check_scan(&mut self) {
+        let direction = [Direction::Ascending, Direction::Descending][self.random.random_range(0..2)];
         // Repeated starts exercise what a scan remembers of earlier ones.
         let start = if self.random.random() {
             self.generate_key()
@@ -310,10 +311,7 @@ impl Simulation {
                 500..720 => self.check_get(),
                 720..730 => self.check_peek_all(),
                 730..780 => self.check_replace(),
-                780..870 => {
-                    self.check_scan(Direction::Ascending);
-                    self.check_scan(Direction::Descending);
-                }
+                780..870 => self.check_scan(),
                 870..890 => {
                     self.index.freeze();
                     self.frozen_model = self.model.clone();

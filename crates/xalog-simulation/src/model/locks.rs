@@ -11,7 +11,7 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// A scan with a `resume_key` covered only the keys before it.
+    /// A scan with a `resume_key` covered only the keys below it, or the others if it is reverse.
     pub fn from_operation(operation: &Operation, resume_key: Option<&Vec<u8>>) -> Self {
         let (key, is_exclusive) = match operation.kind.as_ref().expect("the workload sets every kind") {
             Kind::Get(get) => (&get.key, get.for_update),
@@ -21,8 +21,11 @@ impl Lock {
             Kind::Increment(increment) => (&increment.key, true),
             Kind::Add(add) => (&add.key, true),
             Kind::Scan(scan) => {
-                let end_key = resume_key.unwrap_or(&scan.end_key).clone();
-                return Self { start_key: scan.start_key.clone(), end_key, is_exclusive: false };
+                let (start_key, end_key) = match resume_key {
+                    Some(key) if scan.reverse => (key, &scan.end_key),
+                    key => (&scan.start_key, key.unwrap_or(&scan.end_key)),
+                };
+                return Self { start_key: start_key.clone(), end_key: end_key.clone(), is_exclusive: false };
             }
         };
         Self { start_key: key.clone(), end_key: [key.as_slice(), &[0]].concat(), is_exclusive }

@@ -116,8 +116,11 @@ impl<'a> Evaluation<'a> {
                 self.writes.insert(add.key.clone(), Some(value.into()));
             }
             Kind::Increment(_) => unreachable!("the workload has no increments"),
-            Kind::Scan(_) => {
+            Kind::Scan(scan) => {
                 result.rows = self.scan_rows(&Lock::from_operation(operation, resume_key));
+                if scan.reverse {
+                    result.rows.reverse();
+                }
                 result.resume_key = resume_key.cloned();
             }
         }
@@ -156,6 +159,11 @@ fn check_scan_limit(scan: &Scan, result: &OperationResult, response_bytes: usize
     if let Some(resume_key) = &result.resume_key {
         let is_limit_reached = row_count == limit || response_bytes >= SCAN_RESPONSE_BYTES;
         ensure!(row_count > 0 && is_limit_reached, "resume_key is set after {row_count} rows of {limit}");
+        let suffix: &[u8] = if scan.reverse { &[] } else { &[0] };
+        let expected_key = [&result.rows[row_count - 1].key, suffix].concat();
+        ensure!(*resume_key == expected_key, "resume_key is not adjacent to the last row");
+        ensure!(!resume_key.is_empty(), "resume_key is empty");
+        ensure!(*resume_key >= scan.start_key, "resume_key is below start_key");
         ensure!(scan.end_key.is_empty() || resume_key <= &scan.end_key, "resume_key is above end_key");
     }
     Ok(())

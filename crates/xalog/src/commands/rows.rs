@@ -13,7 +13,7 @@ use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 use xalog_client::{Branch, Client, ClientError, operation};
-use xalog_proto::{BranchState, Operation, OperationResult, ReadRequest, Xid};
+use xalog_proto::{BranchState, Operation, OperationResult, ReadRequest, Scan, Xid, operation::Kind};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -243,6 +243,9 @@ pub struct ScanArguments {
     /// Print the values, which must all be 8-byte counters, as decimal numbers
     #[arg(long)]
     counter: bool,
+    /// Print the rows in descending order, from the highest key below END_KEY
+    #[arg(long)]
+    reverse: bool,
     /// Print one JSON object for each row
     #[arg(long)]
     json: bool,
@@ -257,9 +260,9 @@ fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
 }
 
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
-    let ScanArguments { start_key, end_key, prefix, limit, counter, json, row } = arguments;
+    let ScanArguments { start_key, end_key, prefix, limit, counter, reverse, json, row } = arguments;
     let has_prefix = prefix.is_some();
-    let mut start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
+    let start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
     let end_key = if has_prefix {
         compute_prefix_end(&start_key)
     } else {
@@ -268,9 +271,10 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let client = row.connection.create_client()?;
     let mut output = io::BufWriter::new(io::stdout());
     let mut remaining_count = limit.unwrap_or(u64::MAX);
+    let mut scan = Scan { start_key, end_key, reverse, ..Scan::default() };
     while remaining_count > 0 {
-        let page_limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
-        let page = row.run_read(&client, operation::scan(start_key, end_key.clone(), page_limit)).await?;
+        scan.limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
+        let page = row.run_read(&client, Operation { kind: Some(Kind::Scan(scan.clone())) }).await?;
         for entry in &page.rows {
             let value = RowValue::parse_value(&entry.key, &entry.value, counter)?;
             if json {
@@ -281,7 +285,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
         }
         remaining_count = remaining_count.saturating_sub(page.rows.len() as u64);
         let Some(resume_key) = page.resume_key else { break };
-        start_key = resume_key;
+        scan.apply_resume_key(resume_key);
     }
     Ok(output.flush()?)
 }

@@ -127,14 +127,16 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit")
+    __slots__ = ("start_key", "end_key", "limit", "reverse")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ...) -> None: ...
+    reverse: bool
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: _Optional[bool] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")

@@ -200,17 +200,22 @@ impl<'h> Collector<'h, '_> {
     }
 
     fn add_scan(&mut self, node: u32, scan: &'h Scan, result: &'h OperationResult, template: &Access<'h>) {
-        let start = Key { node, bytes: &scan.start_key };
+        let requested_start = Key { node, bytes: &scan.start_key };
         let requested_end = match &scan.end_key[..] {
             [] => Key { node: node + 1, bytes: &[] },
             bytes => Key { node, bytes },
         };
-        let end = result
-            .resume_key
-            .as_deref()
-            .map_or(requested_end, |bytes| Key { node, bytes }.min(requested_end));
+        let (start, end) = match result.resume_key.as_deref().map(|bytes| Key { node, bytes }) {
+            Some(key) if scan.reverse => (key.max(requested_start), requested_end),
+            Some(key) => (requested_start, key.min(requested_end)),
+            None => (requested_start, requested_end),
+        };
         let range = self.accesses.range((Bound::Included(start), Bound::Excluded(end.max(start))));
-        let keys: Vec<Key> = range.map(|(key, _)| *key).collect();
+        let mut keys: Vec<Key> = range.map(|(key, _)| *key).collect();
+        if scan.reverse {
+            keys.reverse();
+            self.report.add_count("reverse scans", 1);
+        }
         let mut rows = result.rows.iter().peekable();
         for key in keys {
             let value = rows.next_if(|row| row.key == key.bytes).map(|row| Cow::from(&row.value[..]));

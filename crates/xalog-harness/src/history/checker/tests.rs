@@ -1,6 +1,6 @@
 //! Each check has a history that violates it, beside the nearest history that does not.
 
-use xalog_client::operation::{add, check, delete, get, put, scan};
+use xalog_client::operation::{add, check, delete, get, put, scan, scan_reverse};
 use xalog_proto::{
     BranchState::{Active, Committed, Prepared, ReadOnly, RolledBack},
     *,
@@ -384,6 +384,31 @@ fn shared_and_range_locks_must_survive_a_crash() {
     check_write("k5", &[]);
     check_write("k4", &[ConflictingLocks]);
     check_write("a", &[ConflictingLocks]);
+}
+
+#[test]
+fn reverse_scan_must_return_the_highest_rows_in_descending_order() {
+    let check_scan = |rows, resume_key: &str, expected| {
+        let mut script = start_script();
+        script.prepare("x", vec![put("a", "1"), put("b", "2"), put("c", "3")]).commit("x");
+        let result = OperationResult { resume_key: Some(resume_key.into()), ..create_rows(rows) };
+        script.read(scan_reverse("", "", 2), result).expect(expected);
+    };
+    check_scan(&[("c", "3"), ("b", "2")], "b", &[]);
+    check_scan(&[("b", "2"), ("a", "1")], "a", &[CommittedWriteMissing]);
+    check_scan(&[("b", "2"), ("c", "3")], "b", &[CommittedWriteMissing, UnexpectedResponse]);
+}
+
+#[test]
+fn reverse_scan_must_lock_the_keys_from_its_resume_key() {
+    let check_write = |key: &str, expected| {
+        let result = OperationResult { resume_key: Some("k5".into()), ..Default::default() };
+        let mut script = start_script();
+        script.prepare_reads("x", vec![(scan_reverse("k1", "k9", 0), result)]);
+        script.write("y", put(key, "1")).commit("x").expect(expected);
+    };
+    check_write("k4", &[]);
+    check_write("k5", &[ConflictingLocks]);
 }
 
 #[test]

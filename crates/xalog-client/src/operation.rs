@@ -14,9 +14,8 @@ pub fn get_for_update(key: impl Into<Vec<u8>>) -> Operation {
     wrap_kind(Kind::Get(Get { key: key.into(), for_update: true, ..Get::default() }))
 }
 
-/// Takes no lock, so this read alone is not serializable.
 pub fn get_committed(key: impl Into<Vec<u8>>) -> Operation {
-    wrap_kind(Kind::Get(Get { key: key.into(), read_committed: true, ..Get::default() }))
+    with_read_committed(get(key))
 }
 
 pub fn put(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Operation {
@@ -58,5 +57,21 @@ pub fn scan(start_key: impl Into<Vec<u8>>, end_key: impl Into<Vec<u8>>, limit: u
 
 /// Like [`scan`], in descending order. A result's `resume_key` is the `end_key` of the next page.
 pub fn scan_reverse(start_key: impl Into<Vec<u8>>, end_key: impl Into<Vec<u8>>, limit: u32) -> Operation {
-    wrap_kind(Kind::Scan(Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse: true }))
+    wrap_kind(Kind::Scan(Scan {
+        start_key: start_key.into(),
+        end_key: end_key.into(),
+        limit,
+        reverse: true,
+        ..Scan::default()
+    }))
+}
+
+/// Makes a get or a scan take no lock, so that this read alone is not serializable.
+pub fn with_read_committed(mut operation: Operation) -> Operation {
+    if let Some(Kind::Get(Get { read_committed, .. }) | Kind::Scan(Scan { read_committed, .. })) =
+        &mut operation.kind
+    {
+        *read_committed = true;
+    }
+    operation
 }

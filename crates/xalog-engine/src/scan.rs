@@ -8,6 +8,7 @@ use xalog_proto::{KeyValue, OperationResult, Scan};
 use crate::{
     keys::{KeyRange, to_user_key},
     operations::Runner,
+    range_set::RangeSet,
     refusal::Refusal,
     scan_plan::{ScanPlan, ScanQuery},
     scan_values::PlannedRow,
@@ -32,10 +33,15 @@ impl Runner<'_> {
             row_limit: if scan.limit == 0 { usize::MAX } else { scan.limit as usize },
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
-        let plan = self.plan_locked_scan(&query).await?;
+        let unlocked_generation = scan.read_committed.then(|| self.node.state.index.get_generation());
+        let plan = match scan.read_committed {
+            true => self.plan_committed_scan(&query).await?,
+            false => self.plan_locked_scan(&query).await?,
+        };
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
         let rows = self.read_planned_rows(plan.rows).await?;
+        unlocked_generation.inspect(|generation| self.cover_repeated_lookups(*generation));
         // No row is below the empty key, and as an `end_key` it would restart the scan.
         let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec()).filter(|key| !key.is_empty());
         Ok(OperationResult { value: None, rows, resume_key })
@@ -47,11 +53,26 @@ impl Runner<'_> {
         loop {
             let mut plan = self.plan_scan(query).await?;
             let has_new_lock = self.lock_range(&query.get_covered_range(&plan)).await?;
-            let index = &self.node.state.index;
-            if !has_new_lock || plan.witnesses.iter().all(|witness| index.is_scan_current(witness)) {
+            if !has_new_lock || plan.is_current(&self.node.state.index) {
                 self.lock_workspace()?.scan_gaps.add_gaps(std::mem::take(&mut plan.new_gaps));
                 return Ok(plan);
             }
+        }
+    }
+
+    /// Like [`Self::plan_locked_scan`], but only waits once for the writers in each part of the range.
+    async fn plan_committed_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
+        let mut awaited_ranges = RangeSet::default();
+        loop {
+            let plan = self.plan_scan(query).await?;
+            let Some(range) = awaited_ranges.find_missing_range(&query.get_covered_range(&plan)) else {
+                return Ok(plan);
+            };
+            self.wait_for_writers(&range).await?;
+            if plan.is_current(&self.node.state.index) {
+                return Ok(plan);
+            }
+            awaited_ranges.insert(range);
         }
     }
 

@@ -24,6 +24,19 @@ impl Runner<'_> {
         }
     }
 
+    /// Waits for the other branches that now hold a key in `range` for writing, and takes no range lock.
+    pub async fn wait_for_writers(&mut self, range: &KeyRange) -> Result<(), Refusal> {
+        let locks = &self.node.locks;
+        let (mut keys, fence) = locks.list_writer_keys(range);
+        self.durable_at = self.durable_at.max(fence);
+        self.lock_workspace().map(|workspace| keys.retain(|key| !workspace.keys.contains_key(key)))?;
+        let acquisitions: Vec<_> = keys.iter().map(|key| locks.observe_writers(key)).collect();
+        for (key, acquisition) in keys.iter().zip(acquisitions) {
+            self.wait_for_lock(key, LockMode::Shared, acquisition).await?;
+        }
+        self.upgrade_escrow_locks(range).await
+    }
+
     /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.
     async fn upgrade_escrow_locks(&mut self, range: &KeyRange) -> Result<(), Refusal> {
         let keys: Vec<Key> = self

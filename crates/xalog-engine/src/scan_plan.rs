@@ -1,7 +1,7 @@
 //! Finds the rows that a scan would return: the index's entries beneath the branch's own writes.
 
 use itertools::{EitherOrBoth, Itertools};
-use xalog_index::{Direction, Entry, Key, ScanPage, ScanWitness, Value};
+use xalog_index::{Direction, Entry, Index, Key, ScanPage, ScanWitness, Value};
 
 use crate::{
     escrow::COUNTER_LENGTH,
@@ -37,11 +37,18 @@ pub struct ScanPlan {
     /// Set if a limit ended the scan: the bound after its last row.
     pub resume_key: Option<Key>,
     pub max_version: u64,
-    pub witnesses: Vec<ScanWitness>,
+    witnesses: Vec<ScanWitness>,
     /// For [`ScanGaps`], once the plan is valid under its range lock.
     pub new_gaps: Vec<KeyRange>,
     /// Keys of the workspace that the scan examined and that are not rows.
     pub skipped_key_count: usize,
+}
+
+impl ScanPlan {
+    /// Whether no commit has changed the rows since they were planned.
+    pub fn is_current(&self, index: &Index) -> bool {
+        self.witnesses.iter().all(|witness| index.is_scan_current(witness))
+    }
 }
 
 impl ScanQuery {

@@ -10,6 +10,8 @@ use xalog_engine::EngineOptions;
 use xalog_proto::{
     Completion::{Commit, Prepare, Unspecified},
     ErrorCode::{ConditionFailed, InvalidArgument, LockConflict},
+    Operation, Scan,
+    operation::Kind,
 };
 
 async fn create_sailing(slot_count: i64) -> TestNode {
@@ -18,7 +20,7 @@ async fn create_sailing(slot_count: i64) -> TestNode {
     node
 }
 
-fn sell_slots(count: i64) -> Vec<xalog_proto::Operation> {
+fn sell_slots(count: i64) -> Vec<Operation> {
     vec![increment("sailing", -count)]
 }
 
@@ -134,6 +136,26 @@ async fn read_committed_waits_only_for_the_writers_that_it_found() {
     assert!(start_time.elapsed() < Duration::from_millis(1000));
     node.commit("later").await.unwrap();
     node.start("writer", vec![put("sailing", "the active reader keeps no lock")], Commit).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_committed_scan_waits_for_the_writers_in_its_range_and_keeps_no_lock() {
+    let node = create_sailing(10).await;
+    let build_scan = || {
+        let scan = Scan { start_key: "a".into(), limit: 2, read_committed: true, ..Scan::default() };
+        Operation { kind: Some(Kind::Scan(scan)) }
+    };
+    node.start("insert", vec![put("route", "")], Prepare).await.unwrap();
+    assert_eq!(get_code(node.read(build_scan()).await), LockConflict);
+    let (reader, ()) =
+        tokio::join!(node.start_waiting("reader", vec![build_scan()], Unspecified, 1000), async {
+            sleep(Duration::from_millis(10)).await;
+            node.start("later", vec![put("port", "")], Prepare).await.unwrap();
+            node.commit("insert").await.unwrap();
+        });
+    let keys: Vec<_> = reader.unwrap().results.remove(0).rows.into_iter().map(|row| row.key).collect();
+    assert_eq!(keys, ["route", "sailing"]);
+    node.start("writer", vec![delete("route")], Commit).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

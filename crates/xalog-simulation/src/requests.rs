@@ -30,7 +30,8 @@ pub fn build_scan(start_key: &[u8], end_key: &[u8], limit: u32) -> Operation {
 }
 
 pub fn build_scan_in_direction(start_key: &[u8], end_key: &[u8], limit: u32, reverse: bool) -> Operation {
-    let scan = Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse };
+    let scan =
+        Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse, ..Scan::default() };
     Operation { kind: Some(Kind::Scan(scan)) }
 }
 

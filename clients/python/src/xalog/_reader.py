@@ -21,14 +21,24 @@ class Reader(abc.ABC):
         return self._read_value(key, read_committed=read_committed)
 
     def scan(
-        self, start_key: bytes = b"", end_key: bytes = b"", *, limit: int | None = None, reverse: bool = False
+        self,
+        start_key: bytes = b"",
+        end_key: bytes = b"",
+        *,
+        limit: int | None = None,
+        reverse: bool = False,
+        read_committed: bool = False,
     ) -> Iterator[tuple[bytes, bytes]]:
         """Yields the rows in [start_key, end_key) in ascending order, or descending if reverse is set.
+
+        read_committed is as in get.
 
         An empty end_key means no upper bound.
         """
         while limit != 0:
-            page = self._scan_page(start_key, end_key, limit or 0, reverse=reverse)
+            page = self._scan_page(
+                start_key, end_key, limit or 0, reverse=reverse, read_committed=read_committed
+            )
             yield from ((row.key, row.value) for row in page.rows)
             if not page.HasField("resume_key"):
                 return
@@ -39,11 +49,17 @@ class Reader(abc.ABC):
             limit = None if limit is None else limit - len(page.rows)
 
     def _scan_page(
-        self, start_key: bytes, end_key: bytes, limit: int, *, reverse: bool
+        self, start_key: bytes, end_key: bytes, limit: int, *, reverse: bool, read_committed: bool
     ) -> proto.OperationResult:
         return self._run_operation(
             lambda: proto.Operation(
-                scan=proto.Scan(start_key=start_key, end_key=end_key, limit=limit, reverse=reverse)
+                scan=proto.Scan(
+                    start_key=start_key,
+                    end_key=end_key,
+                    limit=limit,
+                    reverse=reverse,
+                    read_committed=read_committed,
+                )
             )
         )
 

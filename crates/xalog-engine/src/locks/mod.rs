@@ -270,6 +270,18 @@ impl LockTable {
         )
     }
 
+    /// Returns the keys in `range` that have a writer, and the fence for reading the others.
+    pub fn list_writer_keys(&self, range: &KeyRange) -> (Vec<Key>, Fence) {
+        self.ranges.visit_range(
+            range,
+            || self.lock_each_bucket(),
+            |partitions, sweep_fence, needs_split| {
+                let (keys, fence) = partitions.list_writer_keys(range, needs_split);
+                (keys, fence.max(sweep_fence))
+            },
+        )
+    }
+
     pub fn release_ranges(&self, ranges: &[KeyRange], owner: &BranchId, fence: Fence) {
         for range in ranges {
             self.range_release_fence.fetch_max(fence, Ordering::Release);

@@ -137,6 +137,14 @@ impl Partitions {
         Ok(partitions.iter().map(|partition| partition.fence).max().unwrap_or_default())
     }
 
+    /// Also returns the partitions' fence.
+    pub fn list_writer_keys(&self, range: &KeyRange, needs_split: &mut bool) -> (Vec<Key>, Fence) {
+        let partitions = self.lock_range(range, needs_split);
+        let keys =
+            partitions.iter().flat_map(|partition| partition.list_writer_keys(range)).cloned().collect();
+        (keys, partitions.iter().map(|partition| partition.fence).max().unwrap_or_default())
+    }
+
     /// Returns the keys in `range` that have a writer.
     pub fn remove_range(&self, range: &KeyRange, owner: &BranchId, needs_split: &mut bool) -> Vec<Key> {
         let mut partitions = self.lock_range(range, needs_split);

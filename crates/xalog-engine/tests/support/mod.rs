@@ -41,7 +41,8 @@ pub fn scan(start_key: &str, end_key: &str, limit: u32) -> Operation {
 }
 
 pub fn build_scan(start_key: &str, end_key: &str, limit: u32, reverse: bool) -> Operation {
-    let scan = Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse };
+    let scan =
+        Scan { start_key: start_key.into(), end_key: end_key.into(), limit, reverse, ..Scan::default() };
     Operation { kind: Some(Kind::Scan(scan)) }
 }
 

@@ -246,6 +246,9 @@ pub struct ScanArguments {
     /// Print the rows in descending order, from the highest key below END_KEY
     #[arg(long)]
     reverse: bool,
+    /// Take no lock: wait only for the present writers, and delay no later one
+    #[arg(long)]
+    read_committed: bool,
     /// Print one JSON object for each row
     #[arg(long)]
     json: bool,
@@ -260,7 +263,8 @@ fn compute_prefix_end(prefix: &[u8]) -> Vec<u8> {
 }
 
 pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
-    let ScanArguments { start_key, end_key, prefix, limit, counter, reverse, json, row } = arguments;
+    let ScanArguments { start_key, end_key, prefix, limit, counter, reverse, read_committed, json, row } =
+        arguments;
     let has_prefix = prefix.is_some();
     let start_key = row.parse_bytes(&prefix.or(start_key).unwrap_or_default())?;
     let end_key = if has_prefix {
@@ -271,7 +275,7 @@ pub async fn run_scan(arguments: ScanArguments) -> anyhow::Result<()> {
     let client = row.connection.create_client()?;
     let mut output = io::BufWriter::new(io::stdout());
     let mut remaining_count = limit.unwrap_or(u64::MAX);
-    let mut scan = Scan { start_key, end_key, reverse, ..Scan::default() };
+    let mut scan = Scan { start_key, end_key, reverse, read_committed, ..Scan::default() };
     while remaining_count > 0 {
         scan.limit = remaining_count.min(SCAN_PAGE_ROW_COUNT) as u32;
         let page = row.run_read(&client, Operation { kind: Some(Kind::Scan(scan.clone())) }).await?;

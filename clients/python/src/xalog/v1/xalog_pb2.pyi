@@ -127,16 +127,18 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., expected_value: _Optional[bytes] = ...) -> None: ...
 
 class Scan(_message.Message):
-    __slots__ = ("start_key", "end_key", "limit", "reverse")
+    __slots__ = ("start_key", "end_key", "limit", "read_committed", "reverse")
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     END_KEY_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    READ_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     start_key: bytes
     end_key: bytes
     limit: int
+    read_committed: bool
     reverse: bool
-    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: _Optional[bool] = ...) -> None: ...
+    def __init__(self, start_key: _Optional[bytes] = ..., end_key: _Optional[bytes] = ..., limit: _Optional[int] = ..., read_committed: _Optional[bool] = ..., reverse: _Optional[bool] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ("get", "put", "delete", "add", "check", "scan", "increment")

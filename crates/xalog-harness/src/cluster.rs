@@ -15,6 +15,7 @@ use rustix::{
     net::{self, AddressFamily, SocketFlags, SocketType},
     process::{Pid, Signal, kill_process},
 };
+use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, file_system::OsFileSystem, metadata_file};
 
 use crate::{
     memory_limit::MemoryLimit,
@@ -85,6 +86,10 @@ impl LocalCluster {
             let has_log = |process: &LocalNode| process.data_directory.join("log").exists();
             if !has_log(&node) && !node.mirrors.iter().any(has_log) {
                 node.create_store()?;
+            }
+            let store_id = [&node].into_iter().chain(&node.mirrors).find_map(LocalNode::read_store_id);
+            if let Some(store_id) = store_id.filter(|_| !node.mirrors.is_empty()) {
+                node.serve_arguments.insert(0, format!("--store-id={store_id}"));
             }
             node.mirrors.iter_mut().try_for_each(LocalNode::start)?;
             node.start()?;
@@ -222,6 +227,12 @@ impl LocalNode {
     /// `None` after [`kill`](Self::kill) or [`stop`](Self::stop).
     pub fn get_process_id(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
+    }
+
+    /// Returns `None` if the data directory has no readable identity.
+    pub fn read_store_id(&self) -> Option<StoreId> {
+        let path = self.data_directory.join("log").join(IDENTITY_FILE_NAME);
+        Some(metadata_file::read::<Identity>(&OsFileSystem, &path).ok()??.store_id)
     }
 
     /// Runs `xalog init` on the data directory.

@@ -51,7 +51,7 @@ impl LogTip {
 }
 
 impl Location {
-    pub(crate) fn skip_batch(self, length: usize, ends_segment: bool) -> Self {
+    pub fn skip_batch(self, length: usize, ends_segment: bool) -> Self {
         if ends_segment {
             Self { segment: self.segment.get_successor(), offset: 0 }
         } else {

@@ -226,6 +226,8 @@ fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
 
 fn describe_replica(replica: &Replica, state: &ReplicaState) -> ReplicaStatus {
     let (directory, tip) = replica.get_log().unzip();
+    // A damaged copy reports them too, so that it is not taken for an empty one.
+    let manifest = directory.map(|directory| directory.get_manifest()).or_else(|| replica.get_manifest());
     ReplicaStatus {
         id: state.id,
         store_id: state.store_id,
@@ -233,7 +235,7 @@ fn describe_replica(replica: &Replica, state: &ReplicaState) -> ReplicaStatus {
         membership: state.membership.clone(),
         is_admitted: state.is_admitted && tip.is_some(),
         tip: tip.flatten(),
-        incarnations: directory.map_or(Vec::new(), |directory| directory.get_manifest().incarnations.clone()),
+        incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
     }
 }
 

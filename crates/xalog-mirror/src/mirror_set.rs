@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{sleep, timeout},
+    time::sleep,
 };
 use xalog_engine::Engine;
 use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
@@ -20,8 +20,10 @@ use crate::{
     append_stream::AppendSender,
     condition::Watched,
     error::{Result, fail},
+    former_mirror::spawn_removal_notifier,
     node::{MirroredNode, OpenStore},
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
+    split_brain::require_accepted_risk,
     startup::Statuses,
     state::{Member, Membership, MembershipVersion, ReplicaState},
 };
@@ -29,7 +31,6 @@ use crate::{
 /// A mirror that lags further is sent batches from the disk.
 const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
 pub const RETRY_DELAY: Duration = Duration::from_millis(100);
-const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct MirrorState {
@@ -38,7 +39,7 @@ pub struct MirrorState {
     pub is_ready: bool,
     /// The node's tip when the operator dropped it.
     pub dropped_at: Option<LogTip>,
-    /// The first membership that lists it, if this incarnation added it.
+    /// The first membership that lists its ID, if this incarnation added it.
     added_version: MembershipVersion,
     /// The latest membership that it has stored.
     pub stored_version: MembershipVersion,
@@ -73,9 +74,19 @@ impl SetState {
     }
 
     /// A startup that hears from any member must learn of every mirror that has counted.
-    fn is_counting(&self, mirror: &MirrorState) -> bool {
-        mirror.is_admitted
+    pub fn is_known_to_all(&self, mirror: &MirrorState) -> bool {
+        self.membership.contains_id(mirror.id)
             && self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version)
+    }
+
+    pub fn is_counting(&self, mirror: &MirrorState) -> bool {
+        mirror.is_admitted && self.is_known_to_all(mirror)
+    }
+
+    /// Whether the mirror at `address` is a member, and no other member would show a successor's promise.
+    fn is_last_witness(&self, address: &str) -> bool {
+        self.list_members().any(|(listed, _)| listed == address)
+            && !self.list_members().any(|(other, mirror)| other != address && self.is_counting(mirror))
     }
 
     /// The furthest that a mirror which counts has confirmed.
@@ -246,16 +257,16 @@ impl MirrorSet {
         set
     }
 
-    /// The task ends with the engine.
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let engine = self.engine.clone();
-        self.node.transport.spawn(Box::pin(async move {
-            tokio::select! {
-                biased;
-                _ = engine.wait_for_failure() => {}
-                () = task => {}
-            }
-        }));
+        self.node.spawn_task(&self.engine, task);
+    }
+
+    /// Does nothing if the mirror is no longer listed.
+    pub fn update_mirror(&self, address: &str, change: impl FnOnce(&mut MirrorState)) {
+        self.state.modify(|state| {
+            state.mirrors.get_mut(address).map(change);
+            state.trim_queue();
+        });
     }
 
     pub fn connect(&self, address: &str) -> Result<Link> {
@@ -304,18 +315,20 @@ impl MirrorSet {
         Ok(())
     }
 
-    pub fn drop_mirror(&self, address: &str) -> Result<()> {
+    pub fn drop_mirror(&self, address: &str, accepts_split_brain_risk: bool) -> Result<()> {
         let tip = self.get_tip();
-        let is_known = self.state.modify(|state| {
+        self.state.modify(|state| {
+            if state.is_last_witness(address) {
+                require_accepted_risk(address, accepts_split_brain_risk)?;
+            }
+            let Some(mirror) = state.mirrors.get_mut(address) else {
+                let addresses: Vec<&String> = state.mirrors.keys().collect();
+                fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {addresses:?}");
+            };
             // Every batch that the mirror may have confirmed alone is before this tip.
-            let tip = tip.max(state.sent_tip);
-            state.mirrors.get_mut(address).map(|mirror| mirror.dropped_at.get_or_insert(tip)).is_some()
-        });
-        if !is_known {
-            let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
-            fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {addresses:?}");
-        }
-        Ok(())
+            mirror.dropped_at.get_or_insert(tip.max(state.sent_tip));
+            Ok(())
+        })
     }
 
     pub fn list_mirrors(&self) -> Vec<MirrorSummary> {
@@ -370,6 +383,7 @@ impl MirrorSet {
             (planned.membership.members, planned.dropped_addresses) = self.state.lock().plan_membership();
             let epoch = self.engine.get_log().get_incarnation();
             planned.membership.version = (epoch, stored.membership.version.1 + 1);
+            planned.record_former_members(&stored.membership.members);
             match self.node.write_state(planned.clone()).await {
                 Ok(()) => stored = planned,
                 Err(error) => {
@@ -386,20 +400,18 @@ impl MirrorSet {
                 let is_removed = |address: &String, mirror: &mut MirrorState| {
                     mirror.dropped_at.is_some() && !membership.contains_address(address)
                 };
-                removed.extend(state.mirrors.extract_if(.., is_removed).map(|(address, _)| address));
-                for (_, mirror) in state
-                    .mirrors
-                    .iter_mut()
-                    .filter(|(address, _)| !state.membership.contains_address(address))
+                let removed_mirrors = state.mirrors.extract_if(.., is_removed);
+                removed.extend(removed_mirrors.map(|(address, mirror)| Member { address, id: mirror.id }));
+                // A new directory at a listed address is a new member too.
+                for mirror in
+                    state.mirrors.values_mut().filter(|mirror| !state.membership.contains_id(mirror.id))
                 {
                     mirror.added_version = membership.version;
                 }
                 state.membership = membership.clone();
             });
-            // A mirror that hears of its removal can no longer be promoted by mistake.
-            for link in removed.iter().filter_map(|address| self.connect(address).ok()) {
-                let notification = link.send(self.create_fence(false).0, Bytes::new());
-                self.spawn_task(async { drop(timeout(NOTIFICATION_TIMEOUT, notification).await) });
+            for member in removed {
+                spawn_removal_notifier(&self.node, &self.engine, member, membership.clone());
             }
         }
     }

@@ -12,11 +12,15 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress, StoreError, mirroring::StorePin};
-use xalog_log::{Environment, LogError};
+use xalog_engine::{
+    Engine, EngineOptions, LOG_DIRECTORY_NAME, RecoveryProgress, StoreError, mirroring::StorePin,
+};
+use xalog_log::{Environment, IDENTITY_FILE_NAME, Identity, LogError, StoreId, metadata_file};
 
 use crate::{
     error::{MirrorError, Result, fail},
+    former_mirror::spawn_removal_notifier,
+    history::History,
     mirror_set::MirrorSet,
     protocol::{
         Call, Link, LocalPeer, MirrorPhase, MirrorSummary, Peer, Reply, Request, Response, Transport,
@@ -24,7 +28,8 @@ use crate::{
     },
     replica::Replica,
     snapshot::{Snapshot, StoreFiles},
-    startup::{Agreement, Startup, Statuses},
+    split_brain::require_accepted_risk,
+    startup::{Agreement, AwaitedMirror, Startup, Statuses},
     state::{ReplicaState, Role},
     transfer::TransferProgress,
 };
@@ -122,14 +127,16 @@ impl OpenStore {
 #[derive(Default)]
 struct StartupState {
     dropped_addresses: Vec<String>,
-    /// The mirrors that the startup waits for, with the reasons.
-    awaited_mirrors: Vec<(String, String)>,
+    /// The operator has accepted it for the startup that is in progress.
+    accepts_split_brain_risk: bool,
+    awaited_mirrors: Vec<AwaitedMirror>,
 }
 
 pub struct MirroredNode {
     pub(crate) environment: Environment,
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) configured_addresses: Vec<String>,
+    pub(crate) expected_store_id: Option<StoreId>,
     /// Of this node's catch-up, or of a mirror's.
     pub progress: TransferProgress,
     data_directory: PathBuf,
@@ -138,17 +145,20 @@ pub struct MirroredNode {
 }
 
 impl MirroredNode {
-    /// The store uses the mirrors at `addresses`, in addition to those that it remembers.
+    /// The store uses the mirrors at `addresses`, in addition to those that it remembers. An empty
+    /// directory is filled only with the store that `expected_store_id` names.
     pub fn new(
         environment: Environment,
         transport: Arc<dyn Transport>,
         data_directory: &Path,
         addresses: Vec<String>,
+        expected_store_id: Option<StoreId>,
     ) -> Arc<Self> {
         Arc::new(Self {
             environment,
             transport,
             configured_addresses: addresses,
+            expected_store_id,
             progress: TransferProgress::default(),
             data_directory: data_directory.into(),
             startup: Mutex::default(),
@@ -164,8 +174,24 @@ impl MirroredNode {
         self.startup.lock().dropped_addresses.clone()
     }
 
-    pub(crate) fn set_awaited_mirrors(&self, reasons: Vec<(String, String)>) {
-        self.startup.lock().awaited_mirrors = reasons;
+    pub(crate) fn accepts_split_brain_risk(&self) -> bool {
+        self.startup.lock().accepts_split_brain_risk
+    }
+
+    pub(crate) fn set_awaited_mirrors(&self, mirrors: Vec<AwaitedMirror>) {
+        self.startup.lock().awaited_mirrors = mirrors;
+    }
+
+    /// The task ends with `engine`.
+    pub(crate) fn spawn_task(&self, engine: &Engine, task: impl Future<Output = ()> + Send + 'static) {
+        let engine = engine.clone();
+        self.transport.spawn(Box::pin(async move {
+            tokio::select! {
+                biased;
+                _ = engine.wait_for_failure() => {}
+                () = task => {}
+            }
+        }));
     }
 
     pub(crate) async fn write_state(&self, state: ReplicaState) -> Result<()> {
@@ -207,6 +233,10 @@ impl MirroredNode {
             || (ReplicaState::new(&self.environment, Role::Node), Statuses::new()),
             |agreement| (agreement.state, agreement.statuses),
         );
+        self.startup.lock().accepts_split_brain_risk = false;
+        for member in &state.former_members {
+            spawn_removal_notifier(self, &engine, member.clone(), state.membership.clone());
+        }
         let files = Arc::new(StoreFiles::new(&self.environment, &self.data_directory));
         let store = Arc::new(OpenStore {
             engine: engine.clone(),
@@ -238,8 +268,18 @@ impl MirroredNode {
         damage: Option<LogError>,
     ) -> Result<Option<Agreement>> {
         let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
-        let has_addresses = !self.configured_addresses.is_empty();
+        let (has_addresses, expected_store_id) =
+            (!self.configured_addresses.is_empty(), self.expected_store_id);
         let job = move || {
+            // Opening the store reports an identity that is missing or damaged.
+            let identity_path = directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME);
+            if let Some(expected) = expected_store_id
+                && let Ok(Some(Identity { store_id, .. })) =
+                    metadata_file::read(&*environment.file_system, &identity_path)
+                && store_id != expected
+            {
+                fail!(Refused, "{directory:?} holds store {store_id}, but --store-id is {expected}");
+            }
             let state = match ReplicaState::read(&environment, &directory) {
                 Ok(None) if !has_addresses => return Ok(None),
                 // The mirrors know the membership too, so the store is fetched like a damaged one.
@@ -284,7 +324,7 @@ impl MirroredNode {
         if let Some(store) = self.store.lock().clone() {
             return store.get_mirror_set().map_or(Vec::new(), |set| set.list_mirrors());
         }
-        let describe = |(address, reason): &(String, String)| MirrorSummary {
+        let describe = |AwaitedMirror { address, reason, .. }: &AwaitedMirror| MirrorSummary {
             address: address.clone(),
             phase: MirrorPhase::Awaited,
             lag_record_count: 0,
@@ -300,34 +340,49 @@ impl MirroredNode {
         if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
             fail!(Refused, "mirror {address} belongs to store {other_id}, not to store {store_id}");
         }
-        let is_foreign = status.tip.is_some_and(|tip| {
-            !log.get_manifest().contains_point(tip.incarnation, tip.sequence, log.get_end_position().sequence)
-        });
-        if status.promised_epoch > log.get_incarnation() || is_foreign {
-            fail!(Refused, "mirror {address} has a history that this store lacks; empty its directory first");
+        let is_member =
+            store.get_mirror_set().is_some_and(|set| set.state.lock().membership.contains_id(status.id));
+        if let Some(conflict) = History::from_log(log).find_mirror_conflict(&status, is_member) {
+            fail!(Refused, "mirror {address} {conflict}");
+        }
+        if status.promised_epoch > log.get_incarnation() {
+            fail!(Refused, "mirror {address} follows a later node of this store; empty its directory first");
         }
         if store.set.get().is_none() {
             self.start_mirror_set(store, &Statuses::new());
         }
-        // After this batch, none is in flight that the replicator has not seen.
-        let sequence = store.engine.request_batch();
         if store.get_mirror_set().is_some_and(|set| set.list_mirrors().is_empty()) {
-            log.wait_until_durable(sequence).await?;
+            // After this batch, none is in flight that the replicator has not seen.
+            log.wait_until_durable(store.engine.request_batch()).await?;
         }
         store.get_mirror_set().ok_or(LogError::Closed)?.add_mirror(address, status.id)?;
         self.startup.lock().dropped_addresses.retain(|dropped| dropped != address);
         Ok(())
     }
 
-    fn drop_mirror(&self, store: Option<&OpenStore>, address: String) -> Result<()> {
+    fn drop_mirror(
+        &self,
+        store: Option<&OpenStore>,
+        address: String,
+        accepts_split_brain_risk: bool,
+    ) -> Result<()> {
+        let mut startup = self.startup.lock();
         match store.map(OpenStore::get_mirror_set) {
-            Some(Some(set)) => set.drop_mirror(&address)?,
+            Some(Some(set)) => set.drop_mirror(&address, accepts_split_brain_risk)?,
             Some(None) => fail!(Refused, "the store has no mirrors"),
-            None if self.list_mirrors().iter().any(|mirror| mirror.address == address) => {}
-            None => fail!(Unreachable, "the node is starting, and does not wait for a mirror at {address:?}"),
+            None => {
+                let Some(mirror) = startup.awaited_mirrors.iter().find(|mirror| mirror.address == address)
+                else {
+                    fail!(Unreachable, "the node is starting, and does not wait for a mirror at {address:?}")
+                };
+                if !mirror.is_drop_safe {
+                    require_accepted_risk(&address, accepts_split_brain_risk)?;
+                }
+                startup.accepts_split_brain_risk |= accepts_split_brain_risk;
+            }
         }
-        tracing::warn!(address, "the operator drops a mirror");
-        self.startup.lock().dropped_addresses.push(address);
+        tracing::warn!(address, accepts_split_brain_risk, "the operator drops a mirror");
+        startup.dropped_addresses.push(address);
         Ok(())
     }
 
@@ -343,7 +398,9 @@ impl MirroredNode {
         match call.request {
             Request::ListMirrors => {}
             Request::AddMirror { address } => self.add_mirror(require_store()?, &address).await?,
-            Request::DropMirror { address } => self.drop_mirror(store.as_deref(), address)?,
+            Request::DropMirror { address, accepts_split_brain_risk } => {
+                self.drop_mirror(store.as_deref(), address, accepts_split_brain_risk)?
+            }
             Request::OpenSnapshot => return Ok((require_store()?.open_lease().await?, Bytes::new())),
             Request::CloseSnapshot => drop(require_store()?.leases.lock().remove(&call.epoch)),
             request @ Request::ReadFile { .. } => {

@@ -9,6 +9,7 @@ use crate::{
     error::{Result, fail},
     mirror::open_in_role,
     replica::Replica,
+    split_brain::require_accepted_risk,
     state::{ReplicaState, Role},
 };
 
@@ -32,7 +33,7 @@ fn drop_members(state: &mut ReplicaState, addresses: &[String]) -> Result<Vec<St
         fail!(Refused, "{address:?} is not a mirror of this store; its mirrors are {members:?}");
     }
     state.dropped_addresses.extend_from_slice(addresses);
-    Ok(members.into_iter().filter(|address| !state.dropped_addresses.contains(address)).collect())
+    Ok(state.list_remaining_addresses())
 }
 
 /// A mirror that becomes the node is no longer one of the mirrors.
@@ -47,6 +48,7 @@ pub fn promote_mirror(
     environment: &Environment,
     data_directory: &Path,
     dropped_addresses: &[String],
+    accepts_split_brain_risk: bool,
 ) -> Result<(StoreId, LogTip, Vec<String>)> {
     let replica = Replica::open(environment, data_directory)?;
     let state = ReplicaState::read(environment, data_directory)?;
@@ -63,6 +65,10 @@ pub fn promote_mirror(
     }
     leave_membership(&mut state);
     let remaining_addresses = drop_members(&mut state, dropped_addresses)?;
+    // The node that is being replaced can go on with any mirror that this one does not fence.
+    if !dropped_addresses.is_empty() {
+        require_accepted_risk(&dropped_addresses.join(" and "), accepts_split_brain_risk)?;
+    }
     state.role = Role::Promoted;
     state.write(environment, data_directory)?;
     Ok((directory.get_identity().store_id, tip, remaining_addresses))
@@ -73,6 +79,7 @@ pub fn drop_mirrors_offline(
     environment: &Environment,
     data_directory: &Path,
     addresses: &[String],
+    accepts_split_brain_risk: bool,
 ) -> Result<Option<Vec<String>>> {
     let replica = Replica::open(environment, data_directory)?;
     let mut state = match ReplicaState::read(environment, data_directory)? {
@@ -84,6 +91,10 @@ pub fn drop_mirrors_offline(
         None => fail!(Refused, "the store in {data_directory:?} has no mirrors"),
     };
     let remaining_addresses = drop_members(&mut state, addresses)?;
+    let replaces_node = state.role != Role::Node || replica.get_log().is_none();
+    if replaces_node || remaining_addresses.is_empty() {
+        require_accepted_risk(&addresses.join(" and "), accepts_split_brain_risk)?;
+    }
     state.write(environment, data_directory)?;
     Ok((state.membership.version != Default::default()).then_some(remaining_addresses))
 }

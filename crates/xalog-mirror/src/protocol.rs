@@ -70,6 +70,7 @@ pub enum Request {
     },
     DropMirror {
         address: String,
+        accepts_split_brain_risk: bool,
     },
 }
 

@@ -197,19 +197,24 @@ impl Replica {
         self.get_manifest().map(|manifest| manifest.store_id).or_else(|| Some(read_identity()?.store_id))
     }
 
-    /// Finds the last batch of a node's damaged copy whose predecessors were certainly confirmed: the
-    /// marker of an idle log, or the first of as many batches as can be unconfirmed at a time.
-    pub fn find_last_settled_header(&self) -> Option<BatchHeader> {
+    /// The readable batch headers of the head segments, last first. Also of a damaged copy.
+    pub fn scan_headers_in_reverse(&self) -> Option<impl Iterator<Item = BatchHeader>> {
         let Identity { salt, .. } = self.read_metadata(IDENTITY_FILE_NAME)?;
         let directory = &self.files.log_directory;
         let names = self.files.environment.file_system.list_directory(directory).ok()?;
         let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
-        let list_headers = |segment: SegmentId| {
+        let list_headers = move |segment: SegmentId| {
             let path = directory.join(segment.to_string());
             Some(self.files.open_segment(path, segment, salt).ok()?.scan_headers().collect::<Vec<_>>())
         };
         let head_segments = segments.into_iter().filter(|segment| segment.is_head());
-        let mut headers = head_segments.filter_map(list_headers).flatten().rev().peekable();
+        Some(head_segments.filter_map(list_headers).flatten().rev())
+    }
+
+    /// Finds the last batch of a node's copy whose predecessors were certainly confirmed: the marker
+    /// of an idle log, or the first of as many batches as can be unconfirmed at a time.
+    pub fn find_last_settled_header(&self) -> Option<BatchHeader> {
+        let mut headers = self.scan_headers_in_reverse()?.peekable();
         let mut batch_count = 0;
         loop {
             let header = headers.next()?;

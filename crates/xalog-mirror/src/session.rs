@@ -12,7 +12,7 @@ use crate::{
     append_stream::{AppendSender, AppendStream},
     error::{MirrorError, Result, fail},
     mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
-    protocol::{Link, ReplicaStatus, Request, concatenate_batches, run_blocking},
+    protocol::{Link, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
     transfer::{Pace, Transfer, TransferProgress},
 };
@@ -63,10 +63,7 @@ struct Session<'a> {
 
 impl Session<'_> {
     fn update(&self, change: impl FnOnce(&mut MirrorState)) {
-        self.set.state.modify(|state| {
-            state.mirrors.get_mut(self.address).map(change);
-            state.trim_queue();
-        });
+        self.set.update_mirror(self.address, change);
     }
 
     fn inspect<T: Default>(&self, read: impl FnOnce(&MirrorState) -> T) -> T {
@@ -126,7 +123,7 @@ impl Session<'_> {
 
     async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
         let (set, link) = (self.set, self.set.connect(self.address)?);
-        let status = self.fence_mirror(&link).await?;
+        let status = set.fence_mirror(self.address, &link).await?;
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
         let pin = SegmentPin::new(set.engine.get_log().get_directory());
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
@@ -160,56 +157,6 @@ impl Session<'_> {
         Transfer::new(pace, || {
             Ok((self.set.store.connect(), Link::new(transport.connect_for_files(self.address)?, epoch)))
         })
-    }
-
-    fn check_status(&self, status: &ReplicaStatus, epoch: u64) -> Result<()> {
-        let store_id = self.set.engine.get_store_id();
-        if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
-            fail!(Refused, "it belongs to store {other_id}, not to store {store_id}");
-        }
-        if status.promised_epoch >> 32 > epoch >> 32 {
-            fail!(
-                Fenced,
-                "it follows a node of epoch {}, which replaces epoch {epoch}",
-                status.promised_epoch
-            );
-        }
-        Ok(())
-    }
-
-    async fn fence_mirror(&self, link: &Link) -> Result<ReplicaStatus> {
-        let status = link.call_for_status(Request::GetStatus).await?;
-        self.check_status(&status, link.epoch)?;
-        let has_lost_data = self.inspect(|mirror| {
-            mirror.is_ready
-                && ((status.id, status.promised_epoch) != (mirror.id, link.epoch)
-                    || status.tip < mirror.highest_tip)
-        });
-        if has_lost_data {
-            self.update(|mirror| mirror.is_admitted = false);
-            // It may also have forgotten a promise to a successor, which fenced every member.
-            let others: Vec<String> =
-                self.set.state.lock().list_members().map(|(address, _)| address.clone()).collect();
-            for address in others.iter().filter(|address| *address != self.address) {
-                match self.set.connect(address)?.call_for_status(Request::GetStatus).await {
-                    Ok(status) => self.check_status(&status, link.epoch)?,
-                    Err(error) => fail!(
-                        Unreachable,
-                        "it has lost data, and counts again only after {address} answers: {error}"
-                    ),
-                }
-            }
-        }
-        let (request, version) = self.set.create_fence(self.inspect(|mirror| mirror.is_admitted));
-        let fenced = link.call_for_status(request).await?;
-        if fenced.id != status.id || fenced.tip < status.tip {
-            fail!(Unreachable, "it was replaced during the handshake");
-        }
-        self.update(|mirror| {
-            (mirror.id, mirror.stored_version, mirror.is_admitted) = (fenced.id, version, fenced.is_admitted);
-            (mirror.highest_tip, mirror.session_error) = (fenced.tip, None);
-        });
-        Ok(fenced)
     }
 
     /// Receives the confirmations, and sends the batches that the writer could not send itself.
@@ -292,12 +239,12 @@ impl Session<'_> {
         Some((concatenate_batches(batches), *tips.last()?))
     }
 
-    /// Sends each new membership, and admits the mirror once it is a member that has caught up.
+    /// Sends each new membership, and admits the mirror once every member lists it and it has caught up.
     async fn publish_membership(&self, link: &Link) -> Result<Infallible> {
         loop {
             self.wait_until(|state, mirror| {
                 mirror.stored_version < state.membership.version
-                    || (!mirror.is_admitted && state.membership.contains_id(mirror.id))
+                    || (!mirror.is_admitted && state.is_known_to_all(mirror))
             })
             .await;
             let version = self.set.state.lock().membership.version;

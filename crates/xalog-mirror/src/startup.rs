@@ -10,9 +10,11 @@ use xalog_log::{Incarnation, LogError, LogTip, MIN_SEGMENT_SIZE, StoreId};
 
 use crate::{
     error::{MirrorError, Result, fail},
+    history::check_histories,
     node::MirroredNode,
     protocol::{Link, ReplicaStatus, Request},
     replica::Replica,
+    split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
     transfer::{Pace, Transfer},
 };
@@ -30,10 +32,12 @@ pub struct Agreement {
     pub statuses: Statuses,
 }
 
-fn contains_tip(incarnations: &[Incarnation], own_tip: LogTip, tip: LogTip) -> bool {
-    incarnations.iter().position(|incarnation| incarnation.id == tip.incarnation).is_some_and(|index| {
-        tip.sequence < incarnations.get(index + 1).map_or(own_tip.sequence + 1, |next| next.first_sequence)
-    })
+/// A mirror without which the startup cannot go on.
+pub struct AwaitedMirror {
+    pub address: String,
+    pub reason: String,
+    /// Dropping it cannot leave two nodes that serve the store.
+    pub is_drop_safe: bool,
 }
 
 pub struct Startup<'a> {
@@ -53,7 +57,11 @@ impl Startup<'_> {
                     // The operator needs the node's address to drop a mirror that it waits for.
                     self.progress.report_locked();
                     if Instant::now() >= next_warning_time {
-                        tracing::warn!(reason, "waiting for a mirror; `xalog drop-mirror` gives up on one");
+                        tracing::warn!(
+                            reason,
+                            "waiting for a mirror; if it was promoted, stop this node; otherwise see \"A mirror is down\" \
+ in docs/runbook.md"
+                        );
                         next_warning_time = Instant::now() + WARNING_INTERVAL;
                     }
                     sleep(RETRY_DELAY).await;
@@ -82,8 +90,8 @@ impl Startup<'_> {
         loop {
             let answers: Vec<_> =
                 replies.iter().filter_map(|(address, reply)| Some((address, reply.as_ref().ok()?))).collect();
-            self.find_store_id(answers.iter().copied())?;
-            for (_, status) in &answers {
+            for (address, status) in &answers {
+                self.check_store_id(address, status)?;
                 if status.membership.version > base.version {
                     base = status.membership.clone();
                 }
@@ -102,10 +110,6 @@ impl Startup<'_> {
             let unasked: Vec<&String> =
                 required.iter().copied().filter(|address| !replies.contains_key(*address)).collect();
             if unasked.is_empty() {
-                let failures = required.iter().filter_map(|address| {
-                    Some(((*address).clone(), replies[*address].clone().err()?.to_string()))
-                });
-                self.await_mirrors(failures.collect())?;
                 let mut statuses = Statuses::new();
                 for (address, status) in answers.into_iter().filter(|(address, _)| required.contains(address))
                 {
@@ -117,6 +121,10 @@ impl Startup<'_> {
                     }
                     statuses.insert(address.clone(), status.clone());
                 }
+                let failures = required.iter().filter_map(|address| {
+                    Some(((*address).clone(), replies[*address].clone().err()?.to_string()))
+                });
+                self.await_mirrors(&base, &statuses, failures.collect())?;
                 return Ok((base, statuses));
             }
             let links =
@@ -128,30 +136,65 @@ impl Startup<'_> {
     }
 
     /// Fails with the first of `reasons`, which are by address, and shows them all to the operator.
-    fn await_mirrors(&self, reasons: Vec<(String, String)>) -> Result<()> {
-        let first = reasons.first().cloned();
-        self.node.set_awaited_mirrors(reasons);
-        first.map_or(Ok(()), |(address, reason)| {
-            Err(MirrorError::Unreachable(format!("mirror {address}: {reason}")))
-        })
+    fn await_mirrors(
+        &self,
+        base: &Membership,
+        statuses: &Statuses,
+        reasons: Vec<(String, String)>,
+    ) -> Result<()> {
+        let Some((address, reason)) = reasons.first().cloned() else { return Ok(()) };
+        let survey = self.survey_promises(base, statuses);
+        let describe_mirror = |(address, reason): (String, String)| {
+            // A node that replaces another leaves each mirror that it does not fence to that node.
+            let is_drop_safe =
+                survey.as_ref().is_some_and(|survey| survey.has_witness || !base.contains_address(&address));
+            AwaitedMirror { address, reason, is_drop_safe }
+        };
+        self.node.set_awaited_mirrors(reasons.into_iter().map(describe_mirror).collect());
+        fail!(Unreachable, "mirror {address}: {reason}")
     }
 
-    fn find_store_id<'a>(
-        &self,
-        statuses: impl Iterator<Item = (&'a String, &'a ReplicaStatus)>,
-    ) -> Result<Option<StoreId>> {
-        let mut store_id = self.replica.get_store_id();
-        for (address, status) in statuses {
-            match (store_id, status.store_id) {
-                (Some(expected), Some(found)) if expected != found => fail!(
-                    Refused,
-                    "mirror {address} belongs to store {found}, not to store {expected}; to recover that store, \
-                     start from an empty directory, without `xalog init`"
-                ),
-                (_, found) => store_id = store_id.or(found),
-            }
+    /// Whether this directory is visibly not the one that the store's latest node has used.
+    fn replaces_node(&self, base: &Membership, statuses: &Statuses) -> bool {
+        // The writer sends a batch only after it has synced the one before. So a mirror is at most one
+        // batch ahead of the disk of the latest node, and never an epoch.
+        let own_tip = self.replica.get_tip();
+        let is_old = statuses.values().filter_map(|status| status.tip).any(|tip| {
+            own_tip.is_none_or(|own| {
+                tip > own && (tip.incarnation != own.incarnation || tip.last_batch > own.next_batch)
+            })
+        });
+        // A node stores each membership before it sends it.
+        let has_old_membership = base.version > self.state.membership.version;
+        is_old || has_old_membership || self.state.role != Role::Node || self.replica.get_log().is_none()
+    }
+
+    /// Returns `None` if this node replaces another.
+    fn survey_promises(&self, base: &Membership, statuses: &Statuses) -> Option<PromiseSurvey> {
+        let (log, own_tip) = self.replica.get_log().filter(|_| !self.replaces_node(base, statuses))?;
+        Some(PromiseSurvey::new(&log, own_tip, base, statuses))
+    }
+
+    /// The store is never taken from a mirror's reply: a wrong address would take over another store.
+    fn get_store_id(&self) -> Option<StoreId> {
+        self.node.expected_store_id.or_else(|| self.replica.get_store_id())
+    }
+
+    fn check_store_id(&self, address: &str, status: &ReplicaStatus) -> Result<()> {
+        match (self.get_store_id(), status.store_id) {
+            (Some(expected), Some(found)) if expected != found => fail!(
+                Refused,
+                "mirror {address} belongs to store {found}, not to store {expected}; check the address, or, to \
+                 recover that store, start from an empty directory with its --store-id, without `xalog init`"
+            ),
+            (None, Some(found)) => fail!(
+                Refused,
+                "{:?} holds no store, and --store-id does not name one; mirror {address} belongs to store \
+                 {found}, and a start with that --store-id replaces the node of that store",
+                self.replica.files.data_directory
+            ),
+            _ => Ok(()),
         }
-        Ok(store_id)
     }
 
     /// Checks that the copies at hand include one that has every acknowledged record.
@@ -191,15 +234,8 @@ impl Startup<'_> {
                 ),
             }
         }
-        // The writer sends a batch only after it has synced the one before. So a mirror is at most one
-        // batch ahead of the disk of the latest node, and never an epoch.
-        let own_tip = self.replica.get_tip();
-        let is_old = statuses.values().filter_map(|status| status.tip).any(|tip| {
-            own_tip.is_none_or(|own| {
-                tip > own && (tip.incarnation != own.incarnation || tip.last_batch > own.next_batch)
-            })
-        });
-        if !has_own_copy || is_old || self.state.role == Role::Promoted {
+        check_histories(&self.replica, &self.state.membership, base, statuses)?;
+        if self.replaces_node(base, statuses) {
             let was_this_copy = |address: &str| {
                 base.members.iter().any(|member| member.address == address && member.id == self.state.id)
             };
@@ -208,50 +244,32 @@ impl Startup<'_> {
             });
             let reason =
                 "its copy is incomplete, and records that only it and the lost node had would be missing";
-            self.await_mirrors(incomplete.map(|(address, _)| (address.clone(), reason.into())).collect())?;
-        }
-        self.check_histories(statuses)
-    }
-
-    /// Refuses to overwrite records that may have been acknowledged.
-    fn check_histories(&self, statuses: &Statuses) -> Result<()> {
-        let directory = &self.replica.files.data_directory;
-        if let Some(damage) = self.replica.get_damage()
-            && let Some(header) = self.replica.find_last_settled_header()
-            && let Some(best) = statuses.values().filter_map(|status| status.tip).max()
-            && best.incarnation <= header.incarnation
-            && best.sequence + 1 < header.first_sequence
-        {
-            fail!(
-                Incomplete,
-                "{damage}; the mirrors end at record {}, but {directory:?} had record {}",
-                best.sequence,
-                header.first_sequence - 1
-            );
-        }
-        // A store that knows of no mirror has acknowledged records alone.
-        let Some((log, Some(own_tip))) = self.replica.get_log() else { return Ok(()) };
-        for (address, status) in
-            statuses.iter().filter(|_| self.state.membership.version == Default::default())
-        {
-            if let Some(tip) = status.tip
-                && !contains_tip(&status.incarnations, tip, own_tip)
-                && !contains_tip(&log.get_manifest().incarnations, own_tip, tip)
-            {
-                fail!(
-                    Incomplete,
-                    "{directory:?} and mirror {address} each have a history that the other lacks; empty the \
-                     directory whose history is to be discarded"
-                );
-            }
+            let reasons = incomplete.map(|(address, _)| (address.clone(), reason.into()));
+            self.await_mirrors(base, statuses, reasons.collect())?;
         }
         Ok(())
+    }
+
+    /// Waits for the operator if a successor of this node could go on serving.
+    fn check_promises(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
+        // A stopped node loses its last mirror only with the risk accepted.
+        let is_risk_accepted =
+            self.node.accepts_split_brain_risk() || self.state.list_remaining_addresses().is_empty();
+        if is_risk_accepted
+            || self.survey_promises(base, statuses).is_none_or(|survey| survey.can_fence_successor())
+        {
+            return Ok(());
+        }
+        let reasons = base.members.iter().map(|member| (member.address.clone(), NO_WITNESS_REASON.into()));
+        self.await_mirrors(base, statuses, reasons.collect())
     }
 
     async fn attempt_startup(&self) -> Result<Agreement> {
         let (base, mut statuses) = self.collect_statuses().await?;
         self.check_completeness(&base, &statuses)?;
-        let store_id = self.find_store_id(statuses.iter())?.expect("a complete copy names its store");
+        self.check_promises(&base, &statuses)?;
+        self.node.set_awaited_mirrors(Vec::new());
+        let store_id = self.get_store_id().expect("a complete copy names its store");
         let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
         // The promise of a promoted mirror counts too: a lost disk may have a batch of that epoch.
         let promises = statuses.values().map(|status| status.promised_epoch);
@@ -297,9 +315,11 @@ impl Startup<'_> {
     }
 
     fn plan_state(&self, base: Membership, statuses: &Statuses, epoch: u64) -> ReplicaState {
-        // A dropped member stays listed until another has all of its records.
+        // A dropped member stays listed until another has all of its records. A new mirror has them once
+        // it is admitted.
+        let keeps_member = statuses.values().any(|status| base.contains_id(status.id));
         let is_leaving = |member: &&Member| {
-            !statuses.is_empty()
+            keeps_member
                 && self.is_dropped(&member.address, &base)
                 && statuses.values().all(|status| status.id != member.id)
         };
@@ -309,9 +329,17 @@ impl Startup<'_> {
             statuses.iter().map(|(address, status)| Member { address: address.clone(), id: status.id }),
         );
         members.sort_by(|left, right| left.address.cmp(&right.address));
-        let membership =
-            if members == base.members { base } else { Membership { version: (epoch, 0), members } };
-        ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() }
+        let version = if members == base.members { base.version } else { (epoch, 0) };
+        let membership = Membership { version, members };
+        let mut state =
+            ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() };
+        // Dropping every mirror of a stopped node also detaches a copy of its directory, which must
+        // not fence the mirrors of the original.
+        let is_detached = self.state.role == Role::Node
+            && statuses.is_empty()
+            && self.state.list_remaining_addresses().is_empty();
+        state.record_former_members(if is_detached { &[] } else { &base.members });
+        state
     }
 
     /// Copies from the mirror with the most recent log, or from an equal one if that fails.

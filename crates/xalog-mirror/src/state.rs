@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME};
 use xalog_log::{Environment, IoContext, LogError, StoreId, metadata_file};
 
+/// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
+const MAX_FORMER_MEMBER_COUNT: usize = 8;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Node,
@@ -64,10 +67,14 @@ pub struct ReplicaState {
     pub store_id: Option<StoreId>,
     pub promised_epoch: u64,
     pub membership: Membership,
-    /// Of a mirror: it is a member, and has caught up since it last lost anything.
+    /// Of a mirror: every member has listed it, and it has caught up since it last lost anything.
     pub is_admitted: bool,
     /// Of a node: members that the operator has dropped, and that it no longer waits for.
     pub dropped_addresses: Vec<String>,
+    /// Of a node: mirrors that have left the membership and may not know it, oldest first. In the file
+    /// they follow the other fields, and release 0.1.0 wrote none.
+    #[serde(skip)]
+    pub former_members: Vec<Member>,
 }
 
 fn get_path(data_directory: &Path) -> PathBuf {
@@ -84,18 +91,66 @@ impl ReplicaState {
             membership: Membership::default(),
             is_admitted: false,
             dropped_addresses: Vec::new(),
+            former_members: Vec::new(),
         }
+    }
+
+    /// Records those of `previous_members` that the membership no longer lists.
+    pub fn record_former_members(&mut self, previous_members: &[Member]) {
+        let Self { membership, former_members, .. } = self;
+        former_members.retain(|member| !previous_members.contains(member));
+        former_members.extend_from_slice(previous_members);
+        former_members.retain(|member| {
+            !membership.contains_id(member.id) && !membership.contains_address(&member.address)
+        });
+        former_members.drain(..former_members.len().saturating_sub(MAX_FORMER_MEMBER_COUNT));
+    }
+
+    /// The addresses of the members that the operator has not dropped.
+    pub fn list_remaining_addresses(&self) -> Vec<String> {
+        let addresses = self.membership.members.iter().map(|member| member.address.clone());
+        addresses.filter(|address| !self.dropped_addresses.contains(address)).collect()
     }
 
     /// `None` for an empty directory, and for a store that has never had a mirror.
     pub fn read(environment: &Environment, data_directory: &Path) -> Result<Option<Self>, LogError> {
-        metadata_file::read(&*environment.file_system, &get_path(data_directory))
+        let path = get_path(data_directory);
+        let Some(bytes) = metadata_file::read_bytes(&*environment.file_system, &path)? else {
+            return Ok(None);
+        };
+        let (mut state, remainder) = metadata_file::decode_prefix::<Self>(&bytes, &path)?;
+        if !remainder.is_empty() {
+            (state.former_members, _) = metadata_file::decode_fields(&bytes[remainder], &path)?;
+        }
+        Ok(Some(state))
     }
 
     pub fn write(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
         let (file_system, log_directory) =
             (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
         file_system.create_directory(&log_directory).with_path("create", &log_directory)?;
-        metadata_file::replace(file_system, &get_path(data_directory), &metadata_file::encode(self))
+        let bytes = metadata_file::encode(&(self, &self.former_members));
+        metadata_file::replace(file_system, &get_path(data_directory), &bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_is_read_with_and_without_former_members() {
+        let (disk, directory) = (SimulatedDisk::new(1), Path::new("/data"));
+        let environment = SimulatedScheduler::new(1).create_environment(&disk);
+        let old_state = ReplicaState::new(&environment, Role::Node);
+        let mut state = old_state.clone();
+        state.record_former_members(&[Member { address: "mirror:7430".into(), id: 7 }]);
+        assert_ne!(state, old_state);
+        state.write(&environment, directory).unwrap();
+        assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(state));
+        disk.write_file(get_path(directory), &metadata_file::encode(&old_state));
+        assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(old_state));
     }
 }

@@ -18,7 +18,7 @@ use tonic::{
 };
 use tonic_health::pb::health_server::HealthServer;
 use xalog_client::TlsOptions;
-use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress};
+use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_mirror::{
     MirrorError, MirroredNode,
     grpc::{GrpcTransport, create_service},
@@ -66,6 +66,8 @@ pub struct ServerOptions {
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
     pub tls: Option<TlsOptions>,
+    /// Any other store is refused. Without it, an empty directory is not filled from a mirror.
+    pub expected_store_id: Option<StoreId>,
     /// In addition to the mirrors that the store remembers.
     pub mirror_addresses: Vec<String>,
     pub mirror_transport: GrpcTransport,
@@ -178,7 +180,13 @@ pub async fn run_server(
 ) -> Result<(), ServerError> {
     let (transport, addresses) =
         (Arc::new(options.mirror_transport.clone()), options.mirror_addresses.clone());
-    let mirroring = MirroredNode::new(Environment::from_os(), transport, &options.data_directory, addresses);
+    let mirroring = MirroredNode::new(
+        Environment::from_os(),
+        transport,
+        &options.data_directory,
+        addresses,
+        options.expected_store_id,
+    );
     let node = Arc::new(Node::new(mirroring));
     let router = build_router(&node, options.tls.take())?;
     let (listener, address) = bind_listener(options.listen_address)?;

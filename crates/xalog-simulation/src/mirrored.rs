@@ -3,6 +3,7 @@
 
 mod deployment;
 mod network;
+mod operator_errors;
 mod round;
 
 use std::path::Path;
@@ -10,11 +11,15 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use xalog_engine::StoreError;
-use xalog_log::{LogError, LogTip, simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_log::{
+    IDENTITY_FILE_NAME, Identity, LogError, LogTip, metadata_file, simulated_disk::SimulatedDisk,
+    simulated_scheduler::build_runtime,
+};
 use xalog_mirror::{Mirror, MirrorError, TransferProgress, accept_data_loss, restore_store};
 
 use self::{
-    deployment::Deployment,
+    deployment::{Deployment, LOG_DIRECTORY},
+    operator_errors::OperatorSchedule,
     round::{Plan, Round, promote_random_mirror},
 };
 use crate::{DATA_DIRECTORY, World, catch_task_panics, model::Model, workload::choose_one};
@@ -43,7 +48,8 @@ impl World {
     async fn lose_node_data(&mut self, deployment: &mut Deployment, is_synchronized: bool) -> Result<()> {
         let image = deployment.node_images.choose(&mut self.random).cloned();
         let event = match (self.random.random_range(0..6), image) {
-            (0, Some(image)) => {
+            (0, Some((image, mirror_change_count))) => {
+                deployment.node_image_change_count = Some(mirror_change_count);
                 self.disk = image.fork(self.random.random());
                 "the node returns old"
             }
@@ -169,7 +175,7 @@ impl World {
         }
         if !deployment.has_latent_damage {
             self.check_node_undamaged(deployment)?;
-            deployment.node_images.push(self.disk.fork(self.random.random()));
+            deployment.add_node_image(self.disk.fork(self.random.random()));
             for machine in &mut deployment.mirrors {
                 machine.images.push(machine.disk.fork(self.random.random()));
             }
@@ -182,10 +188,17 @@ impl World {
         let mut deployment = Deployment::new(self.random.random(), self.delays, self.is_traced);
         (0..self.random.random_range(1..=2)).for_each(|_| deployment.add_mirror());
         self.create_store()?;
+        let identity_path = Path::new(LOG_DIRECTORY).join(IDENTITY_FILE_NAME);
+        let identity: Identity = metadata_file::decode(&self.disk.read_file(&identity_path), &identity_path)?;
+        deployment.store_id = Some(identity.store_id);
         let mut is_synchronized = false;
         let result = (0..ROUND_COUNT).try_for_each(|index| {
             self.run_round(&mut deployment, index == 0, &mut is_synchronized)
                 .with_context(|| format!("round {index}"))
+        });
+        let result = result.and_then(|()| {
+            run_simulated(OperatorSchedule::run_steps(&mut deployment, self.options.clone()))
+                .context("with operator errors")
         });
         self.coverage.merge_counts(&deployment.coverage);
         result

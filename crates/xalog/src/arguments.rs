@@ -30,7 +30,7 @@ pub fn parse_segment(text: &str) -> Result<SegmentId, &'static str> {
     name.and_then(SegmentId::from_file_name).ok_or("expected a name such as head-000000000007.segment")
 }
 
-fn parse_store_id(text: &str) -> Result<[u8; 16], String> {
+pub fn parse_store_id(text: &str) -> Result<[u8; 16], String> {
     hex::FromHex::from_hex(text.trim()).map_err(|error| format!("expected 32 hexadecimal digits: {error}"))
 }
 

@@ -1,5 +1,7 @@
 //! Mirrors, as an operator uses them. The simulation and `xalog chaos` cover the interleavings.
 
+#[path = "mirror/split_brain.rs"]
+mod split_brain;
 mod support;
 
 use std::{
@@ -23,6 +25,7 @@ use xalog_mirror::{
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
+const RISK_FLAG: &str = "--accept-split-brain-risk";
 
 /// Nodes 1 and up are stopped, and their directories and mirrors are unused spares.
 fn start_cluster(node_count: usize, mirror_count: usize) -> (TestNode, Vec<LocalNode>) {
@@ -106,7 +109,8 @@ async fn a_store_waits_for_its_mirror_without_the_flag_until_it_is_dropped() {
     let client = node.crash_and_restart();
     wait_for_states(&node, &["awaited"]).await;
     assert!(timeout(SHORT_TIMEOUT, client.wait_until_ready(LONG_TIMEOUT)).await.is_err());
-    node.run_command(&["drop-mirror", &address]).assert_success();
+    node.run_command(&["drop-mirror", &address]).assert_failure(4, RISK_FLAG);
+    node.run_command(&["drop-mirror", &address, RISK_FLAG]).assert_success();
     client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     check_store(&client).await;
     check_store(&node.crash_and_restart()).await;
@@ -142,7 +146,8 @@ async fn a_mirror_is_dropped_from_a_stopped_node() {
     node.process.serve_arguments.clear();
     empty_directory(&mut node.process.mirrors[0]);
     let address = node.process.mirrors[0].get_endpoint();
-    run_on_directory(&["drop-mirror", &address], &node.process.data_directory).assert_success();
+    run_on_directory(&["drop-mirror", &address], &node.process.data_directory).assert_failure(4, RISK_FLAG);
+    run_on_directory(&["drop-mirror", &address, RISK_FLAG], &node.process.data_directory).assert_success();
     check_store(&node.crash_and_restart()).await;
     assert_eq!(node.run_command(&["mirrors"]).assert_success(), "no mirrors\n");
 }
@@ -154,7 +159,8 @@ async fn a_mirror_at_a_new_address_is_recognized_by_its_directory() {
     node.process.mirrors[0].kill().unwrap();
     spares[0].mirrors[0].data_directory = node.process.mirrors[0].data_directory.clone();
     spares[0].mirrors[0].start().unwrap();
-    node.process.serve_arguments = spares[0].serve_arguments.clone();
+    node.process.serve_arguments.pop();
+    node.process.serve_arguments.extend(spares[0].serve_arguments.pop());
     let client = node.crash_and_restart();
     wait_for_states(&node, &["counting"]).await;
     try_put(&client, "last", "value").await.unwrap();
@@ -257,7 +263,9 @@ async fn a_new_store_never_overwrites_the_mirror_of_another() {
     fill_store(&node.create_client()).await;
     empty_directory(&mut node.process);
     node.process.create_store().unwrap();
+    let store_id_argument = node.process.serve_arguments.remove(0);
     assert!(node.process.start().unwrap_err().to_string().contains("belongs to store"));
+    node.process.serve_arguments.push(store_id_argument);
     empty_directory(&mut node.process);
     check_store(&node.crash_and_restart()).await;
     run_on_directory(&["mirror", "--listen=127.0.0.1:0"], &node.process.data_directory)
@@ -417,7 +425,7 @@ async fn a_damaged_node_is_not_overwritten_from_a_mirror_that_was_rolled_back() 
         mirror.kill().unwrap();
         mirror.data_directory = old_directory;
         mirror.start().unwrap();
-        assert!(node.process.start().unwrap_err().to_string().contains("the mirrors end at record"));
+        assert!(node.process.start().unwrap_err().to_string().contains("may have been acknowledged"));
     }
 }
 

@@ -135,6 +135,7 @@ impl Node {
             listen_address: "127.0.0.1:0".parse().unwrap(),
             metrics_address: None,
             tls: None,
+            expected_store_id: None,
             mirror_addresses: Vec::new(),
             mirror_transport: xalog_mirror::grpc::GrpcTransport(Default::default()),
         };

@@ -19,16 +19,24 @@ use super::{
 use crate::{cluster::LocalNode, process::run_command};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RISK_FLAG: &str = "--accept-split-brain-risk";
 
-/// Waits until `is_expected` accepts the number of mirrors that count.
-fn wait_for_mirrors(node: &mut LocalNode, is_expected: impl Fn(usize) -> bool) -> Result<()> {
+fn run_on_node(node: &LocalNode, arguments: &[&str]) -> Result<String> {
+    run_command(Command::new(&node.executable).args(arguments).args(["--endpoint", &node.get_endpoint()]))
+}
+
+fn count_counting_mirrors(listing: &str) -> usize {
+    listing.matches(r#""state":"counting""#).count()
+}
+
+/// Returns the first output of `xalog mirrors` that `is_expected` accepts.
+fn wait_for_mirrors(node: &mut LocalNode, is_expected: impl Fn(&str) -> bool) -> Result<String> {
     let start_time = Instant::now();
     loop {
         node.check_process()?;
-        let mut command = Command::new(&node.executable);
-        let listing = run_command(command.args(["mirrors", "--json", "--endpoint", &node.get_endpoint()]))?;
-        if is_expected(listing.matches(r#""state":"counting""#).count()) {
-            return Ok(());
+        let listing = run_on_node(node, &["mirrors", "--json"])?;
+        if is_expected(&listing) {
+            return Ok(listing);
         }
         ensure!(start_time.elapsed() < RESOLUTION_TIMEOUT, "the mirrors stay in this state: {listing}");
         sleep(POLL_INTERVAL);
@@ -37,7 +45,18 @@ fn wait_for_mirrors(node: &mut LocalNode, is_expected: impl Fn(usize) -> bool) -
 
 fn wait_for_redundancy(node: &mut LocalNode) -> Result<()> {
     let mirror_count = node.mirrors.len();
-    wait_for_mirrors(node, |counting_count| counting_count == mirror_count)
+    wait_for_mirrors(node, |listing| count_counting_mirrors(listing) == mirror_count).map(drop)
+}
+
+/// Follows the runbook if the node refuses its only mirror, which has come back old or empty.
+fn replace_only_mirror(node: &mut LocalNode) -> Result<()> {
+    let is_settled = |listing: &str| listing.contains(RISK_FLAG) || count_counting_mirrors(listing) == 1;
+    if wait_for_mirrors(node, is_settled)?.contains(RISK_FLAG) {
+        let address = node.mirrors[0].get_endpoint();
+        run_on_node(node, &["drop-mirror", &address, RISK_FLAG])?;
+        run_on_node(node, &["add-mirror", &address])?;
+    }
+    Ok(())
 }
 
 /// Replaces `destination` with a synced copy of `source`, which may be on another volume.
@@ -139,13 +158,17 @@ pub fn inject_mirror_fault(
                 sleep(pause);
             }
             mirror.kill()?;
-            wait_for_mirrors(&mut node.process, |counting_count| counting_count < mirror_count)?;
+            wait_for_mirrors(&mut node.process, |listing| count_counting_mirrors(listing) < mirror_count)?;
             match variant {
                 0 => copy_directory(&image, &mirror_directory)?,
                 1 => damage_log(&mirror_directory, random)?,
                 _ => fs::remove_dir_all(&mirror_directory)?,
             }
             node.process.mirrors[index].start()?;
+            // Damage leaves the mirror's promise intact, so the node must repair it by itself.
+            if mirror_count == 1 && variant != 1 {
+                replace_only_mirror(&mut node.process)?;
+            }
         }
     }
     wait_for_redundancy(&mut node.process)

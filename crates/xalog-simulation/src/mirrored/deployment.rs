@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use xalog_log::{
-    SegmentId,
+    SegmentId, StoreId,
     batch::BATCH_HEADER_SIZE,
     scheduler::Scheduler,
     simulated_disk::{Fault, FaultEffect, SimulatedDisk},
@@ -26,6 +26,10 @@ pub struct MirrorMachine {
     /// Earlier states of its disk.
     pub images: Vec<SimulatedDisk>,
     pub host: Option<Host>,
+    /// It has counted, and lost nothing since. The node then needs no decision to fill another mirror.
+    pub is_witness: bool,
+    /// Its disk is an earlier image, whose last batch the store may have discarded.
+    pub is_rolled_back: bool,
     /// It stays down for this many more ticks.
     downtime: u32,
 }
@@ -33,7 +37,15 @@ pub struct MirrorMachine {
 pub struct Deployment {
     /// The mirrors that the operator wants the store to have.
     pub mirrors: Vec<MirrorMachine>,
-    pub node_images: Vec<SimulatedDisk>,
+    pub store_id: Option<StoreId>,
+    /// Earlier states of the node's disk, each with a `mirror_change_count` that its membership reflects.
+    pub node_images: Vec<(SimulatedDisk, usize)>,
+    /// That count, if the node's disk is such an image.
+    pub node_image_change_count: Option<usize>,
+    /// How many mirrors have been added or promoted, or have lost data.
+    pub mirror_change_count: usize,
+    /// Its value when all mirrors last counted.
+    settled_change_count: usize,
     pub backup_disk: SimulatedDisk,
     pub has_backup: bool,
     /// No copy has lost data since all mirrors last counted, so any one copy may now be lost.
@@ -53,7 +65,11 @@ impl Deployment {
     pub fn new(seed: u64, delays: Delays, is_traced: bool) -> Self {
         Self {
             mirrors: Vec::new(),
+            store_id: None,
             node_images: Vec::new(),
+            node_image_change_count: None,
+            mirror_change_count: 0,
+            settled_change_count: 0,
             backup_disk: SimulatedDisk::new(seed),
             has_backup: false,
             is_redundant: false,
@@ -87,9 +103,47 @@ impl Deployment {
 
     pub fn add_mirror(&mut self) {
         self.machine_count += 1;
+        self.mirror_change_count += 1;
         let (address, disk) = (format!("mirror-{}", self.machine_count), self.create_disk());
-        self.mirrors.push(MirrorMachine { address, disk, images: Vec::new(), host: None, downtime: 0 });
+        self.mirrors.push(MirrorMachine {
+            address,
+            disk,
+            images: Vec::new(),
+            host: None,
+            is_witness: false,
+            is_rolled_back: false,
+            downtime: 0,
+        });
         self.is_redundant = false;
+    }
+
+    pub fn add_node_image(&mut self, disk: SimulatedDisk) {
+        self.node_images.push((disk, self.node_image_change_count.unwrap_or(self.settled_change_count)));
+    }
+
+    /// Whether the node's disk is old, and the membership may have changed since.
+    pub fn has_unverifiable_node_tail(&self) -> bool {
+        self.node_image_change_count.is_some_and(|count| count < self.mirror_change_count)
+    }
+
+    pub fn record_redundancy(&mut self) {
+        (self.is_redundant, self.has_latent_damage) = (!self.mirrors.is_empty(), false);
+        (self.node_image_change_count, self.settled_change_count) = (None, self.mirror_change_count);
+        for machine in &mut self.mirrors {
+            (machine.is_witness, machine.is_rolled_back) = (true, false);
+        }
+        self.record_event("all mirrors have caught up");
+    }
+
+    /// Does what `message` asks for, if it reports a second history on a mirror that was rolled back.
+    pub fn discard_diverged_mirror(&mut self, message: &str) -> bool {
+        let is_diverged = |machine: &MirrorMachine| {
+            machine.is_rolled_back && message.contains(&format!("{} has records that", machine.address))
+        };
+        let Some(index) = self.mirrors.iter().position(is_diverged) else { return false };
+        self.empty_mirror(index);
+        self.record_event("a diverged mirror is emptied");
+        true
     }
 
     pub fn crash_disk(&mut self, disk: &SimulatedDisk) {
@@ -210,10 +264,13 @@ impl Deployment {
     /// Takes data from one mirror, as the failure model permits only in a redundant store.
     fn lose_mirror_data(&mut self, index: usize) -> Result<()> {
         self.stop_mirror(index);
+        self.mirrors[index].is_witness = false;
+        self.mirror_change_count += 1;
         let image = self.mirrors[index].images.choose(&mut self.random).cloned();
         let event = match (self.random.random_range(0..4), image) {
             (0, Some(image)) => {
                 self.mirrors[index].disk = image.fork(self.random.random());
+                self.mirrors[index].is_rolled_back = true;
                 "a mirror returns old"
             }
             (1, _) => {

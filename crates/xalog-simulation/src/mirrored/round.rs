@@ -76,7 +76,9 @@ pub fn promote_random_mirror(deployment: &mut Deployment) -> Result<SimulatedDis
     deployment.stop_mirror(index);
     let disk = deployment.mirrors.remove(index).disk;
     let host = deployment.start_host("promote", &disk);
-    promote_mirror(&host.environment, Path::new(DATA_DIRECTORY), &[]).context("cannot promote a mirror")?;
+    promote_mirror(&host.environment, Path::new(DATA_DIRECTORY), &[], false)
+        .context("cannot promote a mirror")?;
+    deployment.mirror_change_count += 1;
     if deployment.mirrors.is_empty() || deployment.random.random() {
         deployment.add_mirror();
     }
@@ -109,7 +111,7 @@ impl<'a> Round<'a> {
             biased;
             result = self.run_machines() => result,
             result = self.run_nodes(world) => result,
-            () = self.run_operator() => unreachable!("the operator never stops"),
+            result = self.run_operator() => result,
         };
         let deployment = &mut **self.deployment.borrow_mut();
         deployment.crash_disk(&world.disk);
@@ -135,8 +137,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Drops the mirrors that are gone, and adds those that are new.
-    async fn run_operator(&self) {
+    /// Drops the mirrors that are gone or that the node does not fill by itself, and adds those that are new.
+    async fn run_operator(&self) -> Result<()> {
         loop {
             sleep(Duration::from_millis(self.choose_seed() % 300)).await;
             let Some(NodeProcess { node, host }) = self.current_node.borrow().clone() else { continue };
@@ -146,12 +148,27 @@ impl<'a> Round<'a> {
             let unexpected = listed
                 .iter()
                 .find(|mirror| mirror.phase != MirrorPhase::Dropping && !expected.contains(&mirror.address));
+            let mut refused = None;
+            for mirror in listed.iter().filter(|mirror| mirror.phase != MirrorPhase::Dropping) {
+                let (deployment, error) =
+                    (&mut **self.deployment.borrow_mut(), mirror.last_error.as_deref().unwrap_or_default());
+                if error.contains("--accept-split-brain-risk") {
+                    let has_witness = deployment.mirrors.iter().any(|machine| machine.is_witness);
+                    ensure!(
+                        !has_witness,
+                        "the node needs a decision although a mirror is intact: {listed:?}"
+                    );
+                    refused = Some(mirror);
+                }
+                deployment.discard_diverged_mirror(&error.replacen("it", &mirror.address, 1));
+            }
             let missing =
                 expected.iter().find(|address| listed.iter().all(|mirror| mirror.address != **address));
-            let (request, event) = match (unexpected, missing) {
-                (Some(mirror), _) => {
-                    (Request::DropMirror { address: mirror.address.clone() }, "a mirror is dropped")
-                }
+            let (request, event) = match (unexpected.or(refused), missing) {
+                (Some(mirror), _) => (
+                    Request::DropMirror { address: mirror.address.clone(), accepts_split_brain_risk: true },
+                    if unexpected.is_some() { "a mirror is dropped" } else { "the last mirror is replaced" },
+                ),
                 (_, Some(address)) => {
                     (Request::AddMirror { address: address.clone() }, "a mirror is added to a running node")
                 }
@@ -165,19 +182,24 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Returns `None` if an injected fault ends the process first.
+    /// Returns `None` if an injected fault ends the process first, or the operator has to empty a directory.
     async fn start_node(
         &self,
-        world: &World,
+        world: &mut World,
         name: &str,
         passes_addresses: bool,
     ) -> Result<Option<(NodeProcess, Engine)>> {
         let host = self.deployment.borrow_mut().start_host(name, &world.disk);
         host.scheduler.adjust_unix_time(world.unix_time_offset_ms);
         let addresses = if passes_addresses { self.deployment.borrow().list_addresses() } else { Vec::new() };
-        let transport = self.network.create_transport(&host);
-        let node =
-            MirroredNode::new(host.environment.clone(), transport, Path::new(DATA_DIRECTORY), addresses);
+        let (transport, store_id) = (self.network.create_transport(&host), self.deployment.borrow().store_id);
+        let node = MirroredNode::new(
+            host.environment.clone(),
+            transport,
+            Path::new(DATA_DIRECTORY),
+            addresses,
+            store_id,
+        );
         self.network.0.lock().listeners.insert(name.into(), (host.clone(), node.create_peer()));
         let process = NodeProcess { host, node };
         self.current_node.replace(Some(process.clone()));
@@ -189,8 +211,25 @@ impl<'a> Round<'a> {
         match result.with_context(|| format!("the node does not start: {:?}", process.node.list_mirrors()))? {
             Ok(engine) => Ok(Some((process, engine))),
             Err(_) if !world.disk.take_injected_faults().is_empty() => Ok(None),
-            Err(error) => bail!("the node cannot start: {error}"),
+            Err(error) => self.discard_diverged_copy(world, &error.to_string()).map(|()| None),
         }
+    }
+
+    /// A start may refuse only an old disk, with records that no copy at hand proves unacknowledged.
+    fn discard_diverged_copy(&self, world: &mut World, message: &str) -> Result<()> {
+        let deployment = &mut **self.deployment.borrow_mut();
+        if deployment.discard_diverged_mirror(message) {
+            return Ok(());
+        }
+        let is_node_diverged = message.starts_with(&format!("{DATA_DIRECTORY:?} has records that"));
+        ensure!(
+            is_node_diverged && deployment.has_unverifiable_node_tail(),
+            "the node cannot start: {message}"
+        );
+        deployment.crash_disk(&world.disk);
+        (world.disk, deployment.node_image_change_count) = (deployment.create_disk(), None);
+        deployment.record_event("a diverged node is emptied");
+        Ok(())
     }
 
     async fn run_nodes(&self, world: &mut World) -> Result<()> {
@@ -208,7 +247,7 @@ impl<'a> Round<'a> {
         if !(is_running && self.plan.has_failover && self.deployment.borrow().is_redundant) {
             return Ok(());
         }
-        let old_disk = world.disk.clone();
+        let (old_disk, old_change_count) = (world.disk.clone(), self.deployment.borrow().mirror_change_count);
         old_disk.cancel_faults();
         let old_addresses = self.deployment.borrow().list_addresses();
         let is_promotion = self.choose_bool(0.5);
@@ -251,7 +290,7 @@ impl<'a> Round<'a> {
         };
         let deployment = &mut **self.deployment.borrow_mut();
         deployment.crash_disk(&old_disk);
-        deployment.node_images.push(old_disk);
+        deployment.node_images.push((old_disk, old_change_count));
         result
     }
 
@@ -412,8 +451,7 @@ impl<'a> Round<'a> {
                     .iter()
                     .all(|machine| is_counting(&machine.address) && has_segments(&machine.disk))
             {
-                (deployment.is_redundant, deployment.has_latent_damage) = (!mirrors.is_empty(), false);
-                deployment.record_event("all mirrors have caught up");
+                deployment.record_redundancy();
                 return;
             }
         }

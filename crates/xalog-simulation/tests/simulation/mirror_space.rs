@@ -58,7 +58,7 @@ fn a_mirror_with_late_snapshots_delays_the_node_and_never_fills_its_volume() {
         let environment = scheduler.create_environment(&SimulatedDisk::new(2));
         create_store(&environment, path).unwrap();
         let transport = Arc::new(SlowFileTransport(mirror, scheduler));
-        let node = MirroredNode::new(environment, transport, path, vec!["mirror".into()]);
+        let node = MirroredNode::new(environment, transport, path, vec!["mirror".into()], None);
         let options = EngineOptions { segment_size: 2 * MIN_SEGMENT_SIZE, ..EngineOptions::default() };
         let engine = node.open_engine(options, Arc::default()).await.unwrap();
 

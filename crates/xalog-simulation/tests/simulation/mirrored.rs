@@ -23,6 +23,7 @@ fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
         "a mirror is cut off", "a mirror is promoted", "a mirror is dropped", "a mirror is added to a running node",
         "a running node is replaced", "a replaced node finds an empty mirror", "a mirror is verified",
         "a backup is verified", "a backup is interrupted", "a mirror's volume is full",
+        "the last mirror is replaced", "two histories acknowledge records", "a start refuses two histories",
     ];
     for name in required_events {
         assert!(report.coverage.get_count("mirroring", name) > 0, "in no run {name}\n{}", report.coverage);

@@ -66,8 +66,8 @@ fn describe_remaining(addresses: &[String]) -> String {
 
 /// Make a stopped mirror's directory the node's data directory, for `xalog serve`
 ///
-/// The node that it replaces can acknowledge nothing more, unless a mirror that is dropped here
-/// comes back, or a new mirror starts at this one's address. Shut that node down first if you can.
+/// The node that it replaces can acknowledge nothing more, unless it reaches a mirror that is dropped
+/// here. Do not start a copy of this directory as a mirror again.
 #[derive(Args)]
 pub struct PromoteArguments {
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
@@ -75,10 +75,15 @@ pub struct PromoteArguments {
     /// Go on without this other mirror; records that only it confirmed are lost
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_mirror_address)]
     drop_mirror: Vec<String>,
+    /// Required with --drop-mirror: confirms that the old node is stopped and cannot start again
+    #[arg(long, requires = "drop_mirror")]
+    accept_split_brain_risk: bool,
 }
 
-pub async fn run_promote(PromoteArguments { data_directory, drop_mirror }: PromoteArguments) -> Result<()> {
-    let (store_id, tip, remaining) = promote_mirror(&Environment::from_os(), &data_directory, &drop_mirror)?;
+pub async fn run_promote(arguments: PromoteArguments) -> Result<()> {
+    let PromoteArguments { data_directory, drop_mirror, accept_split_brain_risk } = arguments;
+    let (store_id, tip, remaining) =
+        promote_mirror(&Environment::from_os(), &data_directory, &drop_mirror, accept_split_brain_risk)?;
     let (sequence, remaining) = (tip.sequence, describe_remaining(&remaining));
     Ok(print_line(format_args!("promoted the mirror of store {store_id} at record {sequence}; {remaining}"))?)
 }
@@ -214,14 +219,21 @@ pub struct DropArguments {
     /// The directory of a stopped node, in place of --endpoint
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
+    /// Required for the last mirror, and while this node replaces another: confirms that no mirror was
+    /// promoted, and that no other node serves this store or can start again. Otherwise both would
+    /// acknowledge writes
+    #[arg(long)]
+    accept_split_brain_risk: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
-pub async fn run_drop(DropArguments { addresses, data_directory, connection }: DropArguments) -> Result<()> {
+pub async fn run_drop(arguments: DropArguments) -> Result<()> {
+    let DropArguments { addresses, data_directory, accept_split_brain_risk, connection } = arguments;
     let dropped = addresses.join(" and ");
     if let Some(directory) = data_directory {
-        let remaining = drop_mirrors_offline(&Environment::from_os(), &directory, &addresses)?;
+        let remaining =
+            drop_mirrors_offline(&Environment::from_os(), &directory, &addresses, accept_split_brain_risk)?;
         let remaining =
             remaining.map_or(String::new(), |remaining| format!("; {}", describe_remaining(&remaining)));
         return Ok(print_line(format_args!("dropped {dropped}{remaining}"))?);
@@ -229,7 +241,11 @@ pub async fn run_drop(DropArguments { addresses, data_directory, connection }: D
     check_store_id(&connection).await?;
     let node = NodeLink::connect(&connection)?;
     for address in &addresses {
-        node.call(Request::DropMirror { address: address.clone() }).await?;
+        let request = Request::DropMirror {
+            address: address.clone(),
+            accepts_split_brain_risk: accept_split_brain_risk,
+        };
+        node.call(request).await?;
     }
     let deadline = Instant::now() + connection.timeout;
     for address in &addresses {

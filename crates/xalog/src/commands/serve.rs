@@ -3,7 +3,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, thread, time::Durat
 use bytesize::ByteSize;
 use clap::Args;
 use xalog_engine::EngineOptions;
-use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
+use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
 use xalog_mirror::grpc::GrpcTransport;
 use xalog_server::{ServerOptions, run_server};
 
@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     allocator::configure_heap,
-    arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size},
+    arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size, parse_store_id},
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -23,9 +23,13 @@ const MAX_SYNC_INTERVAL: Duration = Duration::from_millis(50);
 /// Run a node until SIGTERM or SIGINT
 #[derive(Args)]
 pub struct Arguments {
-    /// A directory in which `xalog init` has created a store; with --mirror, an empty one is filled
+    /// A directory in which `xalog init` has created a store; with --mirror and --store-id, an empty one
+    /// is filled
     #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     data_directory: PathBuf,
+    /// Refuse any store but this one. Required to fill an empty directory from a mirror
+    #[arg(long, env = "XALOG_STORE_ID", value_name = "HEX", value_parser = parse_store_id)]
+    store_id: Option<[u8; 16]>,
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
     #[arg(value_parser = parse_address)]
@@ -106,6 +110,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         listen_address: arguments.listen,
         metrics_address: arguments.daemon.metrics_listen,
         tls: arguments.daemon.read_server_tls(arguments.listen)?,
+        expected_store_id: arguments.store_id.map(StoreId),
         mirror_addresses: arguments.mirrors.clone(),
         mirror_transport: GrpcTransport(arguments.daemon.tls.build_client_options()?),
     })

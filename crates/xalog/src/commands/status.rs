@@ -1,3 +1,5 @@
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytesize::ByteSize;
 use clap::Args;
 use futures::future::join_all;
@@ -13,7 +15,7 @@ use crate::{
 
 /// Show the state of one node or many
 ///
-/// The exit status is 0 only if every node is serving.
+/// The exit status is 0 only if every node is serving, and no two endpoints serve the same store.
 #[derive(Args)]
 pub struct Arguments {
     /// Several nodes, instead of --endpoint
@@ -118,6 +120,31 @@ fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStat
     }
 }
 
+/// Fails if several endpoints serve one store, which is a split brain unless they reach the same process.
+fn check_unique_stores(
+    endpoints: &[String],
+    results: &[Result<NodeStatus, ClientError>],
+) -> anyhow::Result<()> {
+    let mut endpoints_by_store: BTreeMap<&[u8], BTreeSet<&str>> = BTreeMap::new();
+    for (endpoint, result) in endpoints.iter().zip(results) {
+        if let Ok(status @ NodeStatus { point: Some(point), .. }) = result
+            && status.state() == NodeState::Serving
+        {
+            endpoints_by_store.entry(&point.store_id).or_default().insert(endpoint.trim());
+        }
+    }
+    endpoints_by_store.retain(|_, endpoints| endpoints.len() > 1);
+    let describe_store = |(store_id, endpoints)| {
+        format!("store {} is served by {}", hex::encode(store_id), Vec::from_iter(endpoints).join(" and "))
+    };
+    let duplicates: Vec<String> = endpoints_by_store.into_iter().map(describe_store).collect();
+    if duplicates.is_empty() {
+        return Ok(());
+    }
+    let message = format!("{}; see \"Two histories of one store\" in docs/runbook.md", duplicates.join("; "));
+    Err(ExitStatus::DamagedStore.with_message(message))
+}
+
 pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> anyhow::Result<()> {
     endpoints.retain(|endpoint| !endpoint.trim().is_empty());
     if endpoints.is_empty() {
@@ -141,6 +168,7 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
             &nodes.map(|(endpoint, result)| format_row(endpoint, result)).collect::<Vec<_>>(),
         )?;
     }
+    check_unique_stores(&endpoints, &results)?;
     let failures: Vec<ExitStatus> = results.iter().filter_map(find_exit_status).collect();
     match failures.iter().max_by_key(|&&status| status as u8) {
         Some(status) => {

@@ -1,0 +1,231 @@
+/*
+ * Promotion and changes of the membership, for Spin: two nodes, two mirror addresses, and an operator
+ * who runs any command at any time. A start is one step here; mirror.pml has its interleavings.
+ *
+ * - No copy loses a record that was acknowledged with it, unless the operator empties it.
+ * - Until the operator accepts the risk of a split brain, all acknowledged records form one history.
+ *
+ * Records are a number in base 8 whose digits are the epochs that wrote them. A mirror's ID is 0 if
+ * nothing answers at its address. Each -DWITHOUT_* removes one rule, and must make the check fail.
+ */
+#ifndef MAX_RECORD_COUNT
+#define MAX_RECORD_COUNT 1
+#endif
+#define MAX_EPOCH 3
+#ifndef MAX_COMMAND_COUNT
+#define MAX_COMMAND_COUNT 3
+#endif
+
+#define LENGTH(records) ((records > 0) + (records > 7) + (records > 63))
+#define CONTAINS(records, other) \
+  (LENGTH(records) >= LENGTH(other) && (records >> 3 * (LENGTH(records) - LENGTH(other))) == other)
+
+/* Indices 0 and 1 are the mirrors, and 2 and 3 the nodes. */
+typedef Copy {
+  byte id, records, acknowledged;
+  /* One bit for each epoch whose first batch the log has. */
+  byte epochs;
+  /* A mirror's promise, or the epoch of a node that has started. */
+  byte epoch;
+  byte version, members[2];
+  bit is_admitted;
+  /* Of a node, by address: the ID that it may fence, and what it knows of the member. */
+  byte approved[2];
+  bit has_stored_membership[2], is_counting[2]
+}
+Copy copy[4];
+byte acknowledged, last_epoch, last_id, command_count;
+bit is_risk_accepted;
+
+#define IS_LATER(a, b) (copy[a].epochs > copy[b].epochs || \
+  (copy[a].epochs == copy[b].epochs && copy[a].records > copy[b].records))
+#define HAS_SESSION(n, m) (copy[m].id > 0 && copy[m].id == copy[n].members[m] && copy[m].epoch == copy[n].epoch)
+#define HAS_LOG(n, m) (copy[m].epochs == copy[n].epochs && copy[m].records == copy[n].records)
+#define MAY_RUN_COMMAND (command_count < MAX_COMMAND_COUNT)
+
+#ifdef WITHOUT_MIRROR_HISTORY_CHECK
+#define MAY_OVERWRITE_MIRROR(source, m) 1
+#else
+#define MAY_OVERWRITE_MIRROR(source, m) CONTAINS(copy[source].records, copy[m].records)
+#endif
+#define MAY_FENCE(n, m) (copy[m].id > 0 && copy[m].epoch <= copy[n].epoch && MAY_OVERWRITE_MIRROR(n, m))
+#ifdef WITHOUT_SESSION_WITNESS
+#define HAS_OTHER_WITNESS(n, m) (copy[n].members[1 - m] == 0 || copy[1 - m].epoch <= copy[n].epoch)
+#else
+#define HAS_OTHER_WITNESS(n, m) (HAS_SESSION(n, 1 - m) && copy[n].is_counting[1 - m])
+#endif
+#ifdef WITHOUT_LISTING_BEFORE_ADMISSION
+#define IS_KNOWN_TO_OTHER(n, m) 1
+#else
+#define IS_KNOWN_TO_OTHER(n, m) (copy[n].members[1 - m] == 0 || copy[n].has_stored_membership[1 - m])
+#endif
+#ifdef WITHOUT_DROP_DECISION
+#define DROP_ACCEPTS_RISK 0
+#else
+#define DROP_ACCEPTS_RISK 1
+#endif
+
+inline copy_log(source, destination) {
+  assert(CONTAINS(copy[source].records, copy[destination].acknowledged));
+  copy[destination].records = copy[source].records;
+  copy[destination].epochs = copy[source].epochs
+}
+
+inline copy_membership(source, destination) {
+  copy[destination].version = copy[source].version;
+  copy[destination].members[0] = copy[source].members[0];
+  copy[destination].members[1] = copy[source].members[1]
+}
+
+inline set_member(n, m, member_id) {
+  copy[n].members[m] = member_id;
+  copy[n].version = (copy[n].version / 16 == copy[n].epoch -> copy[n].version + 1 : copy[n].epoch * 16);
+  copy[n].is_counting[m] = 0; copy[n].approved[m] = 0;
+  copy[n].has_stored_membership[0] = 0; copy[n].has_stored_membership[1] = 0
+}
+
+inline add_member(n, m) {
+  copy[m].epoch = copy[n].epoch; copy[m].is_admitted = 0; set_member(n, m, copy[m].id)
+}
+
+inline reset_mirror(m, new_id) {
+  copy[m].id = new_id; copy[m].records = 0; copy[m].acknowledged = 0; copy[m].epochs = 0; copy[m].epoch = 0;
+  copy[m].version = 0; copy[m].members[0] = 0; copy[m].members[1] = 0; copy[m].is_admitted = 0
+}
+
+/* Also stands for a read, which reveals the node's records. */
+inline acknowledge_records(n) {
+  copy[n].acknowledged = copy[n].records;
+  assert(is_risk_accepted || CONTAINS(copy[n].records, acknowledged));
+  acknowledged = (is_risk_accepted -> 0 : copy[n].records)
+}
+
+/* The options of the running node n that concern the address m. */
+#define SERVE_MIRROR(n, m) \
+  :: d_step { HAS_SESSION(n, m) && !copy[n].is_counting[m] -> copy_log(n, m) } \
+  :: d_step { HAS_SESSION(n, m) && copy[n].is_counting[m] -> \
+       copy_log(n, m); copy[m].acknowledged = copy[n].records; acknowledge_records(n) } \
+  :: d_step { HAS_SESSION(n, m) && !copy[n].has_stored_membership[m] -> \
+       copy_membership(n, m); copy[n].has_stored_membership[m] = 1 } \
+  :: d_step { HAS_SESSION(n, m) && HAS_LOG(n, m) && copy[n].has_stored_membership[m] && IS_KNOWN_TO_OTHER(n, m) -> \
+       copy[m].is_admitted = 1; copy[n].is_counting[m] = 1 } \
+  /* A new directory answers at a member's address. */ \
+  :: d_step { copy[n].epoch > 0 && copy[n].members[m] > 0 && copy[m].id > copy[n].members[m] && HAS_OTHER_WITNESS(n, m) -> \
+       copy[n].approved[m] = copy[m].id } \
+  :: d_step { copy[m].id == copy[n].approved[m] && MAY_FENCE(n, m) -> add_member(n, m) } \
+  /* add-mirror */ \
+  :: d_step { copy[n].epoch > 0 && copy[n].members[m] == 0 && MAY_FENCE(n, m) && MAY_RUN_COMMAND -> \
+       command_count++; add_member(n, m) } \
+  /* drop-mirror, after which the operator empties the mirror. */ \
+  :: d_step { copy[n].members[m] > 0 && copy[n].is_counting[1 - m] && HAS_SESSION(n, 1 - m) && HAS_LOG(n, 1 - m) && MAY_RUN_COMMAND -> \
+       command_count++; set_member(n, m, 0); reset_mirror(m, 0) } \
+  /* drop-mirror --accept-split-brain-risk. A mirror stays listed until any other has caught up. */ \
+  :: d_step { copy[n].epoch > 0 && copy[n].members[m] > 0 && (copy[n].members[1 - m] == 0 || HAS_LOG(n, 1 - m)) && MAY_RUN_COMMAND -> \
+       command_count++; set_member(n, m, 0); is_risk_accepted = DROP_ACCEPTS_RISK; acknowledged = acknowledged * !is_risk_accepted }
+
+#define SERVE_CLIENTS(n) \
+  :: d_step { copy[n].epoch > 0 && LENGTH(copy[n].records) < MAX_RECORD_COUNT -> \
+       copy[n].records = copy[n].records * 8 + copy[n].epoch } \
+  :: d_step { copy[n].epoch > 0 && copy[n].members[0] + copy[n].members[1] == 0 -> acknowledge_records(n) } \
+  SERVE_MIRROR(n, 0) \
+  SERVE_MIRROR(n, 1)
+
+/* Of a start: the copies with the latest membership and the latest log, and the addresses that answer. */
+hidden byte base, latest, answers;
+#define HAS_ANSWERED(m) ((answers >> m & 1) && copy[m].id > 0)
+#define IS_OWN_ENTRY(n, m) (copy[base].members[m] == 0 || copy[base].members[m] == copy[n].id)
+#ifdef WITHOUT_OLD_MEMBERSHIP_CHECK
+#define HAS_OLD_MEMBERSHIP(n) 0
+#else
+#define HAS_OLD_MEMBERSHIP(n) (base != n)
+#endif
+#define REPLACES_NODE(n) (copy[n].epoch == 0 || HAS_OLD_MEMBERSHIP(n) || copy[latest].epochs != copy[n].epochs)
+#define PERMITS_START(n, m) \
+  ((IS_OWN_ENTRY(n, m) || (HAS_ANSWERED(m) && (copy[m].is_admitted || !REPLACES_NODE(n)))) && \
+   (!HAS_ANSWERED(m) || MAY_OVERWRITE_MIRROR(latest, m)))
+#define HAS_KEPT_PROMISES(m) (copy[base].members[m] == 0 || copy[base].members[m] == copy[m].id)
+#define IS_WITNESS(m) (copy[base].members[m] == copy[m].id && copy[m].is_admitted)
+#ifdef WITHOUT_STARTUP_WITNESS
+#define CAN_FENCE_SUCCESSOR 1
+#else
+#define CAN_FENCE_SUCCESSOR ((HAS_KEPT_PROMISES(0) && HAS_KEPT_PROMISES(1)) || IS_WITNESS(0) || IS_WITNESS(1))
+#endif
+#define LACKS_TAIL(n, m) (copy[n].members[m] == 0 || (HAS_ANSWERED(m) && copy[m].id == copy[n].members[m]))
+#ifdef WITHOUT_UNCHANGED_MEMBERSHIP
+#define NEEDED_CONFIRMATION(n) (copy[n].members[0] + copy[n].members[1] > 0)
+#else
+#define NEEDED_CONFIRMATION(n) (copy[n].members[0] + copy[n].members[1] > 0 && base == n)
+#endif
+#define MAY_OVERWRITE_NODE(n) (CONTAINS(copy[latest].records, copy[n].records) || \
+  ((copy[latest].epochs >> (copy[n].records & 7) & 1) && NEEDED_CONFIRMATION(n) && LACKS_TAIL(n, 0) && LACKS_TAIL(n, 1)))
+
+inline ask_mirror(m) {
+  base = (HAS_ANSWERED(m) && copy[m].version > copy[base].version -> m : base);
+  latest = (HAS_ANSWERED(m) && IS_LATER(m, latest) -> m : latest)
+}
+
+inline fence_mirror(n, m) {
+  copy[n].approved[m] = 0; copy[n].has_stored_membership[m] = 0;
+  copy[n].is_counting[m] = HAS_ANSWERED(m) && IS_WITNESS(m);
+  if
+  :: HAS_ANSWERED(m) -> copy[m].epoch = last_epoch; copy[m].is_admitted = IS_WITNESS(m); copy_membership(base, m)
+  :: else
+  fi
+}
+
+inline list_mirror(n, m) {
+  if
+  :: copy[n].members[m] != HAS_ANSWERED(m) * copy[m].id -> set_member(n, m, HAS_ANSWERED(m) * copy[m].id)
+  :: else
+  fi
+}
+
+inline start_node(n, answering_addresses) {
+  answers = answering_addresses; base = n; latest = n;
+  ask_mirror(0); ask_mirror(1);
+  if
+  :: (copy[n].epochs > 0 || (HAS_ANSWERED(0) && IS_WITNESS(0)) || (HAS_ANSWERED(1) && IS_WITNESS(1))) &&
+     (base == n || copy[base].members[0] + copy[base].members[1] > 0) &&
+     PERMITS_START(n, 0) && PERMITS_START(n, 1) ->
+     if
+     :: MAY_OVERWRITE_NODE(n) && (REPLACES_NODE(n) || CAN_FENCE_SUCCESSOR) ->
+        last_epoch++; copy[n].epoch = last_epoch;
+        fence_mirror(n, 0); fence_mirror(n, 1);
+        copy_log(latest, n); copy[n].epochs = copy[n].epochs | 1 << last_epoch;
+        copy_membership(base, n); list_mirror(n, 0); list_mirror(n, 1)
+     :: else
+     fi
+  :: else
+  fi
+}
+
+#define START_NODE(n) \
+  :: d_step { last_epoch < MAX_EPOCH -> start_node(n, 0) } \
+  :: d_step { last_epoch < MAX_EPOCH -> start_node(n, 1) } \
+  :: d_step { last_epoch < MAX_EPOCH -> start_node(n, 2) } \
+  :: d_step { last_epoch < MAX_EPOCH -> start_node(n, 3) }
+
+/* The failure model: no mirror is lost before the other has caught up with a replacement of the node. */
+#define MAY_LOSE_DATA(m) (!copy[1 - m].is_admitted || copy[1 - m].epochs >= copy[m].epochs)
+
+#define REPLACE_MIRROR(m) \
+  /* promote */ \
+  :: d_step { copy[m].is_admitted && copy[3].epochs == 0 && MAY_RUN_COMMAND -> command_count++; \
+       copy_log(m, 3); copy_membership(m, 3); copy[3].id = copy[m].id; copy[3].acknowledged = copy[m].acknowledged; \
+       reset_mirror(m, 0) } \
+  /* An empty mirror starts at the address. */ \
+  :: d_step { (copy[m].id == 0 || copy[m].epoch > 0) && MAY_LOSE_DATA(m) && MAY_RUN_COMMAND -> \
+       command_count++; last_id++; reset_mirror(m, last_id) }
+
+init {
+  d_step { copy[0].id = 1; copy[1].id = 2; last_id = 2; copy[2].epochs = 1 }
+  if :: d_step { start_node(2, 1) } :: d_step { start_node(2, 3) } fi;
+  do
+  SERVE_CLIENTS(2)
+  SERVE_CLIENTS(3)
+  START_NODE(2)
+  START_NODE(3)
+  REPLACE_MIRROR(0)
+  REPLACE_MIRROR(1)
+  od
+}

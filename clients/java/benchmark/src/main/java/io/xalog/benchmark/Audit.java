@@ -17,13 +17,18 @@ final class Audit {
         this.accountCount = accountCount;
     }
 
-    /** Checks that each balance is the sum of the node's booking rows, and that no branch is in doubt. */
+    /** Checks that the balances and the sailing match the node's booking rows, and that no branch is in doubt. */
     void checkStore(int nodeIndex, Store store) throws Exception {
         int inDoubtCount = store.openSession().getXAResource().recover(XAResource.TMSTARTRSCAN).length;
         checkEqual("in-doubt branches on node " + nodeIndex, 0, inDoubtCount);
         long[] differences = new long[accountCount];
         LongAdder foundAccountCount = new LongAdder();
+        LongAdder slotCount = new LongAdder();
         store.scanRows((key, value) -> {
+            if (Arrays.equals(key, BranchWork.SAILING_KEY)) {
+                slotCount.add(ByteBuffer.wrap(value).getLong());
+                return;
+            }
             checkEqual("value size", BranchWork.VALUE_SIZE, value.length);
             int account = BranchWork.parseAccountKey(key);
             if (account >= 0) {
@@ -33,6 +38,7 @@ final class Audit {
                 BranchWork work = BranchWork.parseBookingRow(key, value);
                 differences[work.firstAccount()] += work.amount();
                 differences[work.secondAccount()] -= work.amount();
+                slotCount.add(work.takesSlot() ? 1 : 0);
                 missingNodes.compute(
                         work.bookingId(), (id, mask) -> (mask == null ? work.nodeMask() : mask) ^ 1L << nodeIndex);
             }
@@ -40,6 +46,7 @@ final class Audit {
         checkEqual("accounts on node " + nodeIndex, accountCount, foundAccountCount.sum());
         checkEqual("wrong balances on node " + nodeIndex, 0,
                 Arrays.stream(differences).filter(difference -> difference != 0).count());
+        checkEqual("free and booked slots on node " + nodeIndex, BranchWork.SAILING_CAPACITY, slotCount.sum());
     }
 
     /** Checks that exactly the acknowledged bookings exist, each on all of its nodes. */

@@ -100,12 +100,14 @@ public final class BookingBenchmark {
         long commitCount = 0;
         long commitHash = 0;
         long abortCount = 0;
+        long slotCount = 0;
         for (ChildProcess generator : generators) {
             String[] fields = generator.readUntil("result ").split(" ");
             commitCount += Long.parseLong(fields[0]);
             commitHash += Long.parseLong(fields[1]);
             abortCount += Long.parseLong(fields[2]);
-            latencyMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(HexFormat.of().parseHex(fields[3])), 0));
+            slotCount += Long.parseLong(fields[3]);
+            latencyMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(HexFormat.of().parseHex(fields[4])), 0));
         }
         Audit audit = new Audit(settings.rowCount);
         runOnStores(audit::checkStore);
@@ -113,11 +115,11 @@ public final class BookingBenchmark {
 
         return String.format(Locale.ROOT,
                 "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
-                        + " audited=%d sync=%dus",
+                        + " sailing=%.0f/s audited=%d sync=%dus",
                 settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
                 latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                abortCount, commitCount, syncMicros);
+                abortCount, slotCount * 1e9 / elapsedNanos, commitCount, syncMicros);
     }
 
     /** The median time to append 4 KiB and sync it. */
@@ -179,6 +181,7 @@ public final class BookingBenchmark {
                             new KeyValueReader.Row(BranchWork.createAccountKey(account), BranchWork.createValue(0)))
                     .toList());
         }
+        store.insertRows(List.of(BranchWork.createSailingRow(0)));
         store.finishPreload();
     }
 

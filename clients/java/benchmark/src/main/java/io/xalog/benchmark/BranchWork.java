@@ -1,15 +1,18 @@
 package io.xalog.benchmark;
 
+import io.xalog.client.KeyValueReader;
 import java.nio.ByteBuffer;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * One node's part of a booking: it moves amount from one account row to another and inserts a row that
  * describes itself, so that the audit can recompute every balance. firstAccount is less than secondAccount, and
- * nodeMask has one bit for each node of the booking.
+ * nodeMask has one bit for each node of the booking. With takesSlot it also decrements the sailing's counter.
  */
-record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAccount, long amount) {
+record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAccount, long amount, boolean takesSlot) {
     static final int VALUE_SIZE = 400;
+    static final byte[] SAILING_KEY = {'s'};
+    static final long SAILING_CAPACITY = 1L << 40;
     private static final int KEY_SIZE = 24;
     private static final byte ACCOUNT_PREFIX = 'a';
     private static final byte BOOKING_PREFIX = 'b';
@@ -36,10 +39,15 @@ record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAcc
         return value;
     }
 
+    static KeyValueReader.Row createSailingRow(long soldCount) {
+        byte[] freeSlots = ByteBuffer.allocate(Long.BYTES).putLong(SAILING_CAPACITY - soldCount).array();
+        return new KeyValueReader.Row(SAILING_KEY, freeSlots);
+    }
+
     static BranchWork parseBookingRow(byte[] key, byte[] value) {
         ByteBuffer fields = ByteBuffer.wrap(value);
-        return new BranchWork(
-                ByteBuffer.wrap(key).getLong(1), fields.getLong(), fields.getInt(), fields.getInt(), fields.getLong());
+        return new BranchWork(ByteBuffer.wrap(key).getLong(1), fields.getLong(), fields.getInt(), fields.getInt(),
+                fields.getLong(), fields.get() == 1);
     }
 
     /** The sum of these values identifies a set of bookings. */
@@ -57,6 +65,7 @@ record BranchWork(long bookingId, long nodeMask, int firstAccount, int secondAcc
                 .putInt(firstAccount)
                 .putInt(secondAccount)
                 .putLong(amount)
+                .put((byte) (takesSlot ? 1 : 0))
                 .array();
     }
 }

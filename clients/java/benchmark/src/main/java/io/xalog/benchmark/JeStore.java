@@ -53,18 +53,21 @@ final class JeStore implements Store, Store.Session {
     @Override
     public boolean runBranch(BranchWork work) {
         try (Cursor cursor = database.openCursor(null, null)) {
-            addToBalance(cursor, work.firstAccount(), -work.amount());
-            addToBalance(cursor, work.secondAccount(), work.amount());
+            addToBalance(cursor, BranchWork.createAccountKey(work.firstAccount()), -work.amount());
+            addToBalance(cursor, BranchWork.createAccountKey(work.secondAccount()), work.amount());
             cursor.put(new DatabaseEntry(work.createBookingKey()), new DatabaseEntry(work.createBookingValue()));
+            if (work.takesSlot()) {
+                addToBalance(cursor, BranchWork.SAILING_KEY, -1);
+            }
             return true;
         } catch (LockConflictException exception) {
             return false;
         }
     }
 
-    private static void addToBalance(Cursor cursor, int account, long delta) {
+    private static void addToBalance(Cursor cursor, byte[] key, long delta) {
         DatabaseEntry value = new DatabaseEntry();
-        cursor.getSearchKey(new DatabaseEntry(BranchWork.createAccountKey(account)), value, LockMode.RMW);
+        cursor.getSearchKey(new DatabaseEntry(key), value, LockMode.RMW);
         ByteBuffer bytes = ByteBuffer.wrap(value.getData());
         bytes.putLong(0, bytes.getLong(0) + delta);
         cursor.putCurrent(value);

@@ -3,11 +3,13 @@ package io.xalog.benchmark;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
+import io.xalog.client.Retries;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +30,8 @@ import org.apache.commons.rng.simple.RandomSource;
 final class LoadGenerator {
     private static final int MAX_NODES_PER_BOOKING = 4;
     private static final int MAX_AMOUNT = 1000;
+    /** xalog refuses quickly where the other backends wait, so its bookings are retried for as long. */
+    private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(MAX_NODES_PER_BOOKING);
 
     private final Settings settings;
     private final TransactionManager manager = com.arjuna.ats.jta.TransactionManager.transactionManager();
@@ -35,6 +39,7 @@ final class LoadGenerator {
     private final LongAdder commitCount = new LongAdder();
     private final LongAdder commitHash = new LongAdder();
     private final LongAdder abortCount = new LongAdder();
+    private final LongAdder slotCount = new LongAdder();
     private volatile boolean isRunning = true;
 
     private LoadGenerator(Settings settings) {
@@ -55,6 +60,7 @@ final class LoadGenerator {
         for (String address : fields.subList(1, fields.size())) {
             stores.add(settings.openStore(address));
         }
+        stores.forEach(Store::registerRecovery);
         String result = new LoadGenerator(settings).runThreads(stores, jvmIndex, input);
         for (Store store : stores) {
             store.close();
@@ -66,6 +72,7 @@ final class LoadGenerator {
     /** The same for every backend. Each decision is synced; the deletion of a finished one is not. */
     private static void configureNarayana(Settings settings, int jvmIndex) {
         Map.of("CoreEnvironmentBean.nodeIdentifier", "jvm" + jvmIndex,
+                "JTAEnvironmentBean.xaRecoveryNodes", "jvm" + jvmIndex,
                 "CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false",
                 "ObjectStoreEnvironmentBean.objectStoreType", HornetqObjectStoreAdaptor.class.getName(),
                 "HornetqJournalEnvironmentBean.storeDir", "journal",
@@ -92,66 +99,77 @@ final class LoadGenerator {
         threads.forEach(Thread::start);
         input.readLine();
         latencyMicros.reset();
+        long measuredSlotCount = -slotCount.sum();
         input.readLine();
         Histogram histogram = latencyMicros.getIntervalHistogram();
+        measuredSlotCount += slotCount.sum();
         isRunning = false;
         for (Thread thread : threads) {
             thread.join();
         }
         ByteBuffer encoded = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
         histogram.encodeIntoByteBuffer(encoded);
-        return commitCount + " " + commitHash + " " + abortCount + " " + HexFormat.of().formatHex(encoded.array());
+        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " "
+                + HexFormat.of().formatHex(encoded.array());
     }
 
     private void runBookings(List<Store.Session> sessions, long firstBookingId) {
         UniformRandomProvider random = RandomSource.SPLIT_MIX_64.create(
                 BranchWork.hashBookingId(firstBookingId + settings.seed));
         DiscreteSampler accounts = RejectionInversionZipfSampler.of(random, settings.rowCount, settings.zipfExponent);
-        int maxNodeCount = Math.min(MAX_NODES_PER_BOOKING, sessions.size());
         for (long bookingId = firstBookingId; isRunning; bookingId++) {
-            int nodeCount = random.nextInt(2, maxNodeCount + 1);
-            long nodeMask = 0;
-            while (Long.bitCount(nodeMask) < nodeCount) {
-                nodeMask |= 1L << random.nextInt(sessions.size());
-            }
+            List<BranchWork> booking = createBooking(bookingId, accounts, random);
             long startNanos = System.nanoTime();
             try {
-                if (runBooking(sessions, bookingId, nodeMask, accounts, random)) {
-                    latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
-                    commitCount.increment();
-                    commitHash.add(BranchWork.hashBookingId(bookingId));
-                } else {
-                    abortCount.increment();
-                }
+                Retries.runTransaction(BOOKING_TIMEOUT, () -> runBooking(sessions, booking));
+                latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+                commitCount.increment();
+                commitHash.add(BranchWork.hashBookingId(bookingId));
+                slotCount.add(booking.get(booking.size() - 1).takesSlot() ? 1 : 0);
+            } catch (RollbackException exception) {
+                abortCount.increment();
             } catch (Exception exception) {
                 throw new IllegalStateException("booking " + bookingId + " failed", exception);
             }
         }
     }
 
-    /** Nodes and accounts are locked in ascending order, so no backend deadlocks. */
-    private boolean runBooking(List<Store.Session> sessions, long bookingId, long nodeMask, DiscreteSampler accounts,
-            UniformRandomProvider random) throws Exception {
-        manager.begin();
-        for (long remainingMask = nodeMask; remainingMask != 0; remainingMask &= remainingMask - 1) {
-            Store.Session session = sessions.get(Long.numberOfTrailingZeros(remainingMask));
+    /**
+     * Nodes and accounts are locked in ascending order, so no backend deadlocks. The sailing is on the last node,
+     * where a backend that locks it holds the lock for the shortest time.
+     */
+    private List<BranchWork> createBooking(long bookingId, DiscreteSampler accounts, UniformRandomProvider random) {
+        int nodeCount = random.nextInt(2, Math.min(MAX_NODES_PER_BOOKING, settings.nodeCount) + 1);
+        boolean takesSlot = random.nextDouble() < settings.hotSailingShare;
+        long nodeMask = takesSlot ? 1L << settings.nodeCount - 1 : 0;
+        while (Long.bitCount(nodeMask) < nodeCount) {
+            nodeMask |= 1L << random.nextInt(settings.nodeCount);
+        }
+        List<BranchWork> booking = new ArrayList<>();
+        while (booking.size() < nodeCount) {
             int account = accounts.sample() - 1;
             int otherAccount = account;
             while (otherAccount == account) {
                 otherAccount = accounts.sample() - 1;
             }
-            BranchWork work = new BranchWork(bookingId, nodeMask, Math.min(account, otherAccount),
-                    Math.max(account, otherAccount), random.nextInt(1, MAX_AMOUNT));
+            booking.add(new BranchWork(bookingId, nodeMask, Math.min(account, otherAccount),
+                    Math.max(account, otherAccount), random.nextInt(1, MAX_AMOUNT),
+                    takesSlot && booking.size() == nodeCount - 1));
+        }
+        return booking;
+    }
+
+    private void runBooking(List<Store.Session> sessions, List<BranchWork> booking) throws Exception {
+        manager.begin();
+        long remainingMask = booking.get(0).nodeMask();
+        for (BranchWork work : booking) {
+            Store.Session session = sessions.get(Long.numberOfTrailingZeros(remainingMask));
+            remainingMask &= remainingMask - 1;
             if (!manager.getTransaction().enlistResource(session.getXAResource()) || !session.runBranch(work)) {
                 manager.rollback();
-                return false;
+                throw new RollbackException("a store refused booking " + work.bookingId());
             }
         }
-        try {
-            manager.commit();
-            return true;
-        } catch (RollbackException exception) {
-            return false;
-        }
+        manager.commit();
     }
 }

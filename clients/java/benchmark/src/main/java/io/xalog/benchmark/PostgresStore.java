@@ -19,6 +19,7 @@ import org.postgresql.xa.PGXADataSource;
 final class PostgresStore implements Store {
     private static final String LOCK_NOT_AVAILABLE = "55P03";
     private static final String UPDATE = "UPDATE kv SET balance = balance + ? WHERE key = ?;";
+    private static final String TAKE_SLOT = ";UPDATE kv SET balance = balance - 1 WHERE key = ? AND balance > 0";
     private static final String INSERT = "INSERT INTO kv VALUES (?, ?, ?)";
 
     private final PGXADataSource dataSource = new PGXADataSource();
@@ -47,7 +48,10 @@ final class PostgresStore implements Store {
     @Override
     public Session openSession() throws SQLException {
         XAConnection xaConnection = dataSource.getXAConnection();
-        PreparedStatement statement = xaConnection.getConnection().prepareStatement(UPDATE + UPDATE + INSERT);
+        Connection branchConnection = xaConnection.getConnection();
+        PreparedStatement plainStatement = branchConnection.prepareStatement(UPDATE + UPDATE + INSERT);
+        PreparedStatement slotStatement = branchConnection.prepareStatement(UPDATE + UPDATE + INSERT + TAKE_SLOT);
+        slotStatement.setBytes(8, BranchWork.SAILING_KEY);
         return new Session() {
             @Override
             public XAResource getXAResource() throws SQLException {
@@ -56,6 +60,7 @@ final class PostgresStore implements Store {
 
             @Override
             public boolean runBranch(BranchWork work) throws SQLException {
+                PreparedStatement statement = work.takesSlot() ? slotStatement : plainStatement;
                 statement.setLong(1, -work.amount());
                 statement.setBytes(2, BranchWork.createAccountKey(work.firstAccount()));
                 statement.setLong(3, work.amount());

@@ -21,6 +21,8 @@ final class Settings {
     int rowCount = 250_000;
     @Option(names = "--zipf", description = "skew of the row choice; 0 is uniform")
     double zipfExponent = 0.7;
+    @Option(names = "--hot-sailing", description = "share of bookings, 0 to 1, that also take a slot of one sailing")
+    double hotSailingShare;
     @Option(names = "--jvms", description = "JVMs, each with its own Narayana; 1 for JE, which is embedded")
     int jvmCount = 1;
     @Option(names = "--threads", description = "threads in each JVM")
@@ -51,6 +53,9 @@ final class Settings {
         }
         if (settings.jvmCount < 1 || settings.threadCount < 1 || settings.durationSeconds < 1) {
             throw new CommandLine.ParameterException(commandLine, "--jvms, --threads and --duration must be positive");
+        }
+        if (!(settings.hotSailingShare >= 0 && settings.hotSailingShare <= 1)) {
+            throw new CommandLine.ParameterException(commandLine, "--hot-sailing must be 0 to 1");
         }
         if (settings.backend == Backend.JE && settings.jvmCount != 1) {
             throw new CommandLine.ParameterException(commandLine, "--jvms must be 1 with --backend je");

@@ -14,11 +14,15 @@ interface Store {
     interface Session {
         XAResource getXAResource() throws Exception;
 
-        /** Runs in the enlisted branch. Returns false after a lock timeout. */
+        /** Runs in the enlisted branch. Returns false after a lock timeout or another retryable refusal. */
         boolean runBranch(BranchWork work) throws Exception;
     }
 
     Session openSession() throws Exception;
+
+    /** Only for a store whose transactions do more work once it is registered. */
+    default void registerRecovery() {
+    }
 
     void createSchema() throws Exception;
 

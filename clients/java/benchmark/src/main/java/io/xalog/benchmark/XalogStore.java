@@ -6,7 +6,9 @@ import io.xalog.client.Operations;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
-import io.xalog.v1.ErrorCode;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import io.xalog.v1.Operation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -36,20 +38,29 @@ final class XalogStore implements Store {
 
             @Override
             public boolean runBranch(BranchWork work) {
+                List<Operation> operations = new ArrayList<>(List.of(
+                        Operations.add(BranchWork.createAccountKey(work.firstAccount()), -work.amount()),
+                        Operations.add(BranchWork.createAccountKey(work.secondAccount()), work.amount()),
+                        Operations.put(work.createBookingKey(), work.createBookingValue())));
+                if (work.takesSlot()) {
+                    operations.add(Operations.increment(BranchWork.SAILING_KEY, -1, 0));
+                }
                 try {
-                    session.submit(
-                            Operations.add(BranchWork.createAccountKey(work.firstAccount()), -work.amount()),
-                            Operations.add(BranchWork.createAccountKey(work.secondAccount()), work.amount()),
-                            Operations.put(work.createBookingKey(), work.createBookingValue()));
+                    session.submit(operations.toArray(new Operation[0]));
                     return true;
                 } catch (XalogException exception) {
-                    if (exception.getCode() != ErrorCode.ERROR_CODE_LOCK_CONFLICT) {
+                    if (!exception.isRetryable()) {
                         throw exception;
                     }
                     return false;
                 }
             }
         };
+    }
+
+    @Override
+    public void registerRecovery() {
+        NarayanaRecoveryHelper.registerClients(client);
     }
 
     @Override

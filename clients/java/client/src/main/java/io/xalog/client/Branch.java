@@ -26,6 +26,8 @@ final class Branch {
     private final Duration timeout;
     private final long startNanos = System.nanoTime();
     private final Associations associations = new Associations();
+    /** Null outside {@link Retries}. */
+    private final TransactionAttempt attempt = TransactionAttempt.findCurrent();
 
     private final Object executionLock = new Object();
     private final WriteBuffer buffer;
@@ -39,12 +41,17 @@ final class Branch {
     /** The node may have received a request to prepare or commit, so only it knows the branch's state. */
     private volatile boolean isCompleting;
     private volatile boolean hasTimedOut;
+    /** The branch voted read-only, or it is certain to roll back, even if it is completing. */
+    private volatile boolean hasNoEffect;
 
     Branch(XalogClient client, XalogXid xid, Duration timeout, boolean allowsDeferredLocks) {
         this.client = client;
         this.xid = xid;
         this.timeout = timeout;
         buffer = new WriteBuffer(allowsDeferredLocks);
+        if (attempt != null) {
+            attempt.addBranch(this);
+        }
     }
 
     XalogClient getClient() {
@@ -65,6 +72,15 @@ final class Branch {
 
     boolean isCompleting() {
         return isCompleting;
+    }
+
+    /** Whether the branch's writes have taken effect, or still could without a further prepare. */
+    boolean mayCommit() {
+        return isCompleting && !hasNoEffect;
+    }
+
+    void recordRollbackDecision() {
+        hasNoEffect = true;
     }
 
     boolean hasTimedOut() {
@@ -128,7 +144,9 @@ final class Branch {
                     return BranchState.BRANCH_STATE_READ_ONLY;
                 }
                 if (isCompleting || mayVoteReadOnly && buffer.getOperations().isEmpty()) {
-                    return sendRequest(true, () -> client.getNode().prepare(xid, token));
+                    BranchState vote = sendRequest(true, () -> client.getNode().prepare(xid, token));
+                    hasNoEffect = vote == BranchState.BRANCH_STATE_READ_ONLY;
+                    return vote;
                 }
                 return sendExecute(List.of(), Completion.COMPLETION_PREPARE).getState();
             } catch (XalogException exception) {
@@ -153,6 +171,7 @@ final class Branch {
                     throw exception;
                 }
                 if (!client.resolveOutcome(xid)) {
+                    recordRollbackDecision();
                     throw exception;
                 }
             }
@@ -164,6 +183,7 @@ final class Branch {
      * no response unless it is completing: its token never leaves this object, and its timeout frees its locks.
      */
     boolean abort() {
+        recordRollbackDecision();
         synchronized (this) {
             if (failure == null) {
                 failure = XalogException.createRolledBack("XID " + xid + " was rolled back", true);
@@ -184,8 +204,12 @@ final class Branch {
         return !needsRollback && buffer.getOperations().isEmpty();
     }
 
+    private long getAgeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
     private long getRemainingMillis() {
-        return timeout.toMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return timeout.toMillis() - getAgeMillis();
     }
 
     private void checkCanCommit() {
@@ -209,6 +233,11 @@ final class Branch {
         if (token.isEmpty()) {
             request.setBranchTimeoutMs((int) Math.max(1, Math.min(getRemainingMillis(), Integer.MAX_VALUE)));
         }
+        if (attempt == null) {
+            request.setTransactionAgeMs((int) getAgeMillis());
+        } else {
+            attempt.setTimes(request);
+        }
         if (completion == Completion.COMPLETION_PREPARE) {
             request.setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
         }
@@ -231,6 +260,9 @@ final class Branch {
         try {
             return request.get();
         } catch (XalogException exception) {
+            if (attempt != null) {
+                attempt.recordFailure(exception);
+            }
             // A duplicate XID belongs to another branch, which a rollback from this one would destroy.
             boolean hadNoEffect =
                     !exception.wasSent() || exception.getCode() == ErrorCode.ERROR_CODE_DUPLICATE_XID;

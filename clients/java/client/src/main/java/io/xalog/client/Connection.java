@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.MultiplexRequest;
@@ -146,7 +147,8 @@ final class Connection {
 
     private XalogException convertError(Error error, boolean wasSent) {
         Error located = error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
-        return new XalogException(located, wasSent, null);
+        return error.getCode() == ErrorCode.ERROR_CODE_CONDITION_FAILED ? new ConditionFailedException(located)
+                : new XalogException(located, wasSent, null);
     }
 
     private XalogException convertInterruption(InterruptedException exception, boolean wasSent) {

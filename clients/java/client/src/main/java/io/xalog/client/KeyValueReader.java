@@ -18,6 +18,11 @@ public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient
         return getValue(executeOne(() -> Operations.get(key)));
     }
 
+    /** Like {@link #get}, but holds no lock, so it delays no writer. This read alone is not serializable. */
+    public final byte[] getCommitted(byte[] key) {
+        return getValue(executeOne(() -> Operations.getCommitted(key)));
+    }
+
     /** Returns every row in [startKey, endKey) in ascending order. An empty endKey means no upper bound. */
     public final List<Row> scan(byte[] startKey, byte[] endKey) {
         return scan(startKey, endKey, 0);

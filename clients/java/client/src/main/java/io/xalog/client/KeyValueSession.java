@@ -31,12 +31,34 @@ public abstract sealed class KeyValueSession extends KeyValueReader permits Loca
         return getSum(executeOne(() -> Operations.add(key, delta)));
     }
 
-    /** Like {@link #add(byte[], long)}, but fails with CONDITION_FAILED if the sum is below minimum. */
+    /** Like {@link #add(byte[], long)}, but throws ConditionFailedException if the sum is below minimum. */
     public final long add(byte[] key, long delta, long minimum) {
         return getSum(executeOne(() -> Operations.add(key, delta, minimum)));
     }
 
-    /** Fails with CONDITION_FAILED unless the key holds expectedValue, or is absent when that is null. */
+    /**
+     * Adds delta to a counter: a big-endian value of exactly 8 bytes, or an absent key, which counts as 0. Unlike
+     * {@link #add}, it shares the key with the increments of other transactions.
+     */
+    public final void increment(byte[] key, long delta) {
+        getBranch().submit(() -> List.of(Operations.increment(key, delta)));
+    }
+
+    /**
+     * Like {@link #increment(byte[], long)}, and keeps the counter at minimum or above, whichever transactions commit.
+     *
+     * @throws ConditionFailedException if that is impossible; from the next request if the increment is buffered
+     */
+    public final void increment(byte[] key, long delta, long minimum) {
+        getBranch().submit(() -> List.of(Operations.increment(key, delta, minimum)));
+    }
+
+    /** Like {@link #increment(byte[], long, long)}, and also keeps the counter at maximum or below. */
+    public final void increment(byte[] key, long delta, long minimum, long maximum) {
+        getBranch().submit(() -> List.of(Operations.increment(key, delta, minimum, maximum)));
+    }
+
+    /** Throws ConditionFailedException unless the key holds expectedValue, or is absent when that is null. */
     public final void check(byte[] key, byte[] expectedValue) {
         executeOne(() -> Operations.check(key, expectedValue));
     }

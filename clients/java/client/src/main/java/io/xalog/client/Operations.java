@@ -5,6 +5,7 @@ import io.xalog.v1.Add;
 import io.xalog.v1.Check;
 import io.xalog.v1.Delete;
 import io.xalog.v1.Get;
+import io.xalog.v1.Increment;
 import io.xalog.v1.Operation;
 import io.xalog.v1.Put;
 import io.xalog.v1.Scan;
@@ -26,6 +27,11 @@ public final class Operations {
         return Operation.newBuilder().setGet(get).build();
     }
 
+    public static Operation getCommitted(byte[] key) {
+        Get.Builder get = Get.newBuilder().setKey(ByteString.copyFrom(key)).setReadCommitted(true);
+        return Operation.newBuilder().setGet(get).build();
+    }
+
     public static Operation put(byte[] key, byte[] value) {
         Put.Builder put = Put.newBuilder().setKey(ByteString.copyFrom(key));
         return Operation.newBuilder().setPut(put.setValue(ByteString.copyFrom(value))).build();
@@ -43,6 +49,19 @@ public final class Operations {
         return Operation.newBuilder().setAdd(buildAdd(key, delta).setMinimum(minimum)).build();
     }
 
+    public static Operation increment(byte[] key, long delta) {
+        return Operation.newBuilder().setIncrement(buildIncrement(key, delta)).build();
+    }
+
+    public static Operation increment(byte[] key, long delta, long minimum) {
+        return Operation.newBuilder().setIncrement(buildIncrement(key, delta).setMinimum(minimum)).build();
+    }
+
+    public static Operation increment(byte[] key, long delta, long minimum, long maximum) {
+        Increment.Builder increment = buildIncrement(key, delta).setMinimum(minimum).setMaximum(maximum);
+        return Operation.newBuilder().setIncrement(increment).build();
+    }
+
     public static Operation check(byte[] key, byte[] expectedValue) {
         Check.Builder check = Check.newBuilder().setKey(ByteString.copyFrom(key));
         if (expectedValue != null) {
@@ -58,6 +77,10 @@ public final class Operations {
         }
         Scan.Builder scan = Scan.newBuilder().setStartKey(ByteString.copyFrom(startKey)).setLimit(limit);
         return Operation.newBuilder().setScan(scan.setEndKey(ByteString.copyFrom(endKey))).build();
+    }
+
+    private static Increment.Builder buildIncrement(byte[] key, long delta) {
+        return Increment.newBuilder().setKey(ByteString.copyFrom(key)).setDelta(delta);
     }
 
     private static Add.Builder buildAdd(byte[] key, long delta) {

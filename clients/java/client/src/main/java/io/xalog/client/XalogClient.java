@@ -186,7 +186,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         }
 
         /**
-         * Buffers put, delete and submit until the session's next read or the prepare, which saves a round
+         * Buffers put, delete, increment and submit until the next read or the prepare, which saves a round
          * trip for each and shortens the time for which their locks are held.
          *
          * <p>Off by default, because those locks are then acquired during the prepare phase. That breaks
@@ -205,7 +205,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
             return client;
         }
 
-        private static Duration checkTimeout(String name, Duration timeout, int minimumMillis) {
+        static Duration checkTimeout(String name, Duration timeout, int minimumMillis) {
             if (timeout.compareTo(Duration.ofMillis(minimumMillis)) < 0
                     || timeout.compareTo(Duration.ofMillis(Integer.MAX_VALUE)) > 0) {
                 throw new IllegalArgumentException(

@@ -5,11 +5,12 @@ import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 
 /** A request that the node refused or did not answer. The transaction that made it cannot commit. */
-public sealed class XalogException extends RuntimeException permits OutcomeUnknownException {
+public sealed class XalogException extends RuntimeException permits ConditionFailedException, OutcomeUnknownException {
     private static final long serialVersionUID = 1L;
 
     private final Error error;
     private final boolean wasSent;
+    private final transient long arrivalNanos = System.nanoTime();
 
     XalogException(Error error, boolean wasSent, Throwable cause) {
         super(error.getCode().name().replace("ERROR_CODE_", "") + ": " + error.getMessage(), cause);
@@ -41,7 +42,8 @@ public sealed class XalogException extends RuntimeException permits OutcomeUnkno
 
     /** Whether the same work may succeed in a new transaction. */
     public boolean isRetryable() {
-        return error.getRetryable();
+        // To a branch that this client has started, UNKNOWN_XID means that a restart of the node rolled it back.
+        return error.getRetryable() || getCode() == ErrorCode.ERROR_CODE_UNKNOWN_XID;
     }
 
     /** The details, such as the XID that holds a conflicting lock. */
@@ -52,6 +54,10 @@ public sealed class XalogException extends RuntimeException permits OutcomeUnkno
     /** False if the request certainly did not reach the node. */
     boolean wasSent() {
         return wasSent;
+    }
+
+    long getArrivalNanos() {
+        return arrivalNanos;
     }
 
     boolean isDecidedAs(BranchState state) {

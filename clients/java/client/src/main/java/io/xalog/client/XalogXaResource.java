@@ -200,6 +200,7 @@ final class XalogXaResource implements XAResource, Serializable {
         Branch branch = BranchTable.findBranch(getClient(), xid);
         if (branch != null) {
             BranchTable.removeBranch(branch);
+            branch.recordRollbackDecision();
             if (!branch.isCompleting() && branch.abort()) {
                 return;
             }

@@ -30,6 +30,17 @@ class KeyValueTest extends NodeFixture {
     }
 
     @Test
+    void committedReadHoldsNoLockAndSeesNoUndecidedWrite() throws Exception {
+        try (LocalTransaction reader = client.beginTransaction()) {
+            assertNull(reader.getCommitted(KEY));
+            preparePut();
+            assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.getCommitted(KEY));
+            resource.commit(xid, false);
+            assertArrayEquals(VALUE, reader.getCommitted(KEY));
+        }
+    }
+
+    @Test
     void transactionReadsItsOwnBufferedWrites() {
         commitPut(encode("b"), VALUE);
         try (LocalTransaction transaction = client.beginTransaction()) {

@@ -102,8 +102,12 @@ public abstract class NodeFixture {
     }
 
     protected final void commitPut(byte[] key, byte[] value) {
+        commitLocally(transaction -> transaction.put(key, value));
+    }
+
+    protected final void commitLocally(Consumer<LocalTransaction> work) {
         try (LocalTransaction transaction = client.beginTransaction()) {
-            transaction.put(key, value);
+            work.accept(transaction);
             transaction.commit();
         }
     }

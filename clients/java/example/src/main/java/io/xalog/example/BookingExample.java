@@ -3,21 +3,23 @@ package io.xalog.example;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
-import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
-import io.xalog.v1.ErrorCode;
 import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /** Reserves a container slot on an inventory node and bills it on a billing node, atomically. */
 public final class BookingExample {
-    private static final byte[] FREE_SLOTS = "voyage/7/free-slots".getBytes(UTF_8);
+    private static final byte[] FREE_SLOTS = "sailing/7/free-slots".getBytes(UTF_8);
     private static final byte[] AMOUNT_DUE = "customer/42/amount-due".getBytes(UTF_8);
     private static final long SLOT_COUNT = 2;
     private static final long PRICE = 1800;
+    private static final Duration BOOKING_TIMEOUT = Duration.ofSeconds(10);
 
     private BookingExample() {
     }
@@ -43,8 +45,14 @@ public final class BookingExample {
             NarayanaRecoveryHelper.registerClients(inventory, billing);
             try {
                 // The last booking finds no slot, and its charge is rolled back.
-                for (int attempt = 0; attempt <= SLOT_COUNT; attempt++) {
-                    bookSlot(manager, inventory.createSession(), billing.createSession());
+                for (int bookingIndex = 0; bookingIndex <= SLOT_COUNT; bookingIndex++) {
+                    try {
+                        Retries.runTransaction(BOOKING_TIMEOUT,
+                                () -> bookSlot(manager, inventory.createSession(), billing.createSession()));
+                        System.out.println("booked");
+                    } catch (ConditionFailedException exception) {
+                        System.out.println("sold out");
+                    }
                 }
                 System.out.println("free slots: " + ByteBuffer.wrap(inventory.get(FREE_SLOTS)).getLong()
                         + ", amount due: " + ByteBuffer.wrap(billing.get(AMOUNT_DUE)).getLong());
@@ -60,17 +68,13 @@ public final class BookingExample {
         try {
             manager.getTransaction().enlistResource(billing.getXAResource());
             manager.getTransaction().enlistResource(inventory.getXAResource());
-            billing.add(AMOUNT_DUE, PRICE);
-            inventory.add(FREE_SLOTS, -1, 0);
-        } catch (XalogException exception) {
+            // Concurrent bookings share both counters, and together never take the slots below 0.
+            billing.increment(AMOUNT_DUE, PRICE);
+            inventory.increment(FREE_SLOTS, -1, 0);
+        } catch (Exception exception) {
             manager.rollback();
-            if (exception.getCode() != ErrorCode.ERROR_CODE_CONDITION_FAILED) {
-                throw exception;
-            }
-            System.out.println("sold out");
-            return;
+            throw exception;
         }
         manager.commit();
-        System.out.println("booked");
     }
 }

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.Operations;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
@@ -237,6 +238,22 @@ abstract class TransactionManagerTest {
         assertEquals(List.of(0L, 0L), readCounters(key));
     }
 
+    /** The second client defers its locks, so its failure reaches the application as a RollbackException. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void retriesCommitOnceAfterANodeFails(int nodeIndex) throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        nodes.get(nodeIndex).kill();
+        assertThrows(XalogException.class, clients.get(nodeIndex)::getStoreId);
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            if (attemptCount.incrementAndGet() == 2) {
+                nodes.get(nodeIndex).start();
+            }
+            runBooking(key);
+        });
+        assertEquals(List.of(1L, 1L), readCounters(key));
+    }
+
     @Test
     void timeoutRollsBackAndFailsLaterOperations() throws Exception {
         manager.setTransactionTimeout(3);
@@ -318,17 +335,23 @@ abstract class TransactionManagerTest {
     }
 
     private boolean tryBooking(byte[] bookingKey) throws Exception {
+        try {
+            runBooking(bookingKey);
+            return true;
+        } catch (XalogException | RollbackException exception) {
+            return false;
+        }
+    }
+
+    private void runBooking(byte[] bookingKey) throws Exception {
         manager.begin();
         try {
             enlistSession(0).add(bookingKey, 1);
             enlistSession(1).submit(Operations.add(bookingKey, 1));
-            manager.commit();
-            return true;
         } catch (XalogException exception) {
             manager.rollback();
-            return false;
-        } catch (RollbackException exception) {
-            return false;
+            throw exception;
         }
+        manager.commit();
     }
 }

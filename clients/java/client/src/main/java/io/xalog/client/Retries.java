@@ -1,0 +1,83 @@
+package io.xalog.client;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. */
+public final class Retries {
+    private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
+    @FunctionalInterface
+    public interface Work<T, E extends Throwable> {
+        T call() throws E;
+    }
+
+    /** {@link Work} without a result. */
+    @FunctionalInterface
+    public interface VoidWork<E extends Throwable> {
+        void run() throws E;
+    }
+
+    private Retries() {
+    }
+
+    /** See {@link #callTransaction}. */
+    public static <E extends Throwable> void runTransaction(Duration timeout, VoidWork<E> work) throws E {
+        callTransaction(timeout, () -> {
+            work.run();
+            return null;
+        });
+    }
+
+    /**
+     * Calls work until it returns. Its exception is rethrown unless a node's retryable failure preceded it, none of
+     * its branches can commit, and the next attempt would start within timeout. Its requests tell the nodes the
+     * work's age and remaining time. A nested call leaves the retry to the outer one.
+     */
+    public static <T, E extends Throwable> T callTransaction(Duration timeout, Work<T, E> work) throws E {
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + XalogClient.Builder.checkTimeout("timeout", timeout, 1).toNanos();
+        if (TransactionAttempt.findCurrent() != null) {
+            return work.call();
+        }
+        long backoffNanos = FIRST_BACKOFF_NANOS;
+        while (true) {
+            TransactionAttempt attempt = new TransactionAttempt(startNanos, deadlineNanos);
+            try {
+                return attempt.callWork(work);
+            } catch (Exception exception) {
+                if (exception instanceof XalogException failure) {
+                    attempt.recordFailure(failure);
+                }
+                XalogException failure = attempt.findRetryableFailure();
+                if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
+                    throw exception;
+                }
+            }
+            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        }
+    }
+
+    private static long chooseRetryNanos(XalogException failure, long backoffNanos) {
+        long adviceMicros = Integer.toUnsignedLong(failure.getError().getRetryAfterUs());
+        return adviceMicros == 0 ? System.nanoTime() + ThreadLocalRandom.current().nextLong(backoffNanos)
+                : failure.getArrivalNanos() + TimeUnit.MICROSECONDS.toNanos(adviceMicros);
+    }
+
+    /** Returns false at once if the sleep would end after the deadline, or the thread is interrupted. */
+    private static boolean sleepUntil(long wakeNanos, long deadlineNanos) {
+        while (wakeNanos - deadlineNanos < 0 && !Thread.currentThread().isInterrupted()) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos - wakeNanos >= 0) {
+                return nowNanos - deadlineNanos < 0;
+            }
+            // Thread.sleep rounds to milliseconds.
+            LockSupport.parkNanos(wakeNanos - nowNanos);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,106 @@
+package io.xalog.client;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
+import io.xalog.v1.ExecuteRequest;
+import java.time.Duration;
+import javax.transaction.xa.XAException;
+import org.junit.jupiter.api.Test;
+
+class RetriesTest extends NodeFixture {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private int attemptCount;
+
+    private void runCounted(Duration timeout, Retries.VoidWork<Exception> work) throws Exception {
+        Retries.runTransaction(timeout, () -> {
+            attemptCount++;
+            work.run();
+        });
+    }
+
+    private static XalogException createRefusal(Duration advice) {
+        Error.Builder error = Error.newBuilder().setCode(ErrorCode.ERROR_CODE_OVERLOADED).setRetryable(true);
+        return new XalogException(error.setRetryAfterUs((int) (advice.toNanos() / 1000)).build(), true, null);
+    }
+
+    @Test
+    void conflictIsRetriedUntilTheLockIsFree() throws Exception {
+        preparePut();
+        runCounted(TIMEOUT, () -> {
+            if (attemptCount == 3) {
+                resource.commit(xid, false);
+            }
+            commitPut(KEY, OTHER_KEY);
+        });
+        assertEquals(3, attemptCount);
+        assertArrayEquals(OTHER_KEY, client.get(KEY));
+    }
+
+    @Test
+    void deadlineEndsTheRetries() throws Exception {
+        preparePut();
+        assertTrue(assertThrows(XalogException.class,
+                () -> runCounted(Duration.ofMillis(300), () -> commitPut(KEY, VALUE))).isRetryable());
+    }
+
+    @Test
+    void nextAttemptFollowsTheAdviceAndKeepsTheAge() throws Exception {
+        ExecuteRequest.Builder request = ExecuteRequest.newBuilder();
+        runCounted(TIMEOUT, () -> {
+            if (attemptCount == 1) {
+                throw createRefusal(Duration.ofMillis(400));
+            }
+            TransactionAttempt.findCurrent().setTimes(request);
+        });
+        assertTrue(request.getTransactionAgeMs() >= 400, request.toString());
+        assertEquals(TIMEOUT.toMillis(), request.getTransactionAgeMs() + request.getRemainingTimeMs(), 1.0);
+    }
+
+    @Test
+    void adviceBeyondTheDeadlineEndsTheRetriesAtOnce() {
+        XalogException refusal = createRefusal(Duration.ofHours(1));
+        assertSame(refusal, assertThrows(XalogException.class, () -> runCounted(TIMEOUT, () -> {
+            throw refusal;
+        })));
+        assertEquals(1, attemptCount);
+    }
+
+    @Test
+    void failedConditionAndApplicationExceptionAreNotRetried() {
+        assertThrows(ConditionFailedException.class,
+                () -> runCounted(TIMEOUT, () -> commitLocally(transaction -> transaction.check(KEY, VALUE))));
+        assertThrows(ArithmeticException.class, () -> runCounted(TIMEOUT, () -> commitLocally(transaction -> {
+            transaction.get(KEY);
+            throw new ArithmeticException();
+        })));
+        assertEquals(2, attemptCount);
+    }
+
+    @Test
+    void workThatHasCommittedIsNotRepeated() throws Exception {
+        preparePut();
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> runCounted(TIMEOUT, () -> {
+            commitPut(OTHER_KEY, VALUE);
+            commitPut(KEY, VALUE);
+        }));
+        assertEquals(1, attemptCount);
+    }
+
+    @Test
+    void unknownOutcomeIsNotRetried() throws Exception {
+        useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofSeconds(4)));
+        assertXaError(XAException.XAER_RMFAIL, () -> runCounted(TIMEOUT, () -> {
+            runBranch(xid, branch -> branch.put(KEY, VALUE));
+            node.getProcess().sendSignal("STOP");
+            resource.commit(xid, true);
+        }));
+        assertEquals(1, attemptCount);
+    }
+}

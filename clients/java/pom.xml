@@ -17,6 +17,7 @@
   <modules>
     <module>test-support</module>
     <module>client</module>
+    <module>spring-boot-starter</module>
     <module>example</module>
     <module>benchmark</module>
   </modules>

@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.testing.HookResource.CRASH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.atomikos.datasource.xa.XATransactionalResource;
@@ -9,11 +10,11 @@ import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.atomikos.AtomikosResource;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import io.xalog.testing.HookResource;
 import jakarta.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.Scanner;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 
@@ -22,12 +23,6 @@ import javax.transaction.xa.XAResource;
  * standard input as a command, and prints "result ok" or "result EXCEPTION".
  */
 final class DefaultSettingsProcess {
-    private static final Callable<Void> CRASH = () -> {
-        System.out.println("result crashed");
-        Runtime.getRuntime().halt(1);
-        return null;
-    };
-
     private final boolean isNarayana;
     private final List<XalogClient> clients;
     private TransactionManager manager;

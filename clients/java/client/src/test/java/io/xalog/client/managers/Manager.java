@@ -8,6 +8,7 @@ import com.atomikos.icatch.jta.UserTransactionManager;
 import io.xalog.client.XalogClient;
 import io.xalog.client.atomikos.AtomikosResource;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import io.xalog.testing.HookResource;
 import jakarta.transaction.TransactionManager;
 import java.nio.file.Path;
 import java.util.List;

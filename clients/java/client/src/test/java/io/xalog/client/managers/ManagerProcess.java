@@ -8,6 +8,7 @@ import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
+import io.xalog.testing.HookResource;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;

@@ -14,6 +14,7 @@ import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
+import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogNode;
 import jakarta.transaction.HeuristicMixedException;
 import jakarta.transaction.RollbackException;

@@ -1,4 +1,4 @@
-package io.xalog.client.managers;
+package io.xalog.testing;
 
 import java.io.Serializable;
 import java.util.concurrent.Callable;
@@ -9,13 +9,20 @@ import javax.transaction.xa.Xid;
  * A participant without data that runs a hook in its prepare or commit. Managers call participants in the
  * order of enlistment, so its position selects a step of the protocol, and no real resource needs a wrapper.
  */
-final class HookResource implements XAResource, Serializable {
+public final class HookResource implements XAResource, Serializable {
+    /** Prints "result crashed" and halts the JVM. */
+    public static final Callable<Void> CRASH = () -> {
+        System.out.println("result crashed");
+        Runtime.getRuntime().halt(1);
+        return null;
+    };
+
     private static final long serialVersionUID = 1L;
 
     private final transient Callable<?> prepareHook;
     private final transient Callable<?> commitHook;
 
-    HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
+    public HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
         this.prepareHook = prepareHook;
         this.commitHook = commitHook;
     }

@@ -1,0 +1,17 @@
+package io.xalog.spring;
+
+import java.lang.annotation.Documented;
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Repeats a {@code @Transactional} method with {@link io.xalog.client.Retries}, for up to xalog.retry-timeout.
+ * The method must have no effects outside its transaction. A call from within a transaction is not repeated.
+ */
+@Documented
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.METHOD)
+public @interface RetryTransaction {
+}

@@ -1,0 +1,70 @@
+package io.xalog.spring;
+
+import com.arjuna.ats.arjuna.common.CoreEnvironmentBeanException;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
+import com.arjuna.ats.jta.TransactionManager;
+import com.arjuna.ats.jta.UserTransaction;
+import javax.sql.DataSource;
+import org.springframework.aop.Advisor;
+import org.springframework.aop.support.DefaultPointcutAdvisor;
+import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.transaction.TransactionAutoConfiguration;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
+import org.springframework.context.annotation.Role;
+import org.springframework.core.Ordered;
+import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.util.Assert;
+
+/** Provides {@link XalogNodes}, {@link RetryTransaction} and, unless the application has one, a JTA manager. */
+@AutoConfiguration(before = TransactionAutoConfiguration.class)
+@EnableConfigurationProperties(XalogProperties.class)
+public class XalogAutoConfiguration {
+    /** Outside the transaction interceptor, whatever order the application gives that. */
+    private static final int RETRY_ORDER = Ordered.HIGHEST_PRECEDENCE + 100;
+
+    @Configuration(proxyBeanMethods = false)
+    @ConditionalOnMissingBean(JtaTransactionManager.class)
+    static class NarayanaConfiguration {
+        @Bean
+        NarayanaLifecycle startNarayana(XalogProperties properties, ListableBeanFactory beans)
+                throws CoreEnvironmentBeanException {
+            Assert.state(beans.getBeanNamesForType(DataSource.class, true, false).length == 0,
+                    "a DataSource would commit outside the transactions of xalog's JtaTransactionManager; define a"
+                            + " JtaTransactionManager bean for Narayana that enlists and recovers the DataSource");
+            return NarayanaLifecycle.startNarayana(properties.narayana());
+        }
+
+        @Bean("transactionManager")
+        JtaTransactionManager createTransactionManager(NarayanaLifecycle startedNarayana) {
+            return new JtaTransactionManager(
+                    UserTransaction.userTransaction(), TransactionManager.transactionManager());
+        }
+    }
+
+    /** Never lazy: recovery has to start even if no request arrives. */
+    @Bean("xalogNodes")
+    @Lazy(false)
+    XalogNodes createNodes(XalogProperties properties, JtaTransactionManager manager) {
+        Assert.notEmpty(properties.nodes(), "xalog.nodes is empty; set xalog.nodes.NAME.endpoint and store-id");
+        Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
+                "the JtaTransactionManager must use Narayana");
+        return new XalogNodes(properties.nodes(), manager);
+    }
+
+    @Bean("xalogRetryAdvisor")
+    @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+    static Advisor createRetryAdvisor(ObjectProvider<XalogProperties> properties) {
+        DefaultPointcutAdvisor advisor = new DefaultPointcutAdvisor(
+                new AnnotationMatchingPointcut(null, RetryTransaction.class, true), new RetryInterceptor(properties));
+        advisor.setOrder(RETRY_ORDER);
+        return advisor;
+    }
+}

@@ -1,0 +1,81 @@
+package io.xalog.spring;
+
+import com.arjuna.ats.jta.common.jtaPropertyManager;
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogSession;
+import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import jakarta.transaction.RollbackException;
+import jakarta.transaction.SystemException;
+import jakarta.transaction.Transaction;
+import jakarta.transaction.TransactionSynchronizationRegistry;
+import java.util.Map;
+import java.util.TreeMap;
+import org.springframework.transaction.NoTransactionException;
+import org.springframework.transaction.TransactionSystemException;
+import org.springframework.transaction.UnexpectedRollbackException;
+import org.springframework.transaction.jta.JtaTransactionManager;
+
+/** The nodes under xalog.nodes, by name. They are registered for recovery before any bean can use them. */
+public final class XalogNodes implements AutoCloseable {
+    private final Map<String, XalogClient> clients = new TreeMap<>();
+    private final JtaTransactionManager manager;
+    private final TransactionSynchronizationRegistry registry =
+            jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry();
+
+    XalogNodes(Map<String, XalogProperties.Node> nodes, JtaTransactionManager manager) {
+        this.manager = manager;
+        try {
+            nodes.forEach(this::addClient);
+            NarayanaRecoveryHelper.registerClients(clients.values().toArray(new XalogClient[0]));
+        } catch (RuntimeException exception) {
+            close();
+            throw exception;
+        }
+    }
+
+    private void addClient(String name, XalogProperties.Node node) {
+        try {
+            clients.put(name, node.createBuilder().build());
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException("xalog.nodes." + name + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** The node's client, for reads outside the current transaction and for local transactions. */
+    public XalogClient getClient(String name) {
+        XalogClient client = clients.get(name);
+        if (client == null) {
+            throw new IllegalArgumentException("xalog.nodes has no node \"" + name + "\", only " + clients.keySet());
+        }
+        return client;
+    }
+
+    /** The node's session in the current transaction, which the first call enlists. */
+    public XalogSession getSession(String name) {
+        XalogClient client = getClient(name);
+        try {
+            Transaction transaction = manager.getTransactionManager().getTransaction();
+            if (transaction == null) {
+                throw new NoTransactionException("getSession(\"" + name + "\") needs a @Transactional method");
+            }
+            XalogSession session = (XalogSession) registry.getResource(client);
+            if (session == null) {
+                session = client.createSession();
+                if (!transaction.enlistResource(session.getXAResource())) {
+                    throw new TransactionSystemException("Narayana refused to enlist node " + name + "; see its log");
+                }
+                registry.putResource(client, session);
+            }
+            return session;
+        } catch (RollbackException exception) {
+            throw new UnexpectedRollbackException("cannot enlist node " + name + ": rollback-only", exception);
+        } catch (SystemException exception) {
+            throw new TransactionSystemException("cannot enlist node " + name, exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.values().forEach(XalogClient::close);
+    }
+}

@@ -1,0 +1,50 @@
+package io.xalog.spring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.xalog.testing.HookResource;
+import java.util.concurrent.Callable;
+import javax.transaction.xa.XAResource;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.context.ApplicationContext;
+import org.springframework.transaction.annotation.Propagation;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.jta.JtaTransactionManager;
+
+/** A service as a user would write it, with hooks before and after its second node. */
+@EnableAutoConfiguration
+class BookingApplication {
+    static final Callable<Void> NO_HOOK = () -> null;
+
+    private final XalogNodes nodes;
+
+    BookingApplication(XalogNodes nodes) {
+        this.nodes = nodes;
+    }
+
+    /** With the property "crash", halts after the prepares or between the commits of a booking on that sailing. */
+    public static void main(String[] arguments) throws Exception {
+        ApplicationContext context = SpringApplication.run(BookingApplication.class, arguments);
+        String step = context.getEnvironment().getProperty("crash");
+        if (step != null) {
+            boolean isDecided = step.equals("commit");
+            XAResource crash = isDecided ? new HookResource(null, HookResource.CRASH)
+                    : new HookResource(HookResource.CRASH, null);
+            Callable<?> hook = () -> context.getBean(JtaTransactionManager.class)
+                    .getTransactionManager().getTransaction().enlistResource(crash);
+            context.getBean(BookingApplication.class)
+                    .bookSlot(step, isDecided ? hook : NO_HOOK, isDecided ? NO_HOOK : hook);
+        }
+    }
+
+    @RetryTransaction
+    @Transactional(propagation = Propagation.REQUIRES_NEW, rollbackFor = Exception.class)
+    public void bookSlot(String sailing, Callable<?> middleHook, Callable<?> lastHook) throws Exception {
+        nodes.getSession("billing").increment(sailing.getBytes(UTF_8), 1);
+        middleHook.call();
+        nodes.getSession("inventory").increment(sailing.getBytes(UTF_8), -1, 0);
+        nodes.getSession("billing").increment(sailing.getBytes(UTF_8), 99);
+        lastHook.call();
+    }
+}

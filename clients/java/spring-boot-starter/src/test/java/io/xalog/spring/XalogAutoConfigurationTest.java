@@ -1,0 +1,199 @@
+package io.xalog.spring;
+
+import static io.xalog.spring.BookingApplication.NO_HOOK;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.xalog.client.ConditionFailedException;
+import io.xalog.client.LocalTransaction;
+import io.xalog.client.Retries;
+import io.xalog.client.XalogClient;
+import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.boot.SpringApplication;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.transaction.NoTransactionException;
+import org.springframework.transaction.jta.JtaTransactionManager;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class XalogAutoConfigurationTest {
+    static class OwnManager {
+        @Bean
+        JtaTransactionManager createOwnManager() {
+            return new JtaTransactionManager(com.arjuna.ats.jta.TransactionManager.transactionManager());
+        }
+    }
+
+    private final List<XalogNode> servers = new ArrayList<>();
+    private final List<XalogClient> observers = new ArrayList<>();
+    private final Map<String, String> properties = new HashMap<>();
+    private ConfigurableApplicationContext context;
+    private BookingApplication application;
+
+    @BeforeAll
+    void startApplication(@TempDir Path directory) throws Exception {
+        for (String name : List.of("inventory", "billing")) {
+            XalogNode server = new XalogNode(directory.resolve(name));
+            XalogClient observer = XalogClient.newBuilder(server.getEndpoint()).build();
+            servers.add(server);
+            observers.add(observer);
+            properties.put("xalog.nodes." + name + ".endpoint", server.getEndpoint());
+            properties.put("xalog.nodes." + name + ".store-id", observer.getStoreId());
+        }
+        properties.put("xalog.narayana.node-identifier", "test");
+        properties.put("xalog.narayana.log-directory", directory.resolve("log").toString());
+        properties.put("xalog.retry-timeout", "1m");
+        context = SpringApplication.run(BookingApplication.class, buildArguments(Map.of()));
+        application = context.getBean(BookingApplication.class);
+    }
+
+    @AfterAll
+    void stopApplication() {
+        context.close();
+        observers.forEach(XalogClient::close);
+        servers.forEach(XalogNode::close);
+    }
+
+    private String[] buildArguments(Map<String, String> overrides) {
+        Map<String, String> merged = new HashMap<>(properties);
+        merged.putAll(overrides);
+        return merged.entrySet().stream().map(property -> "--" + property).toArray(String[]::new);
+    }
+
+    private ConfigurableApplicationContext startContextWith(Class<?> beanClass) {
+        return SpringApplication.run(new Class<?>[] {BookingApplication.class, beanClass}, buildArguments(Map.of()));
+    }
+
+    private void createSailing(String sailing, long slotCount) {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            try (LocalTransaction transaction = observers.get(0).beginTransaction()) {
+                transaction.increment(sailing.getBytes(UTF_8), slotCount);
+                transaction.commit();
+            }
+        });
+    }
+
+    /** Waits for locks, for less time than Narayana's periodic recovery needs. */
+    private void assertCounters(String sailing, long expectedFreeSlots, long expectedAmountDue) {
+        List<Long> counters = Retries.callTransaction(Duration.ofSeconds(100), () -> observers.stream()
+                .map(observer -> observer.get(sailing.getBytes(UTF_8)))
+                .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
+                .toList());
+        assertEquals(List.of(expectedFreeSlots, expectedAmountDue), counters);
+    }
+
+    @Test
+    void soldOutIsTypedAndRollsBackTheCharge() throws Exception {
+        createSailing("sold-out", 1);
+        application.bookSlot("sold-out", NO_HOOK, NO_HOOK);
+        assertThrows(ConditionFailedException.class, () -> application.bookSlot("sold-out", NO_HOOK, NO_HOOK));
+        assertCounters("sold-out", 0, 100);
+    }
+
+    @Test
+    void failedPrepareIsRetriedInANewTransaction() throws Exception {
+        createSailing("retried", 5);
+        AtomicInteger commitAttemptCount = new AtomicInteger();
+        application.bookSlot("retried", NO_HOOK, () -> {
+            if (commitAttemptCount.incrementAndGet() == 1) {
+                servers.get(0).restart();
+            }
+            return null;
+        });
+        assertEquals(2, commitAttemptCount.get());
+        assertCounters("retried", 4, 100);
+    }
+
+    @Test
+    void innerTransactionsAreIndependentOfTheOuter() throws Exception {
+        createSailing("outer", 5);
+        application.bookSlot("outer", NO_HOOK, () ->
+                assertThrows(ConditionFailedException.class, () -> application.bookSlot("empty", NO_HOOK, NO_HOOK)));
+        assertThrows(ArithmeticException.class, () -> application.bookSlot("outer", NO_HOOK, () -> {
+            application.bookSlot("outer", NO_HOOK, NO_HOOK);
+            throw new ArithmeticException();
+        }));
+        assertCounters("outer", 3, 200);
+        assertCounters("empty", 0, 0);
+    }
+
+    @Test
+    void sessionNeedsATransactionAndAKnownNode() {
+        XalogNodes nodes = context.getBean(XalogNodes.class);
+        assertThrows(NoTransactionException.class, () -> nodes.getSession("billing"));
+        assertEquals("xalog.nodes has no node \"biling\", only [billing, inventory]",
+                assertThrows(IllegalArgumentException.class, () -> nodes.getSession("biling")).getMessage());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"prepare,5,0", "commit,4,100"})
+    void restartRecoversWithoutARequest(String step, long freeSlots, long amountDue, @TempDir Path directory)
+            throws Exception {
+        createSailing(step, 5);
+        List<String> arguments = List.of(buildArguments(Map.of("xalog.narayana.node-identifier", step,
+                "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
+        try (ChildProcess jvm = startJvm(List.of("-Dcrash=" + step), arguments, directory)) {
+            jvm.readUntil("result crashed");
+        }
+        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
+            assertCounters(step, freeSlots, amountDue);
+            jvm.checkIsAlive();
+        }
+    }
+
+    private static ChildProcess startJvm(List<String> options, List<String> arguments, Path directory)
+            throws Exception {
+        List<String> command = ChildProcess.buildJavaCommand(options, BookingApplication.class, arguments);
+        return new ChildProcess(command, directory.resolve("stderr"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "xalog.narayana.node-identifier,'',xalog.narayana.node-identifier is missing",
+        "xalog.narayana.log-directory,'',xalog.narayana.log-directory is missing",
+        "xalog.narayana.node-identifier,other,this JVM has started",
+        "xalog.nodes.billing.store-id,'',xalog.nodes.billing: store-id is missing",
+        "xalog.nodes.billing.endpoint,127.0.0.1,does not have the form HOST:PORT",
+        "xalog.nodes.billing.request-timeout,0s,xalog.nodes.billing: requestTimeout is",
+        "xalog.nodes.billing.tls.key,key.pem,xalog.nodes.billing: tls needs"})
+    void invalidPropertyStopsTheStartup(String name, String value, String expectedText) {
+        Exception exception = assertThrows(RuntimeException.class,
+                () -> SpringApplication.run(BookingApplication.class, buildArguments(Map.of(name, value))));
+        assertTrue(exception.getMessage().contains(expectedText), exception.getMessage());
+    }
+
+    @Test
+    void dataSourceThatWouldNotBeEnlistedStopsTheStartup() {
+        Exception exception = assertThrows(RuntimeException.class, () -> startContextWith(PGSimpleDataSource.class));
+        assertTrue(exception.getMessage().contains("a DataSource would commit outside"), exception.getMessage());
+    }
+
+    @Test
+    void applicationMayDefineItsOwnManager() throws Exception {
+        createSailing("own-manager", 1);
+        try (ConfigurableApplicationContext other = startContextWith(OwnManager.class)) {
+            assertEquals(List.of("createOwnManager"), List.of(other.getBeanNamesForType(JtaTransactionManager.class)));
+            other.getBean(BookingApplication.class).bookSlot("own-manager", NO_HOOK, NO_HOOK);
+        }
+        assertCounters("own-manager", 0, 100);
+    }
+}

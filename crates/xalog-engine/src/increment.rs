@@ -117,6 +117,9 @@ impl Runner<'_> {
         // The lock table has dropped the counter, so nobody else can reach the reservation.
         let committed = hold.counter.lock().get_committed();
         self.durable_at = self.durable_at.max(committed.version);
+        // The write must name the value that it replaces, and no later read of the key looks that up.
+        self.lock_workspace()?.keys.get_mut(key).expect("the key is locked").committed =
+            Some(committed.location);
         self.buffer_counter(
             key,
             hold.get_reservation().add_to(committed.value).expect("the reservation was granted"),

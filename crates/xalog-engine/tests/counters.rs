@@ -85,6 +85,18 @@ async fn counter_that_concurrent_holders_replaced_stays_deleted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn counter_that_a_branch_increments_and_then_deletes_stays_deleted() {
+    let node = create_sailing(100).await;
+    node.start("mixed", vec![increment("sailing", -1), delete("sailing")], Commit).await.unwrap();
+    for round in 0..3 {
+        node.overwrite_other_keys(round, 200_000).await;
+        node.engine.clean_log().await.unwrap();
+    }
+    assert_eq!(node.read_value("sailing").await, None);
+    assert_eq!(node.rebuild().await.read_value("sailing").await, None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn branch_reads_its_own_increments_once_it_holds_the_key_alone() {
     let node = create_sailing(10).await;
     let operations =

@@ -1,5 +1,7 @@
 //! Looks up many keys together, one run at a time, so that their cache misses overlap.
 
+use std::sync::Arc;
+
 use xalog_log::file_system::ReadMode;
 use xalog_log::prefetch::prefetch_for_write;
 
@@ -9,7 +11,7 @@ use crate::{
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
     table::{FoundPartition, Table},
-    tree::Snapshot,
+    tree::{Run, Snapshot},
 };
 
 /// The filter lines of this many keys stay in the first-level cache until they are tested.
@@ -35,7 +37,7 @@ impl Index {
             // The shards come first: an entry that has left one is in every later snapshot.
             let lookups = self.search_shards(&lookups, results);
             let on_found = |index: usize, found: Result<Entry, _>| results[index] = found.map(Some);
-            self.search_snapshot_for_all(&self.snapshot.load(), lookups, Generation(0), mode, on_found);
+            self.search_snapshot_for_all(self.snapshot.load_full(), lookups, Generation(0), mode, on_found);
         }
         results
     }
@@ -62,7 +64,7 @@ impl Index {
     /// [`Self::get_since`] skips.
     pub(crate) fn search_snapshot_for_all(
         &self,
-        snapshot: &Snapshot,
+        snapshot: Arc<Snapshot>,
         mut lookups: Vec<Lookup>,
         Generation(since): Generation,
         mode: ReadMode,
@@ -77,7 +79,13 @@ impl Index {
             lookups
                 .retain(|lookup| is_unresolved(lookup, Ok(get_shard(lookup).get(lookup.key, lookup.hash))));
         }
-        for (key_space, tree) in &snapshot.trees {
+        if lookups.is_empty() {
+            return;
+        }
+        // The reads may take seconds, and `snapshot` would keep flushed memtables in memory for as long.
+        let trees = snapshot.trees.clone();
+        drop(snapshot);
+        for (key_space, tree) in &trees {
             let mut lookups: Vec<Lookup> =
                 lookups.extract_if(.., |lookup| get_key_space(lookup.key) == *key_space).collect();
             let mut runs = tree.runs.iter().take_while(|run| run.generation >= since).peekable();
@@ -86,34 +94,48 @@ impl Index {
                 lookups.sort_unstable_by(|left, right| compare_keys(left.key, right.key));
             }
             for run in runs {
-                let guard = crossbeam_epoch::pin();
-                let mut previous: Option<(&Table, FoundPartition)> = None;
-                let find_partition = |Lookup { key, hash, .. }: &Lookup| {
-                    let is_covering = |(table, found): &(&Table, FoundPartition)| {
-                        found.covers_later_key(key) && compare_keys(key, &table.last_key).is_le()
-                    };
-                    let (table, found) = match previous.filter(is_covering) {
-                        Some((table, found)) => (table, Ok(found)),
-                        None => {
-                            let table = run.find_overlap(key, key)?;
-                            (table, table.file.find_partition(&self.storage, key, mode, &guard))
-                        }
-                    };
-                    if let Ok(found) = found {
-                        found.partition.prefetch_filter(*hash);
-                        previous = Some((table, found));
-                    }
-                    Some((&table.file, found.map(|found| found.partition)))
-                };
-                let mut partitions = lookups.iter().map(find_partition).collect::<Vec<_>>().into_iter();
+                let mut results = self.search_cached_run(run, &lookups).into_iter();
                 lookups.retain(|lookup| {
-                    let Some((file, partition)) = partitions.next().flatten() else { return true };
-                    let result = partition.and_then(|partition| {
-                        file.search_partition(&self.storage, partition, lookup.key, lookup.hash, mode, &guard)
-                    });
+                    let result = match results.next().expect("each lookup has a result") {
+                        Err(IndexError::WouldBlock) if mode == ReadMode::Blocking => {
+                            let table =
+                                run.find_overlap(lookup.key, lookup.key).expect("a table was searched");
+                            table.file.search_blocking(&self.storage, lookup.key, lookup.hash)
+                        }
+                        result => result,
+                    };
                     is_unresolved(lookup, result)
                 });
             }
         }
+    }
+
+    /// `lookups` must be sorted by key. Does not wait for the device.
+    fn search_cached_run(&self, run: &Run, lookups: &[Lookup]) -> Vec<LookupResult> {
+        let guard = crossbeam_epoch::pin();
+        let mut previous: Option<(&Table, FoundPartition)> = None;
+        let find_partition = |Lookup { key, hash, .. }: &Lookup| {
+            let is_covering = |(table, found): &(&Table, FoundPartition)| {
+                found.covers_later_key(key) && compare_keys(key, &table.last_key).is_le()
+            };
+            let (table, found) = match previous.filter(is_covering) {
+                Some((table, found)) => (table, Ok(found)),
+                None => {
+                    let table = run.find_overlap(key, key)?;
+                    (table, table.file.find_partition(&self.storage, key, &guard))
+                }
+            };
+            if let Ok(found) = found {
+                found.partition.prefetch_filter(*hash);
+                previous = Some((table, found));
+            }
+            Some((&table.file, found.map(|found| found.partition)))
+        };
+        let partitions: Vec<_> = lookups.iter().map(find_partition).collect();
+        let results = lookups.iter().zip(partitions).map(|(lookup, found)| {
+            let Some((file, partition)) = found else { return Ok(None) };
+            file.search_partition(&self.storage, partition?, lookup.key, lookup.hash, &guard)
+        });
+        results.collect()
     }
 }

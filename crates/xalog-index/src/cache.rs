@@ -2,7 +2,8 @@
 //!
 //! A hit takes no lock and changes no reference count, so the blocks that every lookup visits stay
 //! shared between the processors' caches. Epochs defer the release of an evicted block until its
-//! readers are done.
+//! readers are done. A pinned epoch defers the release of every block that any thread evicts, without a
+//! bound, so no thread may wait for the device while it holds a [`Guard`].
 
 use std::{
     collections::VecDeque,
@@ -177,6 +178,7 @@ impl Cache {
         self.evict_blocks(clock, &guard);
     }
 
+    /// `load` must not wait for the device.
     #[inline]
     pub fn get_or_load<'a, T: Cacheable, E>(
         &self,
@@ -185,37 +187,32 @@ impl Cache {
         guard: &'a Guard,
         load: impl FnOnce() -> Result<T, E>,
     ) -> Result<&'a T, E> {
-        let pointer = self.load_pointer(slots, index, guard, load)?;
+        let mut pointer = slots.load_pointer(index);
+        if pointer.is_null() {
+            pointer = self.insert_block(slots, index, load()?, guard);
+        }
         // SAFETY: `pointer` was in the slot while `guard` was pinned.
         Ok(unsafe { &*pointer })
     }
 
-    /// Like `get_or_load`, for callers that keep the block too long to hold a `Guard`.
+    /// Like `get_or_load`, for callers that keep the block too long to hold a `Guard`. `load` may wait.
     pub fn get_or_load_shared<T: Cacheable, E>(
         &self,
         slots: &Slots<T>,
         index: usize,
         load: impl FnOnce() -> Result<T, E>,
     ) -> Result<Arc<T>, E> {
-        let guard = crossbeam_epoch::pin();
-        let pointer = self.load_pointer(slots, index, &guard, load)?;
+        let mut guard = crossbeam_epoch::pin();
+        let mut pointer = slots.load_pointer(index);
+        if pointer.is_null() {
+            let block = guard.repin_after(load)?;
+            pointer = self.insert_block(slots, index, block, &guard);
+        }
         // SAFETY: `pointer` comes from `Arc::into_raw`, and `guard` keeps the slot's reference alive.
         unsafe {
             Arc::increment_strong_count(pointer);
             Ok(Arc::from_raw(pointer))
         }
-    }
-
-    #[inline]
-    fn load_pointer<T: Cacheable, E>(
-        &self,
-        slots: &Slots<T>,
-        index: usize,
-        guard: &Guard,
-        load: impl FnOnce() -> Result<T, E>,
-    ) -> Result<*const T, E> {
-        let pointer = slots.load_pointer(index);
-        if pointer.is_null() { Ok(self.insert_block(slots, index, load()?, guard)) } else { Ok(pointer) }
     }
 
     #[cold]

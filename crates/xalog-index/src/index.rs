@@ -208,28 +208,45 @@ impl Index {
         if tree.empty_ranges.contains(key) {
             return Ok(None);
         }
-        let guard = crossbeam_epoch::pin();
         let runs = tree.runs.iter().take_while(|run| run.generation >= since);
+        let mut files = runs.filter_map(|run| Some(&*run.find_overlap(key, key)?.file)).peekable();
+        let is_full_search = since == 0 && files.peek().is_some();
+        let entry = match mode {
+            ReadMode::CachedOnly => self.search_cached_tables(files, key, hash)?,
+            ReadMode::Blocking => files
+                .find_map(|file| file.search_blocking(&self.storage, key, hash).transpose())
+                .transpose()?,
+        };
+        if is_full_search && entry.is_none() {
+            tree.empty_ranges.sample_absent_key(&self.storage, &tree.runs, key, hash);
+        }
+        Ok(entry)
+    }
+
+    #[inline]
+    fn search_cached_tables<'a>(
+        &self,
+        files: impl Iterator<Item = &'a TableFile>,
+        key: &[u8],
+        hash: u64,
+    ) -> Result<Option<Entry>, IndexError> {
+        let guard = crossbeam_epoch::pin();
         // The cached filters are located first, so that their cache misses overlap.
         let mut candidates = SmallVec::<[_; 16]>::new();
-        for Table { file, .. } in runs.filter_map(|run| run.find_overlap(key, key)) {
+        for file in files {
             candidates.push((
                 file,
                 file.find_cached_partition(key, &guard).inspect(|partition| partition.prefetch_filter(hash)),
             ));
         }
-        let is_full_search = since == 0 && !candidates.is_empty();
         for (file, partition) in candidates {
             let partition = match partition {
                 Some(partition) => partition,
-                None => file.find_partition(&self.storage, key, mode, &guard)?.partition,
+                None => file.find_partition(&self.storage, key, &guard)?.partition,
             };
-            if let Some(entry) = file.search_partition(&self.storage, partition, key, hash, mode, &guard)? {
+            if let Some(entry) = file.search_partition(&self.storage, partition, key, hash, &guard)? {
                 return Ok(Some(entry));
             }
-        }
-        if is_full_search {
-            tree.empty_ranges.sample_absent_key(&self.storage, &tree.runs, key, hash);
         }
         Ok(None)
     }

@@ -74,12 +74,12 @@ impl Index {
         observed: Generation,
         is_equal: &mut [bool],
     ) -> Result<(), IndexError> {
-        let snapshot = self.snapshot.load_full();
-        if snapshot.active_generation == observed {
+        if self.get_generation() == observed {
             return Ok(());
         }
         let mut error = None;
         for group in lookups.chunks(GROUP_SIZE) {
+            let snapshot = self.snapshot.load_full();
             // If a later insert may have been dropped, its absence from the newer runs proves nothing.
             let is_complete = group.iter().all(|lookup| {
                 let tree = snapshot.trees.get(&get_key_space(lookup.key));
@@ -90,7 +90,7 @@ impl Index {
             }
             let since = if is_complete { observed } else { Generation(0) };
             self.search_snapshot_for_all(
-                &snapshot,
+                snapshot,
                 group.to_vec(),
                 since,
                 ReadMode::Blocking,

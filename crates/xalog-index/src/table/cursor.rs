@@ -61,13 +61,11 @@ pub(crate) struct TableReader<'a> {
 
 impl TableReader<'_> {
     fn load_partition(&self, root: &Root, index: usize) -> Result<Arc<Partition>, IndexError> {
-        let load = || self.table.file.read_partition(self.storage, root.fences.extents[index], self.mode);
-        self.storage.cache.get_or_load_shared(&root.partitions, index, load)
+        self.table.file.get_partition(self.storage, root, index, self.mode)
     }
 
     fn load_block(&self, partition: &Partition, index: usize) -> Result<Arc<Block>, IndexError> {
-        let load = || self.table.file.read_block(self.storage, partition.fences.extents[index], self.mode);
-        self.storage.cache.get_or_load_shared(&partition.blocks, index, load)
+        self.table.file.get_block(self.storage, partition, index, self.mode)
     }
 
     /// Returns a position at most one restart interval before `bound`.

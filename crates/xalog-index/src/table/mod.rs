@@ -153,6 +153,10 @@ impl TableFile {
         length: u64,
         mode: ReadMode,
     ) -> Result<Vec<u8>, IndexError> {
+        debug_assert!(
+            mode == ReadMode::CachedOnly || !crossbeam_epoch::is_pinned(),
+            "a blocking read under a pinned epoch keeps all evicted blocks in memory"
+        );
         if length > MAX_READ_LENGTH || offset.saturating_add(length) > self.metadata.get_size() {
             return Err(storage.report_damage(
                 self.metadata.number,
@@ -220,29 +224,53 @@ impl TableFile {
         storage.cache.get_or_load_shared(&self.root, 0, || self.read_root(storage, mode))
     }
 
+    pub fn get_partition(
+        &self,
+        storage: &Storage,
+        root: &Root,
+        index: usize,
+        mode: ReadMode,
+    ) -> Result<Arc<Partition>, IndexError> {
+        let load = || self.read_partition(storage, root.fences.extents[index], mode);
+        storage.cache.get_or_load_shared(&root.partitions, index, load)
+    }
+
+    pub fn get_block(
+        &self,
+        storage: &Storage,
+        partition: &Partition,
+        index: usize,
+        mode: ReadMode,
+    ) -> Result<Arc<Block>, IndexError> {
+        let load = || self.read_block(storage, partition.fences.extents[index], mode);
+        storage.cache.get_or_load_shared(&partition.blocks, index, load)
+    }
+
     #[inline]
     pub fn find_cached_partition<'a>(&'a self, key: &[u8], guard: &'a Guard) -> Option<&'a Partition> {
         let root = self.root.get(0, guard)?;
         root.partitions.get(root.fences.find_child(key), guard)
     }
 
+    /// Fails with [`IndexError::WouldBlock`] instead of waiting for the device.
     #[inline]
     pub fn find_partition<'a>(
         &'a self,
         storage: &Storage,
         key: &[u8],
-        mode: ReadMode,
         guard: &'a Guard,
     ) -> Result<FoundPartition<'a>, IndexError> {
         let cache = &storage.cache;
-        let root = cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, mode))?;
+        let root =
+            cache.get_or_load(&self.root, 0, guard, || self.read_root(storage, ReadMode::CachedOnly))?;
         let index = root.fences.find_child(key);
         let partition = cache.get_or_load(&root.partitions, index, guard, || {
-            self.read_partition(storage, root.fences.extents[index], mode)
+            self.read_partition(storage, root.fences.extents[index], ReadMode::CachedOnly)
         })?;
         Ok(FoundPartition { partition, root, index })
     }
 
+    /// Fails with [`IndexError::WouldBlock`] instead of waiting for the device.
     #[inline]
     pub fn search_partition(
         &self,
@@ -250,7 +278,6 @@ impl TableFile {
         partition: &Partition,
         key: &[u8],
         hash: u64,
-        mode: ReadMode,
         guard: &Guard,
     ) -> Result<Option<Entry>, IndexError> {
         if !partition.filter.may_contain(hash) {
@@ -258,8 +285,26 @@ impl TableFile {
         }
         let index = partition.fences.find_child(key);
         let block = storage.cache.get_or_load(&partition.blocks, index, guard, || {
-            self.read_block(storage, partition.fences.extents[index], mode)
+            self.read_block(storage, partition.fences.extents[index], ReadMode::CachedOnly)
         })?;
+        block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))
+    }
+
+    /// [`Self::find_partition`] and [`Self::search_partition`] for a caller that may wait for the device.
+    pub fn search_blocking(
+        &self,
+        storage: &Storage,
+        key: &[u8],
+        hash: u64,
+    ) -> Result<Option<Entry>, IndexError> {
+        let root = self.get_root(storage, ReadMode::Blocking)?;
+        let partition =
+            self.get_partition(storage, &root, root.fences.find_child(key), ReadMode::Blocking)?;
+        if !partition.filter.may_contain(hash) {
+            return Ok(None);
+        }
+        let index = partition.fences.find_child(key);
+        let block = self.get_block(storage, &partition, index, ReadMode::Blocking)?;
         block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))
     }
 

@@ -126,6 +126,12 @@ impl EngineOptions {
         (self.cache_size / 16).min(BASE_HISTORY_BYTES).max(self.cache_size / 64)
     }
 
+    /// The size of the active and frozen memtables at which new branches and the cleaner stop: one that is
+    /// being flushed, one that is being filled, and as much again for a slow flush.
+    pub(crate) fn get_max_memtable_bytes(&self) -> usize {
+        self.checkpoint_memtable_bytes.saturating_mul(3)
+    }
+
     pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {
         self.checkpoint_log_bytes.min(self.segment_size.saturating_mul(4))
     }

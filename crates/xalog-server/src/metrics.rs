@@ -87,6 +87,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         checkpoint_lag_bytes = status.replay_bytes, "Log bytes that a restart would replay now";
         index_bytes = status.index.disk_bytes + status.index.obsolete_bytes, "Size of all index tables";
         index_cache_bytes = status.index.cache_bytes, "Index blocks, rows and values in the cache";
+        memtable_bytes = status.index.memtable_bytes, "Memory of the index entries that are not yet in a table";
         index_block_reads_total = status.index.block_read_count, "Index blocks read because the cache lacked them";
         index_written_bytes_total = status.index.written_bytes, "Bytes written by index flushes and compactions";
         cleaned_segments_total = status.cleaned_segment_count, "Segments that the cleaner has emptied";

@@ -33,7 +33,7 @@ pub fn decode_prepared_keys<'a>(record: &Record<'a>, keys: &mut Vec<LockedKey<&'
 }
 
 /// The rows of one [`LogRecord::Rows`].
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct EncodedRows {
     bytes: Vec<u8>,
     row_count: usize,
@@ -64,16 +64,12 @@ impl EncodedRows {
         metadata.extend_from_slice(&self.bytes);
         metadata
     }
+}
 
-    pub fn decode_rows(&self) -> Vec<BorrowedRow<'_>> {
-        let mut rest = &self.bytes[..];
-        let decode_row = |_| {
-            let row;
-            (row, rest) = postcard::take_from_bytes(rest).expect("the rows were encoded by add_row");
-            row
-        };
-        (0..self.row_count).map(decode_row).collect()
-    }
+/// `metadata` must be a result of [`EncodedRows::to_metadata`].
+pub fn decode_rows(metadata: &[u8]) -> Vec<BorrowedRow<'_>> {
+    let (_variant, rows): (u32, _) = postcard::from_bytes(metadata).expect("to_metadata encoded the rows");
+    rows
 }
 
 #[cfg(test)]
@@ -100,7 +96,7 @@ mod tests {
         for RelocatedRow { key, version, length } in &rows {
             encoded.add_row(&RelocatedRow { key: Bytes::new(key), version: *version, length: *length });
         }
-        assert_eq!(postcard::to_allocvec(&encoded.decode_rows()), postcard::to_allocvec(&rows));
+        assert_eq!(postcard::to_allocvec(&decode_rows(&encoded.to_metadata())), postcard::to_allocvec(&rows));
         assert_eq!(Ok(encoded.to_metadata()), postcard::to_allocvec(&LogRecord::Rows(rows)));
     }
 

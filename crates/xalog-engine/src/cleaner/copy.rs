@@ -22,6 +22,9 @@ use crate::{
 /// Lookups that need the disk run this many at a time.
 const COLD_LOOKUP_PARALLELISM: usize = 16;
 
+/// A row takes about 250 bytes during its lookup, which can be ten times its size in the log.
+const MAX_LOOKUP_ROW_COUNT: usize = 8192;
+
 /// A longer batch holds one large record.
 const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
 
@@ -141,6 +144,9 @@ impl<'a> Copier<'a> {
         let damaged = |error| CopyError::DamagedVictim(batch.location.segment, error);
         let (mut rows, mut keys) = (Vec::new(), Vec::new());
         for record in batch.parse_records() {
+            if rows.len() >= MAX_LOOKUP_ROW_COUNT {
+                self.copy_live_rows(&mut rows).await?;
+            }
             let record = record.map_err(damaged)?;
             let commit_version = self.history.find_version(&record);
             if let Some(version) = commit_version
@@ -195,16 +201,33 @@ impl<'a> Copier<'a> {
                 LogRecord::Summary(_) => {}
             }
         }
-        self.date_tombstones(&mut rows);
+        self.copy_live_rows(&mut rows).await
+    }
+
+    /// Empties `rows`.
+    async fn copy_live_rows(&mut self, rows: &mut Vec<Row<'_>>) -> Result<(), CopyError> {
+        self.date_tombstones(rows);
         self.node.environment.yield_at("cleaner.before_lookups").await;
-        let current_entries = self.look_up_rows(&rows).await?;
-        for (Row { key, entry, stored }, current) in rows.into_iter().zip(current_entries) {
+        for group in rows.chunks(MAX_LOOKUP_ROW_COUNT) {
+            let current_entries = self.look_up_rows(group).await?;
+            self.copy_current_rows(group, current_entries)?;
+        }
+        rows.clear();
+        Ok(())
+    }
+
+    fn copy_current_rows(
+        &mut self,
+        rows: &[Row<'_>],
+        current_entries: Vec<Option<Entry>>,
+    ) -> Result<(), LogError> {
+        for (Row { key, entry, stored }, current) in rows.iter().zip(current_entries) {
             let current = current.filter(|current| current.value != Value::Tombstone);
             match (entry.value, current) {
-                (Value::Tombstone, None) => self.output.add_tombstone(&key, entry.version)?,
+                (Value::Tombstone, None) => self.output.add_tombstone(key, entry.version)?,
                 (Value::Location { segment, offset, .. }, Some(current)) if current.value == entry.value => {
                     self.output.add_value(
-                        &key,
+                        key,
                         current.version,
                         stored,
                         Location { segment: SegmentId(segment), offset },

@@ -3,7 +3,10 @@
 use std::{mem, sync::Arc};
 
 use serde_bytes::Bytes;
-use xalog_log::{Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
+use xalog_log::{
+    Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId,
+    file_system::ReadMode,
+};
 
 use super::borrowed::{BorrowedRow, EncodedRows};
 use crate::{
@@ -18,9 +21,34 @@ use crate::{
 const ROWS_RECORD_SIZE: usize = 64 << 10;
 const DECISIONS_PER_RECORD: usize = 1024;
 
+/// One [`LogRecord::Rows`]. Keys can make up most of an output, so the swap reads them back from it.
+pub struct RelocatedRecord {
+    pub payload: Location,
+    metadata_length: u32,
+    metadata_checksum: u32,
+    /// The previous location of each row that is not a tombstone.
+    pub source_segment: SegmentId,
+    pub source_offsets: Box<[u32]>,
+}
+
+impl RelocatedRecord {
+    pub fn read_metadata(&self, directory: &LogDirectory) -> Result<Vec<u8>, LogError> {
+        let location = Location { offset: self.payload.offset - self.metadata_length, ..self.payload };
+        let mut metadata = vec![0; self.metadata_length as usize];
+        match directory.read_at(location, &mut metadata, ReadMode::Blocking) {
+            Ok(()) if crc32c::crc32c(&metadata) == self.metadata_checksum => Ok(metadata),
+            Err(ReadError::Failed(error)) => Err(error),
+            _ => Err(LogError::from_corruption(
+                &directory.get_segment_path(location.segment),
+                location.offset,
+                "record metadata differs from what the cleaner has just written",
+            )),
+        }
+    }
+}
+
 pub enum Relocation {
-    /// One [`LogRecord::Rows`]. Encoded rows take a third of the memory.
-    Rows { rows: EncodedRows, payload: Location, sources: Vec<Location> },
+    Rows(RelocatedRecord),
     Prepare {
         vote: Arc<Vote>,
         source: Location,
@@ -42,7 +70,8 @@ struct PendingRows {
     rows: EncodedRows,
     payload: Vec<u8>,
     /// One for each row that is not a tombstone.
-    sources: Vec<Location>,
+    source_offsets: Vec<u32>,
+    source_segment: Option<SegmentId>,
     byte_count: usize,
 }
 
@@ -117,8 +146,12 @@ impl<'a> Output<'a> {
         source: Location,
     ) -> Result<(), LogError> {
         let length = stored.len() as u32 - VALUE_CHECKSUM_SIZE;
+        if self.pending_rows.source_segment.is_some_and(|segment| segment != source.segment) {
+            self.flush_rows()?;
+        }
         self.pending_rows.payload.extend_from_slice(stored);
-        self.pending_rows.sources.push(source);
+        self.pending_rows.source_segment = Some(source.segment);
+        self.pending_rows.source_offsets.push(source.offset);
         self.summary.copied_bytes += get_row_size(key, length) as u64;
         self.add_row(RelocatedRow { key: Bytes::new(key), version, length: Some(length) })
     }
@@ -140,19 +173,23 @@ impl<'a> Output<'a> {
             return Ok(());
         }
         let mut pending = mem::take(&mut self.pending_rows);
-        let record = RecordBuffer::from_metadata(pending.rows.to_metadata());
+        let metadata = pending.rows.to_metadata();
+        let (metadata_length, metadata_checksum) = (metadata.len() as u32, crc32c::crc32c(&metadata));
+        let record = RecordBuffer::from_metadata(metadata);
         let location = self.open_writer()?.append_with_payload(&record, &pending.payload)?;
-        // Tombstones alone leave nothing to swap. Clones have no spare capacity.
-        if !pending.sources.is_empty() {
-            self.relocations.push(Relocation::Rows {
-                rows: pending.rows.clone(),
+        // Tombstones alone leave nothing to swap.
+        if let Some(source_segment) = pending.source_segment.take() {
+            self.relocations.push(Relocation::Rows(RelocatedRecord {
                 payload: location.advance_by(record.get_payload_offset()),
-                sources: pending.sources.clone(),
-            });
+                metadata_length,
+                metadata_checksum,
+                source_segment,
+                source_offsets: pending.source_offsets[..].into(),
+            }));
         }
         pending.rows.clear_rows();
         pending.payload.clear();
-        pending.sources.clear();
+        pending.source_offsets.clear();
         self.pending_rows = PendingRows { byte_count: 0, ..pending };
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! Points the index and the in-doubt branches at a published output, unless they have moved on.
 
+use std::time::Duration;
+
 use tokio::time::sleep;
 use xalog_index::{Entry, Generation, Replacement, Value};
 use xalog_log::{Location, LogError, file_system::ReadMode};
 
-use super::output::Relocation;
+use super::{borrowed::decode_rows, output::Relocation};
 use crate::{
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
@@ -14,18 +16,21 @@ use crate::{
 
 /// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.
 const ROWS_PER_SWAP: usize = 4096;
+/// Bounds the memory of a group with long keys or many tombstones.
+const MAX_RECORDS_PER_SWAP: usize = 32;
+const MEMTABLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Splits off one prepare record, or consecutive records of rows.
 fn split_off_group<'a>(relocations: &mut &'a [Relocation]) -> Option<&'a [Relocation]> {
     let mut row_count = 0;
     let is_in_group = |relocation: &&Relocation| match relocation {
-        Relocation::Rows { sources, .. } if row_count < ROWS_PER_SWAP => {
-            row_count += sources.len();
+        Relocation::Rows(record) if row_count < ROWS_PER_SWAP => {
+            row_count += record.source_offsets.len();
             true
         }
         _ => false,
     };
-    let length = relocations.iter().take_while(is_in_group).count();
+    let length = relocations.iter().take(MAX_RECORDS_PER_SWAP).take_while(is_in_group).count();
     relocations.split_off(..length.max(1))
 }
 
@@ -39,6 +44,7 @@ impl Node {
         let mut superseded_bytes = 0;
         while let Some(group) = split_off_group(&mut relocations) {
             self.environment.yield_at("cleaner.before_swap").await;
+            self.wait_for_memtable_capacity().await;
             superseded_bytes += loop {
                 if self.is_stopped() {
                     return Err(LogError::Closed.into());
@@ -47,7 +53,7 @@ impl Node {
                     // The output is listed, so the pass must end. Rows that the failed attempt swapped
                     // count as superseded, which affects only the choice of victims.
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
-                        tracing::warn!(%error, "the cleaner will read the index again");
+                        tracing::warn!(%error, "the cleaner will repeat a read");
                         sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                     }
                     result => break result?,
@@ -57,9 +63,17 @@ impl Node {
         Ok(superseded_bytes)
     }
 
+    /// Each swapped row is a memtable insert, which the throttling of new branches does not limit.
+    async fn wait_for_memtable_capacity(&self) {
+        while self.state.index.get_memtable_bytes() > self.options.get_max_memtable_bytes() {
+            self.checkpointer.trigger.wake_workers();
+            sleep(MEMTABLE_POLL_INTERVAL).await;
+        }
+    }
+
     fn swap_group(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
         match &group[0] {
-            Relocation::Rows { .. } => self.swap_rows(group, generation),
+            Relocation::Rows(_) => self.swap_rows(group, generation),
             Relocation::Prepare { vote, source, destination, .. }
                 if self.move_in_doubt_branch(vote, *source, *destination) =>
             {
@@ -78,20 +92,25 @@ impl Node {
 
     fn swap_rows(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
         let records = group.iter().filter_map(|relocation| match relocation {
-            Relocation::Rows { rows, payload, sources } => Some((rows.decode_rows(), *payload, sources)),
+            Relocation::Rows(record) => {
+                Some(record.read_metadata(&self.log).map(|metadata| (record, metadata)))
+            }
             Relocation::Prepare { .. } => None,
         });
-        let records: Vec<_> = records.collect();
-        let row_count = records.iter().map(|(.., sources)| sources.len()).sum();
+        let records = records.collect::<Result<Vec<_>, _>>()?;
+        let records: Vec<_> =
+            records.iter().map(|(record, metadata)| (record, decode_rows(metadata))).collect();
+        let row_count = records.iter().map(|(record, _)| record.source_offsets.len()).sum();
         let (mut replacements, mut row_sizes) =
             (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
-        for (rows, payload, sources) in &records {
-            let values = list_row_entries(rows, *payload).filter_map(|(key, entry)| match entry.value {
-                Value::Location { length, .. } => Some((key, entry, length)),
-                _ => None,
-            });
-            for ((key, new, length), source) in values.zip(*sources) {
-                let value = Value::Location { segment: source.segment.0, offset: source.offset, length };
+        for (record, rows) in &records {
+            let values =
+                list_row_entries(rows, record.payload).filter_map(|(key, entry)| match entry.value {
+                    Value::Location { length, .. } => Some((key, entry, length)),
+                    _ => None,
+                });
+            for ((key, new, length), &offset) in values.zip(&record.source_offsets) {
+                let value = Value::Location { segment: record.source_segment.0, offset, length };
                 replacements.push(Replacement { key, expected: Entry { value, ..new }, new });
                 row_sizes.push(get_row_size(key, length));
             }

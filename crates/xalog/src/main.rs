@@ -6,16 +6,10 @@ mod commands;
 mod exit_status;
 mod narayana;
 mod output;
-mod prefault;
-mod shared_heap;
-mod thread_cache;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: thread_cache::ThreadCachingAllocator = thread_cache::ThreadCachingAllocator;
 
 /// A storage node whose database is an append-only log and which is an XA participant.
 #[derive(Parser)]

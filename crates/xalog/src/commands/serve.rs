@@ -121,7 +121,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     arguments.daemon.run(async |announce, shutdown| {
         let mut options = options?;
-        configure_heap(&mut options.engine)?;
+        configure_heap(&mut options.engine);
         Ok(run_server(options, announce, shutdown).await?)
     })
 }

@@ -4,6 +4,7 @@ mod allocator;
 mod arguments;
 mod commands;
 mod exit_status;
+mod file_system_check;
 mod narayana;
 mod output;
 

@@ -21,6 +21,7 @@ use super::daemon::{DaemonArguments, parse_address};
 use crate::{
     arguments::ConnectionArguments,
     exit_status::ExitStatus,
+    file_system_check::warn_of_unsupported_file_systems,
     output::{print_line, print_table},
 };
 
@@ -52,6 +53,7 @@ pub struct Arguments {
 pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
     daemon.run(async |announce, shutdown| {
         let (metrics_address, tls) = (daemon.metrics_listen, daemon.read_server_tls(listen)?);
+        warn_of_unsupported_file_systems(&data_directory);
         let options = MirrorOptions { data_directory, listen_address: listen, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)
     })

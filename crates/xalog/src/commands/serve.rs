@@ -14,6 +14,7 @@ use super::{
 use crate::{
     allocator::configure_heap,
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size, parse_store_id},
+    file_system_check::warn_of_unsupported_file_systems,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -122,6 +123,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.daemon.run(async |announce, shutdown| {
         let mut options = options?;
         configure_heap(&mut options.engine);
+        warn_of_unsupported_file_systems(&options.data_directory);
         Ok(run_server(options, announce, shutdown).await?)
     })
 }

@@ -1,0 +1,59 @@
+//! Says at startup which guarantees the file systems of a data directory do not provide.
+
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::Path};
+
+use rustix::fs::{major, minor, statfs};
+use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
+
+const COPY_ON_WRITE: &str = "an overwrite needs new space, so a full volume can stop the process, decisions \
+                             included, and prevent its restart until space is freed";
+const VOLATILE: &str = "a reboot or a power loss destroys the store, acknowledged commits included";
+const UNJOURNALLED: &str = "a power loss can damage the file system, and so lose acknowledged commits";
+const UNTESTED: &str = "neither durability after a power loss nor service on a full volume is tested";
+
+/// Returns the name of the file system and its limitation, or `None` if it is supported. `magic` is the
+/// `f_type` of `statfs`.
+fn find_limitation(magic: u32, device: u64) -> Option<(&'static str, &'static str)> {
+    match magic {
+        0xef53 => lacks_ext4_journal(device).then_some(("ext4 without a journal", UNJOURNALLED)),
+        // XFS.
+        0x5846_5342 => None,
+        0x9123_683e => Some(("btrfs", COPY_ON_WRITE)),
+        0x2fc1_2fc1 => Some(("ZFS", COPY_ON_WRITE)),
+        0xca45_1a4e => Some(("bcachefs", COPY_ON_WRITE)),
+        0x0102_1994 => Some(("tmpfs", VOLATILE)),
+        0x8584_58f6 => Some(("ramfs", VOLATILE)),
+        0x794c_7630 => Some(("overlayfs", UNTESTED)),
+        0x6969 => Some(("NFS", UNTESTED)),
+        _ => Some(("this file system", UNTESTED)),
+    }
+}
+
+/// False if sysfs does not tell.
+fn lacks_ext4_journal(device: u64) -> bool {
+    let read_journal_task = || {
+        let link = fs::read_link(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
+        fs::read_to_string(Path::new("/sys/fs/ext4").join(link.file_name()?).join("journal_task")).ok()
+    };
+    read_journal_task().is_some_and(|task| task.trim() == "<none>")
+}
+
+/// Logs one warning for each unsupported volume of the store.
+pub fn warn_of_unsupported_file_systems(data_directory: &Path) {
+    let Ok(data_directory) = std::path::absolute(data_directory) else { return };
+    let mut devices = BTreeSet::new();
+    for directory in [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME].map(|name| data_directory.join(name)) {
+        // A missing directory is going to be created on the volume of its nearest ancestor.
+        let inspect_volume =
+            |path: &Path| Some((statfs(path).ok()?.f_type as u32, fs::metadata(path).ok()?.dev()));
+        if let Some((magic, device)) = directory.ancestors().find_map(inspect_volume)
+            && devices.insert(device)
+            && let Some((name, limitation)) = find_limitation(magic, device)
+        {
+            tracing::warn!(
+                ?directory,
+                "{name} is not supported: {limitation}; use XFS, or ext4 with a journal"
+            );
+        }
+    }
+}

@@ -7,7 +7,7 @@ use std::{
     io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::Duration,
 };
 
@@ -162,10 +162,7 @@ impl Node {
 
     /// The cost of a restart now, in whole checkpoint intervals.
     fn get_backlog_factor(&self) -> f64 {
-        let memtable_factor = self.state.index.get_memtable_bytes() as f64
-            / self.options.checkpoint_memtable_bytes.max(1) as f64;
-        (self.get_replay_bytes() as f64 / self.options.get_checkpoint_log_bytes().max(1) as f64)
-            .max(memtable_factor)
+        self.get_replay_bytes() as f64 / self.options.get_checkpoint_log_bytes().max(1) as f64
     }
 
     /// 0 where new branches begin to be slowed, and 1 where they stop.
@@ -173,10 +170,17 @@ impl Node {
         (self.get_backlog_factor() - SLOWDOWN_BACKLOG_FACTOR) / (MAX_BACKLOG_FACTOR - SLOWDOWN_BACKLOG_FACTOR)
     }
 
+    /// Likewise for the last checkpoint interval below the memory limit of the memtables.
+    pub fn compute_memtable_pressure(&self) -> f64 {
+        let excess_bytes =
+            self.state.index.get_memtable_bytes() as f64 - self.options.get_max_memtable_bytes() as f64;
+        1.0 + excess_bytes / self.options.checkpoint_memtable_bytes.max(1) as f64
+    }
+
     pub fn is_checkpoint_due(&self) -> bool {
         let published = self.checkpointer.get_published();
         let Some(position) = published.position else { return true };
-        let is_storage_full = self.admission.is_storage_full.load(Ordering::Relaxed);
+        let is_storage_full = self.space.is_full();
         let interval_bytes = self.options.get_checkpoint_log_bytes().max(1);
         let interval_share = published.compute_interval_share(interval_bytes);
         // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.
@@ -187,7 +191,7 @@ impl Node {
             !self.state.segments.lock().retired.is_empty()
                 || self.state.index.get_statistics().obsolete_bytes > 0
         };
-        self.get_backlog_factor() >= 1.0
+        self.state.index.get_memtable_bytes() >= self.options.checkpoint_memtable_bytes.max(1)
             || self.get_replay_bytes() as f64 >= interval_share * interval_bytes as f64
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
             || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
@@ -282,7 +286,7 @@ impl Node {
         self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         while !self.is_stopped() {
             self.environment.yield_at("compaction.before_step").await;
-            let spending_guard = self.lock_spending_if_full().await;
+            let spending_guard = self.space.lock_spending_if_full().await;
             if spending_guard.is_some() && !self.has_space_for_compaction() {
                 drop(spending_guard);
                 sleep(STORAGE_FULL_RETRY_INTERVAL).await;

@@ -119,7 +119,7 @@ impl Node {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
             }
             Known::Unknown => {
-                self.check_storage(false)?;
+                self.space.check_write(&self.log, false)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
                 Ok(((self.log_decision(shard, decision), false), true))
             }
@@ -184,7 +184,7 @@ impl Node {
     }
 
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), Refusal> {
-        self.check_storage(false)?;
+        self.space.check_write(&self.log, false)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[]);
         let mut shards = self.state.branches.lock_sorted_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);

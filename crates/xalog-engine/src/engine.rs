@@ -24,8 +24,8 @@ use crate::{
     recovery::{RecoveryProgress, recover_node},
     refusal::Refusal,
     released::{OutcomeFilter, ReleasedRanges},
-    reserve::Reserve,
     retention::RetentionClock,
+    space::DiskSpace,
     state::State,
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
     warm_up::WarmUp,
@@ -56,7 +56,7 @@ pub(crate) struct Node {
     pub locks: LockTable,
     pub admission: Admission,
     pub admission_queue: AdmissionQueue,
-    pub reserve: Arc<Reserve>,
+    pub space: DiskSpace,
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub warm_up: WarmUp,
@@ -170,7 +170,7 @@ impl Node {
         }
         self.check_not_stale()?;
         if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
-            Box::pin(self.wait_for_spare_segment()).await;
+            Box::pin(self.space.wait_for_spare_segment(&self.log)).await;
         }
         match request {
             Request::Execute(request) => self.execute(request, client).await,

@@ -14,7 +14,7 @@ use xalog_proto::{
 };
 
 use crate::{
-    admission::{MIN_LARGE_RECORD_SIZE, MemoryCharge},
+    admission::MemoryCharge,
     branch_id::BranchId,
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
     engine::{Node, Reply},
@@ -23,6 +23,7 @@ use crate::{
     reads::ReadPriority,
     records::{LogRecord, Outcome, Vote, encode_record},
     refusal::Refusal,
+    space::MIN_LARGE_RECORD_SIZE,
     update::Update,
     workspace::Workspace,
 };
@@ -129,7 +130,7 @@ impl Node {
             return Err(refusal);
         }
         // Refused before it starts, so that the refusal itself takes no space in the log.
-        self.check_storage(stores_values(&request.operations))?;
+        self.space.check_write(&self.log, stores_values(&request.operations))?;
         let timeout_ms = request
             .branch_timeout_ms
             .filter(|timeout_ms| *timeout_ms > 0)
@@ -206,7 +207,11 @@ impl Node {
     ) -> Result<u64, Refusal> {
         Refusal::check_limit("coordinator_context length", coordinator_context.len(), MAX_CONTEXT_LENGTH)?;
         let mut workspace = branch.workspace.lock();
-        self.reserve_storage(workspace.has_puts(), workspace.byte_count + workspace.counter_write_bytes)?;
+        self.space.admit_record(
+            &self.log,
+            workspace.has_puts(),
+            workspace.byte_count + workspace.counter_write_bytes,
+        )?;
         let counters: SmallVec<_> =
             workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
         // Locked until the append, so that no commit precedes the record and is missing from its values.
@@ -249,7 +254,7 @@ impl Node {
 
     fn log_one_phase_commit(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> Result<u64, Refusal> {
         let mut workspace = branch.workspace.lock();
-        self.reserve_storage(workspace.has_puts(), workspace.byte_count)?;
+        self.space.admit_record(&self.log, workspace.has_puts(), workspace.byte_count)?;
         let keys = workspace.list_locked_keys(std::iter::empty());
         let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),

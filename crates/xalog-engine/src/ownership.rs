@@ -8,7 +8,7 @@ use std::{
 pub use xalog_index::is_table_file_name;
 use xalog_log::{IoContext, LogError, file_system::FileSystem};
 
-use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, reserve::RESERVE_FILE_NAME};
+use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, space::RESERVE_FILE_NAME};
 
 /// In the root of an empty ext4 volume.
 pub const LOST_AND_FOUND_NAME: &str = "lost+found";
@@ -40,6 +40,6 @@ pub fn check_entries(
 pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &Path) -> Result<(), LogError> {
     check_entries(file_system, data_directory, |name| name == RESERVE_FILE_NAME)?;
     check_entries(file_system, &data_directory.join(INDEX_DIRECTORY_NAME), |name| {
-        name == CHECKPOINT_FILE_NAME || is_table_file_name(name)
+        [CHECKPOINT_FILE_NAME, RESERVE_FILE_NAME].contains(&name) || is_table_file_name(name)
     })
 }

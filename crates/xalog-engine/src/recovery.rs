@@ -32,9 +32,8 @@ use crate::{
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
     records::{HeuristicDetails, LogRecord, Vote, decode_record, get_payload_location},
-    reserve::{Reserve, ReservedFileSystem},
     retention::RetentionClock,
-    space_needs::SpaceNeeds,
+    space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
     state::State,
     status::RecoveryReport,
 };
@@ -103,9 +102,10 @@ pub(crate) fn recover_node(
     progress: &RecoveryProgress,
 ) -> Result<Node, StoreError> {
     let start_time = Instant::now();
-    let reserve = Arc::new(Reserve::new(environment.file_system.clone(), data_directory));
-    let environment =
-        Environment { file_system: Arc::new(ReservedFileSystem(reserve.clone())), ..environment };
+    let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
+    let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
+    let file_system = ReservedFileSystem { file_system: environment.file_system, reserve: reserve.clone() };
+    let environment = Environment { file_system: Arc::new(file_system), ..environment };
     let mut must_rebuild = false;
     loop {
         let log_options = LogOptions {
@@ -117,7 +117,7 @@ pub(crate) fn recover_node(
         let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         progress.report_locked();
-        reserve.load()?;
+        reserve.load_files()?;
         match assemble_node(
             &environment,
             data_directory,
@@ -203,7 +203,7 @@ fn assemble_node(
         locks,
         admission,
         admission_queue: AdmissionQueue::new(options.limits.get_admission_queue_bytes()),
-        reserve,
+        space: DiskSpace::new(reserve),
         checkpointer: Checkpointer::new(published),
         cleaner: Default::default(),
         warm_up: Default::default(),

@@ -303,9 +303,9 @@ impl Node {
             damaged_segment_count,
             damaged_read_count: load(&counters.damaged_read_count),
             scan_skipped_key_count: load(&counters.scan_skipped_key_count),
-            available_bytes: load(&self.admission.available_bytes),
-            reserve_bytes: self.reserve.get_length(),
-            is_storage_full: self.check_storage(true).is_err(),
+            available_bytes: self.space.get_available_bytes(),
+            reserve_bytes: self.space.get_reserve_bytes(),
+            is_storage_full: self.space.check_write(&self.log, true).is_err(),
             checkpoint_count: load(&counters.checkpoint_count),
             checkpoint_sequence: self
                 .checkpointer

@@ -1,8 +1,7 @@
-//! A private ext4 volume on a loop device that can lose its unsynced writes. Needs root.
+//! A private volume on a loop device that can lose its unsynced writes. Needs root.
 
 use std::{
     fs::{self, File},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -11,15 +10,50 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rustix::{
-    fs::{Advice, fadvise, major, minor},
+    fs::{Advice, fadvise},
     ioctl::{Opcode, Setter, ioctl, opcode},
 };
 
 use crate::process::run_command;
 
-const EXT4_IOC_SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
-const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
+/// ext4 and XFS share this request and its flags.
+const FS_IOC_SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
+const FS_SHUTDOWN_FLAGS_NOLOGFLUSH: u32 = 2;
 const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileSystemType {
+    /// With a journal.
+    Ext4,
+    /// Needs at least 300 MiB.
+    Xfs,
+    /// Most kernels refuse [`PowerLossVolume::cut_power`] for it.
+    Btrfs,
+}
+
+impl FileSystemType {
+    fn create_format_command(self) -> Command {
+        let (program, arguments): (_, &[&str]) = match self {
+            // The sparse image already reads as zeros, and lazy initialization would write during a run.
+            Self::Ext4 => (
+                "mkfs.ext4",
+                &["-m", "0", "-O", "has_journal", "-E", "lazy_itable_init=1,lazy_journal_init=1"],
+            ),
+            Self::Xfs => ("mkfs.xfs", &[]),
+            Self::Btrfs => ("mkfs.btrfs", &[]),
+        };
+        let mut command = Command::new(program);
+        command.arg("-q").args(arguments);
+        command
+    }
+
+    fn get_mount_options(self) -> &'static str {
+        match self {
+            Self::Ext4 => "loop,noinit_itable",
+            Self::Xfs | Self::Btrfs => "loop",
+        }
+    }
+}
 
 /// A power loss is killing every process that has a file open on the volume, then
 /// [`cut_power`](Self::cut_power), then [`remount`](Self::remount). Sectors are neither torn nor reordered. A small
@@ -27,6 +61,7 @@ const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct PowerLossVolume {
     directory: PathBuf,
     image: PathBuf,
+    file_system_type: FileSystemType,
 }
 
 impl PowerLossVolume {
@@ -35,18 +70,25 @@ impl PowerLossVolume {
         rustix::process::geteuid().is_root() && Path::new("/dev/loop-control").exists()
     }
 
-    /// Mounts a new volume on `directory`. Its sparse image is the sibling file `DIRECTORY.img`.
+    /// [`Self::create_with_type`] for ext4.
     pub fn create(directory: &Path, size_bytes: u64) -> Result<Self> {
+        Self::create_with_type(directory, size_bytes, FileSystemType::Ext4)
+    }
+
+    /// Mounts a new volume on `directory`. Its sparse image is the sibling file `DIRECTORY.img`.
+    pub fn create_with_type(
+        directory: &Path,
+        size_bytes: u64,
+        file_system_type: FileSystemType,
+    ) -> Result<Self> {
         ensure!(Self::is_supported(), "a power-loss volume needs root and /dev/loop-control");
         fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
         let directory = directory.canonicalize()?;
         let image = directory.with_added_extension("img");
         let file = File::create_new(&image).with_context(|| format!("cannot create {image:?}"))?;
-        let volume = Self { directory, image };
+        let volume = Self { directory, image, file_system_type };
         file.set_len(size_bytes)?;
-        // The sparse image already reads as zeros, and lazy initialization would write during a run.
-        let features = "lazy_itable_init=1,lazy_journal_init=1";
-        run_command(Command::new("mkfs.ext4").args(["-q", "-m", "0", "-E", features]).arg(&volume.image))?;
+        run_command(file_system_type.create_format_command().arg(&volume.image))?;
         volume.mount()?;
         Ok(volume)
     }
@@ -57,9 +99,10 @@ impl PowerLossVolume {
 
     /// Stops all I/O without flushing. Every later operation on the volume fails with EIO.
     pub fn cut_power(&self) -> Result<()> {
-        let root = self.open_root()?;
-        // SAFETY: EXT4_IOC_SHUTDOWN reads one u32 through its argument.
-        unsafe { ioctl(&root, Setter::<EXT4_IOC_SHUTDOWN, u32>::new(EXT4_GOING_FLAGS_NOLOGFLUSH)) }
+        self.check_mount()?;
+        let root = File::open(&self.directory)?;
+        // SAFETY: FS_IOC_SHUTDOWN reads one u32 through its argument.
+        unsafe { ioctl(&root, Setter::<FS_IOC_SHUTDOWN, u32>::new(FS_SHUTDOWN_FLAGS_NOLOGFLUSH)) }
             .with_context(|| format!("cannot shut down {:?}", self.directory))
     }
 
@@ -74,16 +117,13 @@ impl PowerLossVolume {
 
     /// Without direct I/O a loop device serves one request at a time, and caches the image a second time.
     fn mount(&self) -> Result<()> {
-        let options = ["-o", "loop,noinit_itable"];
+        let options = ["-o", self.file_system_type.get_mount_options()];
         run_command(Command::new("mount").args(options).arg(&self.image).arg(&self.directory))?;
-        let device = run_command(
-            Command::new("findmnt").args(["--noheadings", "--output=SOURCE"]).arg(&self.directory),
-        )?;
-        run_command(Command::new("losetup").args(["--direct-io=on", device.trim()])).map(drop)
+        run_command(Command::new("losetup").args(["--direct-io=on", &self.find_device()?])).map(drop)
     }
 
     fn unmount(&self) -> Result<()> {
-        self.open_root()?;
+        self.check_mount()?;
         // A child that another thread has forked holds this process's descriptors until it executes.
         let deadline = Instant::now() + UNMOUNT_TIMEOUT;
         loop {
@@ -94,11 +134,16 @@ impl PowerLossVolume {
         }
     }
 
-    /// Opens the mount point only if it is backed by the image, so no other file system is affected.
-    fn open_root(&self) -> Result<File> {
-        let root = File::open(&self.directory)?;
-        let device = root.metadata()?.dev();
-        let path = format!("/sys/dev/block/{}:{}/loop/backing_file", major(device), minor(device));
+    fn find_device(&self) -> Result<String> {
+        let arguments = ["--noheadings", "--output=SOURCE"];
+        Ok(run_command(Command::new("findmnt").args(arguments).arg(&self.directory))?.trim().into())
+    }
+
+    /// Fails unless the mount point is backed by the image, so that no other file system is affected. It
+    /// does not use `stat`, which fails on XFS after a shutdown.
+    fn check_mount(&self) -> Result<()> {
+        let path =
+            format!("/sys/block/{}/loop/backing_file", self.find_device()?.trim_start_matches("/dev/"));
         let backing_file = fs::read_to_string(path).unwrap_or_default();
         ensure!(
             Path::new(backing_file.trim_end()) == self.image,
@@ -106,7 +151,7 @@ impl PowerLossVolume {
             self.directory,
             self.image
         );
-        Ok(root)
+        Ok(())
     }
 }
 

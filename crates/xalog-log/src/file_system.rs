@@ -36,6 +36,8 @@ pub const SMALL_WRITE_SIZE: usize = 128 << 10;
 const MAX_FREED_SIZE: u64 = 2 << 20;
 /// Segments and index tables each take one in this many file descriptors. Connections take half.
 const FILE_DESCRIPTOR_DIVISOR: u64 = 8;
+/// The unit of `st_blocks`.
+const STAT_BLOCK_SIZE: u64 = 512;
 
 /// Whether a read may wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +61,8 @@ pub trait File: Send + Sync {
     /// Hints that the bytes up to `range.end` are final, and may go to the device now. Does not wait, and
     /// leaves any error to the next [`File::sync`].
     fn start_write_back(&self, _range: Range<u64>) {}
-    /// Extends the file to at least `length` bytes and reserves their space.
+    /// Extends the file to at least `length` bytes and reserves the space of the added ones. After a failure
+    /// the file may have grown by a part of them, as on ext4, or by none, as on XFS.
     fn allocate(&self, length: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     /// Evicts the file's clean pages, so that later reads come from the device.
@@ -95,6 +98,15 @@ pub trait FileSystem: Send + Sync {
     /// Whether the file exists and has another name, under which a write would be visible too.
     fn is_hard_linked(&self, _path: &Path) -> bool {
         false
+    }
+    /// Equal for two paths if they share their free space. Follows symbolic links.
+    fn get_volume_id(&self, _path: &Path) -> io::Result<u64> {
+        Ok(0)
+    }
+    /// Whether shortening the file would free as many bytes. In a copy they may be holes, or be shared
+    /// with the original.
+    fn owns_all_blocks(&self, _path: &Path) -> io::Result<bool> {
+        Ok(true)
     }
     /// The most files that one cache may keep open, so that other opens do not fail.
     fn get_max_cached_file_count(&self) -> usize {
@@ -160,7 +172,12 @@ impl File for fs::File {
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length)?)
+        // XFS needs free space for the whole range, even for the blocks that the file already has.
+        let offset = self.get_length()?;
+        if offset < length {
+            rustix::fs::fallocate(self, FallocateFlags::empty(), offset, length - offset)?;
+        }
+        Ok(())
     }
 
     fn get_length(&self) -> io::Result<u64> {
@@ -175,6 +192,11 @@ impl File for fs::File {
         // The read itself reports any error.
         let _ = rustix::fs::fadvise(self, offset, length.try_into().ok(), Advice::WillNeed);
     }
+}
+
+/// Returns bytes. While another process's allocation is failing, XFS can report a negative `block_count`.
+fn convert_free_blocks(block_count: u64, block_size: u64) -> u64 {
+    block_count.cast_signed().saturating_mul(block_size.cast_signed()).max(0).cast_unsigned()
 }
 
 fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
@@ -249,7 +271,16 @@ impl FileSystem for OsFileSystem {
 
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(path)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        Ok(convert_free_blocks(statistics.f_bavail, statistics.f_frsize))
+    }
+
+    fn get_volume_id(&self, path: &Path) -> io::Result<u64> {
+        Ok(fs::metadata(path)?.dev())
+    }
+
+    fn owns_all_blocks(&self, path: &Path) -> io::Result<bool> {
+        let metadata = fs::metadata(path)?;
+        Ok(metadata.nlink() == 1 && metadata.blocks() * STAT_BLOCK_SIZE >= metadata.len())
     }
 
     fn is_hard_linked(&self, path: &Path) -> bool {
@@ -279,6 +310,14 @@ impl FileSystem for OsFileSystem {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_negative_count_of_free_blocks_means_a_full_volume() {
+        assert_eq!(
+            [3, 0, -256i64].map(|count| convert_free_blocks(count.cast_unsigned(), 4096)),
+            [12_288, 0, 0]
+        );
+    }
 
     #[test]
     fn a_large_file_is_emptied_only_by_the_removal_of_its_last_name() {

@@ -1,9 +1,6 @@
 //! Connects the [`super::AdmissionQueue`] to the node's requests and to its background work.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use xalog_proto::ExecuteRequest;
 
@@ -70,9 +67,11 @@ impl Node {
             Backlog { pressure: compaction_pressure, work_name: "index compaction" },
             Backlog { pressure: self.compute_cleaner_pressure(), work_name: "log cleaning" },
         ];
-        let backlog = backlogs.into_iter().max_by(|left, right| left.pressure.total_cmp(&right.pressure));
-        // On a full volume, background work may be waiting for the deletes that this would delay.
-        let backlog = backlog.filter(|_| !self.admission.is_storage_full.load(Ordering::Relaxed));
+        let flush = Backlog { pressure: self.compute_memtable_pressure(), work_name: "the memtable flush" };
+        // On a full volume, background work may be waiting for the deletes that this would delay. A flush
+        // is not, because deletes free nothing without one.
+        let backlogs = backlogs.into_iter().filter(|_| !self.space.is_full()).chain([flush]);
+        let backlog = backlogs.max_by(|left, right| left.pressure.total_cmp(&right.pressure));
         let had_pressure = self.admission_queue.get_pressure() > 0.0;
         self.admission_queue.set_backlog(backlog.unwrap_or_default(), self.log.get_pending_bytes());
         if !had_pressure && self.admission_queue.get_pressure() > 0.0 {

@@ -110,7 +110,7 @@ impl Cleaner {
 impl Node {
     pub(super) fn inspect_volume(&self) -> Result<VolumeState, LogError> {
         let (needs, statistics) = (self.compute_space_needs(), self.state.index.get_statistics());
-        let usable_bytes = self.measure_usable_bytes()?;
+        let usable_bytes = self.space.measure_usable_bytes()?;
         Ok(VolumeState {
             spendable_bytes: needs.get_spendable_bytes(usable_bytes),
             is_short: !needs.permits_index_growth(usable_bytes),

@@ -93,7 +93,7 @@ impl Node {
                 result.map(|()| true)
             } else if !self.options.is_cleaner_enabled {
                 Ok(false)
-            } else if self.admission.is_storage_full.load(Ordering::Relaxed) {
+            } else if self.space.is_full() {
                 self.run_pass(Effort::Thorough).await
             } else {
                 self.run_pass(Effort::Normal).await
@@ -136,7 +136,7 @@ impl Node {
     /// Returns whether there was anything to clean.
     async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
         self.environment.yield_at("cleaner.before_plan").await;
-        let spending_guard = self.lock_spending_if_full().await;
+        let spending_guard = self.space.lock_spending_if_full().await;
         let volume = spending_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
         let Some(plan) = self.plan_pass(effort, volume) else { return Ok(false) };
         let result = match self.clean_victims(&plan).await {

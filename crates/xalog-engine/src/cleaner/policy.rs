@@ -326,7 +326,7 @@ impl Node {
         });
         let output_size = self.log.get_target_segment_size();
         if effort == Effort::Normal && volume.is_none() {
-            let available_bytes = self.admission.available_bytes.load(Ordering::Relaxed);
+            let available_bytes = self.space.get_available_bytes();
             let tolerated_bytes = compute_tolerated_bytes(
                 space.live_bytes,
                 output_size,

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use xalog_client::{AdminClient, Client, ClientError, ClientOptions, operation::*};
 use xalog_harness::{
     cluster::{ClusterOptions, LocalCluster},
-    power_loss::PowerLossVolume,
+    power_loss::{FileSystemType, PowerLossVolume},
     process::{ProcessUsage, run_command},
 };
 use xalog_proto::{BranchState, ErrorCode, Operation, ReadRequest};
@@ -50,8 +50,18 @@ pub struct VolumeNode {
 
 impl VolumeNode {
     pub fn start(volume_size: usize, serve_arguments: &[&str]) -> Self {
+        Self::start_with_type(volume_size, serve_arguments, FileSystemType::Ext4)
+    }
+
+    pub fn start_with_type(
+        volume_size: usize,
+        serve_arguments: &[&str],
+        file_system_type: FileSystemType,
+    ) -> Self {
         let directory = create_directory();
-        let volume = PowerLossVolume::create(&directory.path().join("volume"), volume_size as u64).unwrap();
+        let mount_point = directory.path().join("volume");
+        let volume =
+            PowerLossVolume::create_with_type(&mount_point, volume_size as u64, file_system_type).unwrap();
         let node = start_node(|options| {
             options.data_directories = vec![volume.get_directory().join("node")];
             options.serve_arguments = serve_arguments.iter().map(ToString::to_string).collect();

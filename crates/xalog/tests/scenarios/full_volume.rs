@@ -4,6 +4,7 @@ use std::{
     cell::{Cell, RefCell},
     fs,
     io::{ErrorKind, Seek, SeekFrom, Write},
+    os::unix::fs::{MetadataExt, symlink},
     path::PathBuf,
     process::Command,
     sync::mpsc::{self, RecvTimeoutError},
@@ -14,7 +15,13 @@ use std::{
 use futures::{StreamExt, future::join_all, stream};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rustix::fs::FallocateFlags;
+use tempfile::TempDir;
 use xalog_client::{Client, operation::*};
+use xalog_harness::{
+    power_loss::{FileSystemType, PowerLossVolume},
+    process::run_command,
+};
+use xalog_log::batch::BLOCK_SIZE;
 use xalog_proto::ErrorCode;
 
 use crate::{fixture::*, support::*};
@@ -107,20 +114,39 @@ impl Load {
 
 struct Setup {
     node: VolumeNode,
+    /// The volume to fill, if it is not that of the data directory.
+    linked_volume: Option<(PowerLossVolume, TempDir)>,
     in_doubt_names: Vec<String>,
     load: Load,
 }
 
 impl Setup {
-    async fn start(load: Load) -> Self {
-        let (node, in_doubt_names) =
-            (VolumeNode::start(VOLUME_SIZE, &[]), create_names("held", IN_DOUBT_COUNT));
+    async fn start(file_system_type: FileSystemType, load: Load) -> Self {
+        let node = VolumeNode::start_with_type(VOLUME_SIZE, &[], file_system_type);
+        let in_doubt_names = create_names("held", IN_DOUBT_COUNT);
+        let log = node.process.read_log_tail();
+        assert_eq!(log.contains("is not supported"), file_system_type == FileSystemType::Btrfs, "{log}");
         prepare_named_branches(&node.create_client(), &in_doubt_names).await;
-        Self { node, in_doubt_names, load }
+        Self { node, linked_volume: None, in_doubt_names, load }
+    }
+
+    /// Moves a subdirectory of the store to a second volume, and leaves a symbolic link.
+    async fn move_to_second_volume(&mut self, subdirectory_name: &str) {
+        let parent = create_directory();
+        let mount_point = parent.path().join("volume");
+        let volume = PowerLossVolume::create_with_type(&mount_point, VOLUME_SIZE as u64, FileSystemType::Xfs);
+        self.linked_volume = Some((volume.unwrap(), parent));
+        self.node.process.kill().unwrap();
+        let subdirectory = self.node.process.data_directory.join(subdirectory_name);
+        run_command(Command::new("mv").arg(&subdirectory).arg(&mount_point)).unwrap();
+        symlink(mount_point.join(subdirectory_name), &subdirectory).unwrap();
+        fs::File::open(&self.node.process.data_directory).unwrap().sync_all().unwrap();
+        self.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     }
 
     fn get_filler_path(&self) -> PathBuf {
-        self.node.volume.get_directory().join("filler")
+        let volume = self.linked_volume.as_ref().map_or(&self.node.volume, |(volume, _)| volume);
+        volume.get_directory().join("filler")
     }
 
     /// Another process appends to a file until no block is left.
@@ -136,8 +162,15 @@ impl Setup {
     fn allocate_free_space(&self) {
         let file = fs::File::options().create(true).append(true).open(self.get_filler_path()).unwrap();
         file.sync_all().unwrap();
-        let result = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, VOLUME_SIZE as u64);
-        assert_eq!(result, Err(rustix::io::Errno::NOSPC));
+        // XFS allocates nothing for a call that does not fit.
+        let mut step = VOLUME_SIZE as u64;
+        while step >= BLOCK_SIZE as u64 {
+            match rustix::fs::fallocate(&file, FallocateFlags::empty(), file.metadata().unwrap().len(), step)
+            {
+                Err(rustix::io::Errno::NOSPC) => step /= 2,
+                result => result.unwrap(),
+            }
+        }
     }
 
     async fn check_service_while_full(&mut self) {
@@ -182,9 +215,9 @@ impl Setup {
     }
 }
 
-async fn fill_with_own_load(load: Load, min_usable_percent: usize) {
+async fn fill_with_own_load(file_system_type: FileSystemType, load: Load, min_usable_percent: usize) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(load).await;
+    let mut setup = Setup::start(file_system_type, load).await;
     let client = setup.node.create_client();
     let mut previous_bytes = 0;
     // The first refusals may come before the node has cleaned and compacted.
@@ -208,23 +241,19 @@ async fn fill_with_own_load(load: Load, min_usable_percent: usize) {
     setup.check_recovery().await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_volume_full_of_small_rows_recovers_through_deletes() {
-    fill_with_own_load(Load::new(200, 500, 16), 60).await;
+async fn a_volume_full_of_small_rows_recovers_through_deletes(file_system_type: FileSystemType) {
+    fill_with_own_load(file_system_type, Load::new(200, 500, 16), 60).await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_volume_full_of_the_largest_branches_recovers_through_deletes() {
-    fill_with_own_load(Load::new(8, 8 * MIB, 3), 60).await;
+async fn a_volume_full_of_the_largest_branches_recovers_through_deletes(file_system_type: FileSystemType) {
+    fill_with_own_load(file_system_type, Load::new(8, 8 * MIB, 3), 60).await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_volume_that_another_process_fills_serves_decisions_until_space_is_freed() {
+async fn a_volume_that_another_process_fills_serves_decisions_until_space_is_freed(
+    file_system_type: FileSystemType,
+) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    let mut setup = Setup::start(file_system_type, Load::new(1, 1000, 1)).await;
     setup.fill_volume().await;
     setup.load.run_until_refused(&setup.node.create_client()).await;
     setup.check_service_while_full().await;
@@ -236,9 +265,9 @@ async fn a_volume_that_another_process_fills_serves_decisions_until_space_is_fre
     setup.check_recovery().await;
 }
 
-async fn fill_during_load(load: Load) {
+async fn fill_during_load(file_system_type: FileSystemType, load: Load) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(load).await;
+    let mut setup = Setup::start(file_system_type, load).await;
     let client = setup.node.create_client();
     let fill = async {
         wait_until("the load runs", async || setup.load.get_committed_bytes() >= 256 * MIB).await;
@@ -250,28 +279,29 @@ async fn fill_during_load(load: Load) {
     setup.check_recovery().await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_volume_that_another_process_fills_under_load_recovers_through_deletes() {
-    fill_during_load(Load::new(20, 4000, 32)).await;
+async fn a_volume_that_another_process_fills_under_load_recovers_through_deletes(
+    file_system_type: FileSystemType,
+) {
+    fill_during_load(file_system_type, Load::new(20, 4000, 32)).await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_volume_that_another_process_fills_under_the_largest_branches_recovers_through_deletes() {
-    fill_during_load(Load::new(8, 8 * MIB, 3)).await;
+async fn a_volume_that_another_process_fills_under_the_largest_branches_recovers_through_deletes(
+    file_system_type: FileSystemType,
+) {
+    fill_during_load(file_system_type, Load::new(8, 8 * MIB, 3)).await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_process_that_keeps_writing_to_a_full_volume_blocks_no_decision_or_delete() {
+async fn a_process_that_keeps_writing_to_a_full_volume_blocks_no_decision_or_delete(
+    file_system_type: FileSystemType,
+) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(Load::new(200, 500, 16)).await;
+    let mut setup = Setup::start(file_system_type, Load::new(200, 500, 16)).await;
     let mut file = fs::File::create(setup.get_filler_path()).unwrap();
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, VOLUME_SIZE as u64 / 2).unwrap();
     let client = setup.node.create_client();
     setup.load.run_until_refused(&client).await;
     setup.fill_volume().await;
+    let initial_length = file.metadata().unwrap().len();
     let (stop_sender, stop_receiver) = mpsc::channel::<()>();
     let writer = thread::spawn(move || {
         while stop_receiver.recv_timeout(Duration::from_millis(10)) == Err(RecvTimeoutError::Timeout) {
@@ -285,15 +315,17 @@ async fn a_process_that_keeps_writing_to_a_full_volume_blocks_no_decision_or_del
     setup.load.delete_rows(&client, 2).await;
     drop(stop_sender);
     writer.join().unwrap();
+    let taken_bytes = fs::metadata(setup.get_filler_path()).unwrap().len() - initial_length;
+    let reserve_bytes = setup.node.get_metric("reserve_bytes").await;
+    println!("the writer took {} KiB, and the reserve has {} KiB", taken_bytes >> 10, reserve_bytes >> 10);
+    setup.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
     fs::remove_file(setup.get_filler_path()).unwrap();
     setup.check_recovery().await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
+async fn a_process_that_takes_the_reserve_too_only_delays_decisions(file_system_type: FileSystemType) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    let mut setup = Setup::start(file_system_type, Load::new(1, 1000, 1)).await;
     setup.node.process.kill().unwrap();
     fs::remove_file(setup.node.process.data_directory.join("reserve")).unwrap();
     setup.allocate_free_space();
@@ -314,11 +346,11 @@ async fn a_process_that_takes_the_reserve_too_only_delays_decisions() {
     setup.check_recovery().await;
 }
 
-#[tokio::test]
-#[ignore = "needs root"]
-async fn a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision() {
+async fn a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision(
+    file_system_type: FileSystemType,
+) {
     let _permit = acquire_large_test_permit().await;
-    let mut setup = Setup::start(Load::new(1, 1000, 1)).await;
+    let mut setup = Setup::start(file_system_type, Load::new(1, 1000, 1)).await;
     let client = setup.node.create_client();
     let mut branch = create_branch(&client, "large");
     branch.execute(create_puts(&create_rows("large", 8, 8 * MIB))).await.unwrap();
@@ -332,3 +364,105 @@ async fn a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision() {
     fs::remove_file(setup.get_filler_path()).unwrap();
     setup.check_recovery().await;
 }
+
+async fn fill_linked_volume(subdirectory_name: &str) {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(FileSystemType::Ext4, Load::new(200, 500, 16)).await;
+    setup.move_to_second_volume(subdirectory_name).await;
+    let client = setup.node.create_client();
+    let fill = async {
+        wait_until("the load runs", async || setup.load.get_committed_bytes() >= 64 * MIB).await;
+        setup.allocate_free_space();
+    };
+    tokio::join!(setup.load.run_until_refused(&client), fill);
+    setup.check_service_while_full().await;
+    setup.load.delete_rows(&setup.node.create_client(), 2).await;
+    setup.node.clean_log().await;
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_log_on_its_own_volume_has_a_reserve_there() {
+    fill_linked_volume("log").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn an_index_on_its_own_volume_has_a_reserve_there() {
+    fill_linked_volume("index").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_reserve_that_a_copy_made_sparse_is_allocated_again() {
+    let mut node = VolumeNode::start(VOLUME_SIZE, &[]);
+    let length = node.get_metric("reserve_bytes").await as u64;
+    node.process.kill().unwrap();
+    let path = node.process.data_directory.join("reserve");
+    fs::File::create(&path).unwrap().set_len(2 * length).unwrap();
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let allocated_bytes = fs::metadata(&path).unwrap().blocks() * 512;
+    assert!(length > 0 && allocated_bytes >= length, "{allocated_bytes} of {length} bytes are allocated");
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_full_btrfs_volume_is_announced_as_unsupported_and_loses_nothing() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(FileSystemType::Btrfs, Load::new(1, 1000, 1)).await;
+    let client = setup.node.connect_fail_fast_client().await;
+    setup.allocate_free_space();
+    let mut committed_names = Vec::new();
+    let commit_until_failure = async {
+        for name in setup.in_doubt_names.iter().step_by(2) {
+            client.commit(create_commit(name)).await.ok()?;
+            committed_names.push(name.clone());
+        }
+        Some(())
+    };
+    // The node may stop, or wait for space.
+    let _ = tokio::time::timeout(Duration::from_secs(5), commit_until_failure).await;
+    println!("{} commits were acknowledged\n{}", committed_names.len(), setup.node.process.read_log_tail());
+    setup.node.process.kill().unwrap();
+    fs::remove_file(setup.get_filler_path()).unwrap();
+    let client = setup.node.crash_and_restart();
+    let in_doubt_names = list_in_doubt(&client).await;
+    assert!(committed_names.iter().all(|name| in_doubt_names.binary_search(name).is_err()));
+    let names: Vec<_> = setup.in_doubt_names.iter().step_by(2).cloned().collect();
+    commit_branches(&client, &names).await;
+    assert_eq!(list_in_doubt(&client).await.len(), IN_DOUBT_COUNT / 2);
+    commit_branches(&client, &setup.in_doubt_names).await;
+    assert_rows(&client, &get_named_rows(&setup.in_doubt_names)).await;
+}
+
+/// Makes each scenario a test on each supported file system.
+macro_rules! define_tests {
+    ($($scenario:ident,)*) => {
+        define_tests!(ext4: Ext4: $($scenario)*);
+        define_tests!(xfs: Xfs: $($scenario)*);
+    };
+    ($module:ident: $file_system_type:ident: $($scenario:ident)*) => {
+        mod $module {
+            $(
+                #[tokio::test]
+                #[ignore = "needs root"]
+                async fn $scenario() {
+                    super::$scenario(super::FileSystemType::$file_system_type).await;
+                }
+            )*
+        }
+    };
+}
+
+define_tests!(
+    a_volume_full_of_small_rows_recovers_through_deletes,
+    a_volume_full_of_the_largest_branches_recovers_through_deletes,
+    a_volume_that_another_process_fills_serves_decisions_until_space_is_freed,
+    a_volume_that_another_process_fills_under_load_recovers_through_deletes,
+    a_volume_that_another_process_fills_under_the_largest_branches_recovers_through_deletes,
+    a_process_that_keeps_writing_to_a_full_volume_blocks_no_decision_or_delete,
+    a_process_that_takes_the_reserve_too_only_delays_decisions,
+    a_large_prepare_that_arrives_as_the_volume_fills_blocks_no_decision,
+);

@@ -7,6 +7,7 @@ mod fixture;
 mod full_volume;
 mod io_faults;
 mod limits;
+mod memory;
 mod overload;
 mod restarts;
 #[path = "../support/mod.rs"]

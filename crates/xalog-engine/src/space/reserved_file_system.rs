@@ -1,0 +1,147 @@
+//! The volume as the node sees it: the reserve counts as available, and any write may use it.
+
+use std::{any::Any, io, ops::Range, path::Path, sync::Arc, time::Duration};
+
+use futures::future::BoxFuture;
+use xalog_log::file_system::{File, FileSystem, ReadMode};
+
+use super::reserve::{Reserve, ReserveFile};
+
+pub struct ReservedFileSystem {
+    pub file_system: Arc<dyn FileSystem>,
+    pub reserve: Arc<Reserve>,
+}
+
+impl ReservedFileSystem {
+    fn wrap_file(&self, path: &Path, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(ReservedFile { file, reserve_file: self.reserve.find_file(path).clone() })
+    }
+
+    fn change_metadata<T>(&self, path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        self.reserve.find_file(path).run_with_space(operation, || Ok(0))
+    }
+}
+
+impl FileSystem for ReservedFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(path, self.change_metadata(path, || self.file_system.create_file(path))?))
+    }
+
+    fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.file_system.open_for_reading(path)
+    }
+
+    fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(path, self.file_system.open_for_writing(path)?))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.file_system.remove_file(path)?;
+        self.reserve.find_file(path).refill()
+    }
+
+    fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
+        self.file_system.truncate_file(path, length)?;
+        self.reserve.find_file(path).refill()
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.change_metadata(source, || self.file_system.rename_file(source, destination))?;
+        self.reserve.find_file(source).refill()
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        self.change_metadata(path, || self.file_system.create_directory(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        self.file_system.list_directory(path)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.file_system.sync_directory(path)
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        self.file_system.lock_directory(path)
+    }
+
+    /// Of the store's fullest volume, because the log cannot be cleaned without a checkpoint.
+    fn get_available_bytes(&self, _path: &Path) -> io::Result<u64> {
+        self.reserve.measure_usable_bytes().map_err(io::Error::other)
+    }
+
+    fn is_hard_linked(&self, path: &Path) -> bool {
+        self.file_system.is_hard_linked(path)
+    }
+
+    fn get_volume_id(&self, path: &Path) -> io::Result<u64> {
+        self.file_system.get_volume_id(path)
+    }
+
+    fn owns_all_blocks(&self, path: &Path) -> io::Result<bool> {
+        self.file_system.owns_all_blocks(path)
+    }
+
+    fn get_max_cached_file_count(&self) -> usize {
+        self.file_system.get_max_cached_file_count()
+    }
+
+    fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {
+        self.file_system.take_missed_read()
+    }
+
+    fn count_pending_reads(&self) -> usize {
+        self.file_system.count_pending_reads()
+    }
+}
+
+struct ReservedFile {
+    file: Arc<dyn File>,
+    reserve_file: Arc<ReserveFile>,
+}
+
+impl ReservedFile {
+    fn extend_to(&self, end_offset: u64, operation: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.reserve_file.run_with_space(operation, || Ok(end_offset.saturating_sub(self.file.get_length()?)))
+    }
+}
+
+impl File for ReservedFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
+        self.file.read_at(buffer, offset, mode)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.extend_to(offset + bytes.len() as u64, || self.file.write_at(bytes, offset))
+    }
+
+    /// Never repeated: after a failure, the pages may count as clean.
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+
+    fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
+        self.file.write_back_range(range, poll_interval)
+    }
+
+    fn start_write_back(&self, range: Range<u64>) {
+        self.file.start_write_back(range);
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.extend_to(length, || self.file.allocate(length))
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.file.drop_cache()
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        self.file.prefetch_range(offset, length);
+    }
+}

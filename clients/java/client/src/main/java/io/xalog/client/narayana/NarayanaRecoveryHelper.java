@@ -46,8 +46,18 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
             manager.scan(() -> {
                 if (backoffSeconds > FIRST_SCAN_BACKOFF_SECONDS) {
                     settings.setRecoveryBackoffPeriod(backoffSeconds);
+                    repeatScan(manager);
                 }
             });
+        }
+    }
+
+    /** For the resources that the application registered too late for the shortened scan. */
+    private static void repeatScan(RecoveryManager manager) {
+        try {
+            manager.scan();
+        } catch (IllegalStateException expected) {
+            // The application has terminated the recovery manager.
         }
     }
 

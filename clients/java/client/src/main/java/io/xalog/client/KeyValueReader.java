@@ -23,15 +23,15 @@ public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient
         return getValue(executeOne(() -> Operations.getCommitted(key)));
     }
 
-    /** Returns every row in [startKey, endKey) in ascending order. An empty endKey means no upper bound. */
-    public final List<Row> scan(byte[] startKey, byte[] endKey) {
-        return scan(startKey, endKey, 0);
+    /** Returns every row in [startKey, endKey), by default in ascending order. An empty endKey means no upper bound. */
+    public final List<Row> scan(byte[] startKey, byte[] endKey, ScanOption... options) {
+        return scan(startKey, endKey, 0, options);
     }
 
     /** Returns the first {@code limit} rows in [startKey, endKey), or all of them if limit is 0. */
-    public final List<Row> scan(byte[] startKey, byte[] endKey, int limit) {
+    public final List<Row> scan(byte[] startKey, byte[] endKey, int limit, ScanOption... options) {
         List<Row> rows = new ArrayList<>();
-        OperationResult page = executeOne(() -> Operations.scan(startKey, endKey, limit));
+        OperationResult page = executeOne(() -> Operations.scan(startKey, endKey, limit, options));
         while (true) {
             for (KeyValue row : page.getRowsList()) {
                 rows.add(new Row(row.getKey().toByteArray(), row.getValue().toByteArray()));
@@ -41,7 +41,9 @@ public abstract sealed class KeyValueReader permits KeyValueSession, XalogClient
                 return rows;
             }
             byte[] resumeKey = page.getResumeKey().toByteArray();
-            page = executeOne(() -> Operations.scan(resumeKey, endKey, remainingCount));
+            page = executeOne(() -> List.of(options).contains(ScanOption.REVERSE)
+                    ? Operations.scan(startKey, resumeKey, remainingCount, options)
+                    : Operations.scan(resumeKey, endKey, remainingCount, options));
         }
     }
 

@@ -9,6 +9,7 @@ import io.xalog.v1.Increment;
 import io.xalog.v1.Operation;
 import io.xalog.v1.Put;
 import io.xalog.v1.Scan;
+import java.util.List;
 
 /**
  * Builds operations for {@link KeyValueReader#execute} and {@link KeyValueSession#submit}, which run several
@@ -70,12 +71,16 @@ public final class Operations {
         return Operation.newBuilder().setCheck(check).build();
     }
 
-    /** One page of a scan. If the result has a resume key, more rows may follow from that key. */
-    public static Operation scan(byte[] startKey, byte[] endKey, int limit) {
+    /** One page of a scan. A resume key in the result is the next page's startKey, or its endKey with REVERSE. */
+    public static Operation scan(byte[] startKey, byte[] endKey, int limit, ScanOption... options) {
         if (limit < 0) {
             throw new IllegalArgumentException("limit is " + limit + "; expected 0 (no limit) or more");
         }
-        Scan.Builder scan = Scan.newBuilder().setStartKey(ByteString.copyFrom(startKey)).setLimit(limit);
+        Scan.Builder scan = Scan.newBuilder()
+                .setStartKey(ByteString.copyFrom(startKey))
+                .setLimit(limit)
+                .setReverse(List.of(options).contains(ScanOption.REVERSE))
+                .setReadCommitted(List.of(options).contains(ScanOption.READ_COMMITTED));
         return Operation.newBuilder().setScan(scan.setEndKey(ByteString.copyFrom(endKey))).build();
     }
 

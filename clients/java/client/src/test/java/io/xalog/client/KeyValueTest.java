@@ -30,9 +30,21 @@ class KeyValueTest extends NodeFixture {
     }
 
     @Test
+    void reverseScanContinuesAcrossResponses() {
+        List<String> keys = List.of("h", "g", "f", "e", "d", "c", "b", "a");
+        keys.forEach(key -> commitPut(encode(key), new byte[1 << 20]));
+        assertTrue(client.execute(Operations.scan(encode("b"), encode("h"), 0)).get(0).hasResumeKey());
+        assertEquals(keys, decodeKeys(client.scan(EMPTY, EMPTY, ScanOption.REVERSE)));
+        assertEquals(keys.subList(0, 7), decodeKeys(client.scan(EMPTY, EMPTY, 7, ScanOption.REVERSE)));
+        assertEquals(keys.subList(1, 7),
+                decodeKeys(client.scan(encode("b"), encode("h"), ScanOption.REVERSE, ScanOption.READ_COMMITTED)));
+    }
+
+    @Test
     void committedReadHoldsNoLockAndSeesNoUndecidedWrite() throws Exception {
         try (LocalTransaction reader = client.beginTransaction()) {
             assertNull(reader.getCommitted(KEY));
+            assertEquals(List.of(), reader.scan(EMPTY, EMPTY, ScanOption.READ_COMMITTED));
             preparePut();
             assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.getCommitted(KEY));
             resource.commit(xid, false);

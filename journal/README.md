@@ -16,6 +16,8 @@ An option marked † was rejected by argument, and not built.
 | [Cold reads](cold-reads.md) | io_uring loads the page cache: 53,100 reads/s | Blocking threads: 33,700; `O_DIRECT`† |
 | [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
 | [Mirrors](mirror.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
+| [A mirror's space](mirror-space.md) | A budget for the cleaner; discard only a redundant copy | Installing pass by pass†; always discarding†; pins on the node† |
+| [Reads on a mirrored node](mirror-reads.md) | An empty append that writes nothing | An empty record; a lease†; a gRPC call† |
 | [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
 
 ## The node's request path

@@ -1,8 +1,9 @@
 //! What mirrors and backups need from the engine. `docs/mirror.md` describes them.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use serde::Deserialize;
+use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::IndexState;
 use xalog_log::{
     Environment, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
@@ -21,6 +22,7 @@ use crate::{
 
 /// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
 pub const REPLICA_FILE_NAME: &str = "replica";
+const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
 pub(crate) fn check_standalone(
@@ -96,6 +98,27 @@ impl Node {
     /// The cleaner starts before the replicator is set.
     pub(crate) fn may_have_mirrors(&self) -> bool {
         self.options.has_mirrors || self.log.get_replicator().is_some()
+    }
+
+    fn can_mirrors_follow_cleaner(&self) -> bool {
+        match self.log.get_replicator() {
+            Some(replicator) => replicator.permits_cleaning(&self.log.get_manifest()),
+            None => !self.options.has_mirrors,
+        }
+    }
+
+    /// Waits until the mirrors have room for the output of one more pass, and returns the result of
+    /// `lock_spending_if_full`. Merges need that lock, so it is not held during the wait.
+    pub(crate) async fn acquire_cleaning_permit(&self) -> Option<MutexGuard<'_, ()>> {
+        loop {
+            while !self.can_mirrors_follow_cleaner() {
+                sleep(MIRROR_SPACE_POLL_INTERVAL).await;
+            }
+            let spending_guard = self.space.lock_spending_if_full().await;
+            if spending_guard.is_none() || self.can_mirrors_follow_cleaner() {
+                return spending_guard;
+            }
+        }
     }
 
     /// Returns whether the damage that `error` reports is gone.

@@ -17,6 +17,7 @@ use crate::{
     directory::LogDirectory,
     error::LogError,
     log::Log,
+    manifest::Manifest,
     segment::{Location, SegmentId},
 };
 
@@ -70,6 +71,8 @@ pub trait Replicator: Send + Sync {
     fn send_requested_round(&self);
     /// False while it is known that no copy can confirm a batch or a round.
     fn is_connected(&self) -> bool;
+    /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
+    fn permits_cleaning(&self, manifest: &Manifest) -> bool;
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
 }

@@ -34,6 +34,10 @@ impl Replicator for RecordingReplicator {
         true
     }
 
+    fn permits_cleaning(&self, _manifest: &xalog_log::Manifest) -> bool {
+        true
+    }
+
     fn repair_segment(&self, _segment: SegmentId) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
     }

@@ -22,6 +22,9 @@ pub enum MirrorError {
     /// A mirror takes no further batches until a snapshot has freed space.
     #[error("{0}")]
     SnapshotNeeded(String),
+    /// A snapshot fits only in place of the destination's copy. `token` is for `Request::DiscardCopy`.
+    #[error("{message}; free space on that volume, or enlarge it")]
+    DiscardNeeded { message: String, token: u64 },
     /// An error of this process. It reaches another as `Refused`.
     #[serde(skip)]
     #[error(transparent)]

@@ -22,6 +22,7 @@ mod scrub;
 mod session;
 mod snapshot;
 mod space_guard;
+mod space_policy;
 mod split_brain;
 mod staging;
 mod startup;

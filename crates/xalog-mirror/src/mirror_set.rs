@@ -14,7 +14,7 @@ use tokio::{
     time::sleep,
 };
 use xalog_engine::Engine;
-use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Replicator, SegmentId};
+use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Manifest, Replicator, SegmentId};
 
 use crate::{
     append_stream::AppendSender,
@@ -23,6 +23,7 @@ use crate::{
     former_mirror::spawn_removal_notifier,
     node::{MirroredNode, OpenStore},
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
+    space_policy::CleaningBudget,
     split_brain::require_accepted_risk,
     startup::Statuses,
     state::{Member, Membership, MembershipVersion, ReplicaState},
@@ -55,6 +56,8 @@ pub struct MirrorState {
     /// Why the latest session ended, until the next has begun.
     pub session_error: Option<String>,
     pub checkpoint_error: Option<String>,
+    /// `None` until it has installed a snapshot, and during a catch-up.
+    pub cleaning_budget: Option<CleaningBudget>,
 }
 
 pub struct SetState {
@@ -64,6 +67,8 @@ pub struct SetState {
     pub queue: VecDeque<(LogTip, Bytes)>,
     queue_bytes: usize,
     pub sent_tip: LogTip,
+    /// The last record that an admitted mirror has confirmed to this incarnation, in any session.
+    pub confirmed_sequence: u64,
 }
 
 impl SetState {
@@ -193,6 +198,10 @@ impl Replicator for Hook {
         self.state.lock().get_released_tip().is_some()
     }
 
+    fn permits_cleaning(&self, manifest: &Manifest) -> bool {
+        self.state.lock().permits_cleaning(manifest)
+    }
+
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
         let (responder, result) = oneshot::channel();
         let _ = self.repair_requests.send((segment, responder));
@@ -244,6 +253,7 @@ impl MirrorSet {
             queue: VecDeque::new(),
             queue_bytes: 0,
             sent_tip: tip,
+            confirmed_sequence: 0,
         });
         let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
         engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));

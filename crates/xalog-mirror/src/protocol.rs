@@ -72,6 +72,11 @@ pub enum Request {
         address: String,
         accepts_split_brain_risk: bool,
     },
+    GetAvailableBytes,
+    /// Follows [`MirrorError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
+    DiscardCopy {
+        token: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,6 +91,7 @@ pub enum Response {
     },
     MissingFiles(Vec<FileEntry>),
     Mirrors(Vec<MirrorSummary>),
+    AvailableBytes(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,6 +233,11 @@ impl Link {
 
     pub async fn append_batches(&self, previous: LogTip, segment_size: u64, data: Bytes) -> Result<LogTip> {
         expect_response!(self.send(Request::Append { previous, segment_size }, data), Response::Tip(tip) => tip)
+    }
+
+    pub async fn get_available_bytes(&self) -> Result<u64> {
+        let reply = self.send(Request::GetAvailableBytes, Bytes::new());
+        expect_response!(reply, Response::AvailableBytes(byte_count) => byte_count)
     }
 
     pub async fn open_snapshot(&self) -> Result<(Snapshot, u64)> {

@@ -1,5 +1,7 @@
 //! A data directory that no engine has open: a mirror, a backup, or a node that is catching up.
 
+mod space;
+
 use std::{
     any::Any,
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +19,7 @@ use xalog_log::{
     batch::BatchHeader, metadata_file,
 };
 
+use self::space::{DiscardOffer, SnapshotFiles};
 use crate::{
     error::{Result, fail},
     protocol::{Link, LocalPeer, Reply, Request, Response},
@@ -31,13 +34,14 @@ enum Content {
     Intact(FollowerLog),
 }
 
-/// Lock order: `lock`, `removed_segments`, then `content`.
+/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     staging: Staging,
     content: Mutex<Content>,
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
+    discard_offer: Mutex<Option<DiscardOffer>>,
     /// `None` after [`Self::close`]. Read-locked during every request.
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -80,12 +84,16 @@ impl Replica {
             files,
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
+            discard_offer: Mutex::default(),
             lock: RwLock::new(Some(lock)),
         };
         if let Some(installation) = replica.staging.read_installation()? {
             replica.apply_to_closed_log(&installation)?;
         }
-        *replica.content.lock() = open_log(&replica.files)?;
+        *replica.content.lock() = match replica.staging.is_marked_incomplete()? {
+            true => Content::Damaged(replica.staging.create_incomplete_error()),
+            false => open_log(&replica.files)?,
+        };
         Ok(Arc::new(replica))
     }
 
@@ -237,6 +245,7 @@ impl Replica {
             Request::Append { previous, segment_size } => {
                 let tip = match &mut *self.content.lock() {
                     Content::Intact(log) if log.get_tip() == Some(previous) => {
+                        self.discard_offer.lock().take();
                         if data.is_empty() {
                             Some(previous)
                         } else {
@@ -267,15 +276,22 @@ impl Replica {
             Request::ReadFile { name, offset, length } => self.files.read_chunk(&name, offset, length)?,
             Request::ListMissingFiles { identity, tip, files } => {
                 let _guard = self.removed_segments.lock();
-                let mut missing_files = self.list_absent_files(identity, tip, &files)?;
+                let absent_files = self.list_absent_files(identity, tip, &files)?;
                 self.staging.create_directories()?;
-                self.staging.delete_staged_except(&missing_files)?;
+                self.staging.delete_staged_except(&absent_files)?;
+                let mut missing_files = absent_files.clone();
                 missing_files.retain(|file| !self.staging.is_staged(file));
+                let snapshot = SnapshotFiles { tip, all_files: &files, absent_files: &absent_files };
+                self.ensure_free_space(&snapshot, missing_files.iter().map(|file| file.length).sum())?;
                 return Ok((Response::MissingFiles(missing_files), Bytes::new()));
             }
             Request::WriteFile { salt, file, offset } => {
                 self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
             }
+            Request::GetAvailableBytes => {
+                return Ok((Response::AvailableBytes(self.measure_available_bytes()?), Bytes::new()));
+            }
+            Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install(snapshot) => self.install_snapshot(*snapshot).map(|()| Bytes::new())?,
             _ => fail!(Refused, "this is a mirror, but the request is for a node"),
         };
@@ -336,6 +352,9 @@ impl Replica {
         if let Some(file) = staged_files.iter().find(|file| !self.staging.is_staged(file)) {
             fail!(Refused, "the snapshot's {} has not arrived", file.name);
         }
+        let files =
+            SnapshotFiles { tip: snapshot.tip, all_files: &snapshot.files, absent_files: &staged_files };
+        self.ensure_free_space(&files, snapshot.checkpoint.as_ref().map_or(0, |bytes| bytes.len() as u64))?;
         let mut installation = Installation { snapshot, staged_files, keeps_tail: covering_log.is_some() };
         let reuses_name = |directory: &LogDirectory| {
             let manifest = directory.get_manifest();

@@ -1,5 +1,7 @@
 //! The node's side of the protocol with one mirror. A session lasts until a call fails.
 
+mod snapshots;
+
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -14,10 +16,9 @@ use crate::{
     mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
     protocol::{Link, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
-    transfer::{Pace, Transfer, TransferProgress},
 };
 
-/// The least time between two checkpoints that a mirror gets. Its promotion replays about this much.
+/// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -133,30 +134,23 @@ impl Session<'_> {
                     >= own_tip.next_batch.segment.get_number()
                 && directory.can_extend(*tip, own_tip)
         };
-        let tip =
-            match run_blocking(&set.node.environment, move || Ok(status.tip.filter(is_extensible))).await? {
-                Some(tip) => tip,
-                None => {
-                    tracing::info!(address = self.address, "sending a snapshot to a mirror");
-                    let transfer = self.connect_transfer(Pace::CATCH_UP)?;
-                    let (_pin, snapshot) = set.store.pin_snapshot().await?;
-                    let tip = snapshot.tip;
-                    transfer.copy_snapshot(snapshot, &set.node.progress).await.map(|()| tip)?
-                }
-            };
+        let job = move || Ok(status.tip.filter(is_extensible));
+        let (tip, pin) = match run_blocking(&set.node.environment, job).await?.zip(Some(pin)) {
+            Some(tip_and_pin) => tip_and_pin,
+            None => {
+                // The cleaner does not wait for a mirror that may need a copy of the whole store.
+                self.update(|mirror| {
+                    mirror.cleaning_budget = mirror.cleaning_budget.filter(|_| needs_snapshot)
+                });
+                self.send_catch_up_snapshots(&link).await?
+            }
+        };
         tokio::select! {
             biased;
             result = self.stream_batches(&link, tip, pin) => result,
             result = self.publish_membership(&link) => result,
-            result = self.send_checkpoints() => result,
+            result = self.send_checkpoints(&link) => result,
         }
-    }
-
-    fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
-        let (transport, epoch) = (&self.set.node.transport, self.set.engine.get_log().get_incarnation());
-        Transfer::new(pace, || {
-            Ok((self.set.store.connect(), Link::new(transport.connect_for_files(self.address)?, epoch)))
-        })
     }
 
     /// Receives the confirmations, and sends the batches that the writer could not send itself.
@@ -217,6 +211,9 @@ impl Session<'_> {
                 (mirror.confirmed_tip, mirror.highest_tip) = (Some(tip), Some(tip));
                 mirror.confirmed_round = stream.confirmed_round;
                 mirror.is_ready |= is_near;
+                if mirror.is_admitted {
+                    state.confirmed_sequence = state.confirmed_sequence.max(tip.sequence);
+                }
             }
             stream.sender.lock().offer_empty_append(state.sent_tip);
             state.trim_queue();
@@ -264,38 +261,6 @@ impl Session<'_> {
                 self.update(|mirror| mirror.is_admitted = true);
                 tracing::info!(address = self.address, "a mirror has caught up");
             }
-        }
-    }
-
-    /// Sends the cleaner's output and the index, which lets the mirror remove what the node has
-    /// removed. A failure here does not interrupt the log.
-    async fn send_checkpoints(&self) -> Result<Infallible> {
-        let (engine, transfer) = (&self.set.engine, self.connect_transfer(Pace::BACKGROUND)?);
-        let mut sent_state = None;
-        loop {
-            let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
-            if state != sent_state {
-                let result = async {
-                    let (_pin, snapshot) = self.set.store.pin_snapshot().await?;
-                    self.wait_for_confirmation(snapshot.tip).await;
-                    transfer.copy_snapshot(snapshot, &TransferProgress::default()).await
-                }
-                .await;
-                let message = result.as_ref().err().map(ToString::to_string);
-                if message.is_some() && self.inspect(|mirror| mirror.checkpoint_error != message) {
-                    tracing::warn!(
-                        address = self.address,
-                        error = message,
-                        "cannot send a checkpoint to a mirror"
-                    );
-                }
-                self.update(|mirror| mirror.checkpoint_error = message);
-                match result {
-                    Ok(()) => sent_state = state,
-                    Err(error) => self.recover_from(&error).await,
-                }
-            }
-            sleep(CHECKPOINT_INTERVAL).await;
         }
     }
 }

@@ -6,10 +6,10 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use xalog_log::{IoContext, SegmentId};
+use xalog_log::SegmentId;
 
 use crate::{
-    error::{Result, fail},
+    error::{MirrorError, Result, fail},
     protocol::{Reply, Request},
     replica::Replica,
 };
@@ -37,7 +37,14 @@ impl SpaceGuard {
             Request::Install(snapshot) => snapshot_head = Some(snapshot.tip.last_batch.segment),
             _ => {}
         }
-        let reply = replica.execute(request, data)?;
+        let is_append = matches!(request, Request::Append { .. });
+        let reply = replica.execute(request, data).map_err(|error| match error {
+            // Background snapshots wait for the batches, so only one in place of the batches can free space.
+            MirrorError::Store(cause) if is_append && cause.is_storage_full() => {
+                MirrorError::SnapshotNeeded(cause.to_string())
+            }
+            error => error,
+        })?;
         if let Some(head) = snapshot_head {
             self.snapshot_head_number.store(head.get_number(), Ordering::Relaxed);
         }
@@ -47,13 +54,12 @@ impl SpaceGuard {
     /// Counts only whole segments after the snapshot, so the append that follows one is never refused.
     fn check_space(&self, replica: &Replica, next_head: SegmentId) -> Result<()> {
         let Some((directory, _)) = replica.get_log() else { return Ok(()) };
-        let (manifest, path) = (directory.get_manifest(), directory.get_path());
+        let manifest = directory.get_manifest();
         let numbers = self.snapshot_head_number.load(Ordering::Relaxed) + 1..next_head.get_number();
         let lengths =
             numbers.filter_map(|number| manifest.segments.get(&SegmentId::from_head_number(number)));
         let appended_bytes: u64 = lengths.map(|length| u64::from(*length)).sum();
-        let file_system = &replica.files.environment.file_system;
-        let available_bytes = file_system.get_available_bytes(path).with_path("read", path)?;
+        let available_bytes = replica.measure_available_bytes()?;
         if appended_bytes > available_bytes {
             fail!(
                 SnapshotNeeded,

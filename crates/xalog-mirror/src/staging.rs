@@ -1,7 +1,8 @@
 //! Receiving a snapshot without endangering the copy that a directory already has.
 //!
 //! Files arrive under staged names. Writing `log/install` commits the snapshot, and the steps after
-//! it can be repeated, so a crash at any point leaves the old copy or the new one.
+//! it can be repeated, so a crash at any point leaves the old copy or the new one. The exception is a copy
+//! that was discarded for lack of space, which `log/incomplete` marks.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,6 +25,8 @@ use crate::{
 };
 
 const INSTALL_FILE_NAME: &str = "install";
+/// An empty file, which needs no free block.
+const INCOMPLETE_FILE_NAME: &str = "incomplete";
 
 #[derive(Serialize, Deserialize)]
 pub struct Installation {
@@ -71,7 +74,7 @@ impl Staging {
         [&self.files.log_directory, &self.files.index_directory]
     }
 
-    fn sync_directories(&self) -> Result<(), LogError> {
+    pub fn sync_directories(&self) -> Result<(), LogError> {
         let sync = |path| self.get_file_system().sync_directory(path).with_path("sync", path);
         self.list_directories().into_iter().try_for_each(sync)
     }
@@ -123,7 +126,19 @@ impl Staging {
         self.delete_files(|path, name| is_staged_file_name(name) && !kept_paths.contains(path))
     }
 
-    fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
+    pub fn measure_files(&self, is_selected: impl Fn(&str) -> bool) -> Result<u64> {
+        let mut byte_count = 0;
+        for directory in self.list_directories() {
+            let mut names = self.get_file_system().list_directory(directory).with_path("read", directory)?;
+            names.sort_unstable();
+            // The open log may rename a file meanwhile.
+            let measure = |name: &String| self.files.get_length(&directory.join(name)).unwrap_or(0);
+            byte_count += names.iter().filter(|name| is_selected(name)).map(measure).sum::<u64>();
+        }
+        Ok(byte_count)
+    }
+
+    pub fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
         for directory in self.list_directories() {
             let mut names = self.get_file_system().list_directory(directory).with_path("list", directory)?;
             names.sort_unstable();
@@ -135,6 +150,34 @@ impl Staging {
             }
         }
         Ok(())
+    }
+
+    fn get_incomplete_path(&self) -> PathBuf {
+        self.files.log_directory.join(INCOMPLETE_FILE_NAME)
+    }
+
+    /// Durably marks the copy as incomplete until the next installation.
+    pub fn mark_incomplete(&self) -> Result<(), LogError> {
+        let (path, directory) = (self.get_incomplete_path(), &self.files.log_directory);
+        self.get_file_system().create_file(&path).with_path("create", &path)?;
+        // The file exists, so even ENOSPC must not read as "no effect".
+        self.get_file_system()
+            .sync_directory(directory)
+            .map_err(io::Error::other)
+            .with_path("sync", directory)
+    }
+
+    pub fn is_marked_incomplete(&self) -> Result<bool, LogError> {
+        let path = self.get_incomplete_path();
+        match self.get_file_system().open_for_reading(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => result.map(|_| true).with_path("open", &path),
+        }
+    }
+
+    pub fn create_incomplete_error(&self) -> LogError {
+        let reason = "the copy is incomplete, because a snapshot has begun to replace it";
+        LogError::from_corruption(&self.get_incomplete_path(), 0u64, reason)
     }
 
     fn get_install_path(&self) -> PathBuf {
@@ -231,8 +274,11 @@ impl Staging {
     }
 
     pub fn finish_installation(&self, installation: &Installation) -> Result<()> {
+        let incomplete_path = self.get_incomplete_path();
         let names: BTreeSet<&str> = installation.snapshot.files.iter().map(|file| &*file.name).collect();
-        self.delete_files(|_, name| is_table_file_name(name) && !names.contains(name))?;
+        self.delete_files(|path, name| {
+            (is_table_file_name(name) && !names.contains(name)) || path == incomplete_path
+        })?;
         self.sync_directories()?;
         let (path, directory) = (self.get_install_path(), &self.files.log_directory);
         self.get_file_system().remove_file(&path).with_path("delete", &path)?;

@@ -387,7 +387,7 @@ impl Startup<'_> {
             let connect = || {
                 Ok((Link::new(self.node.transport.connect_for_files(address)?, epoch), destination.clone()))
             };
-            Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot, &self.node.progress).await?;
+            Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &self.node.progress).await?;
         }
         if self.replica.get_tip() < Some(best_tip) {
             fail!(Unreachable, "the copy from mirror {address} is not complete yet");

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::{
-    error::Result,
+    error::{MirrorError, Result},
     protocol::{Link, Request},
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
 };
@@ -70,10 +70,25 @@ impl Transfer {
             while let Some(file) = take_file() {
                 self.copy_file(links, salt, &file, progress).await?;
             }
-            Ok::<(), crate::MirrorError>(())
+            Ok::<(), MirrorError>(())
         }))
         .await?;
         destination.call(Request::Install(Box::new(snapshot))).await.map(drop)
+    }
+
+    /// `token` is that of a [`MirrorError::DiscardNeeded`] from [`Self::copy_snapshot`].
+    pub async fn discard_copy(&self, token: u64) -> Result<()> {
+        self.links[0].1.call(Request::DiscardCopy { token }).await.map(drop)
+    }
+
+    /// [`Self::copy_snapshot`] to a destination whose copy is of no use, and is discarded if both do not fit.
+    pub async fn overwrite_copy(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
+        loop {
+            match self.copy_snapshot(snapshot.clone(), progress).await {
+                Err(MirrorError::DiscardNeeded { token, .. }) => self.discard_copy(token).await?,
+                result => return result,
+            }
+        }
     }
 
     /// Reads each chunk while the one before it is written.

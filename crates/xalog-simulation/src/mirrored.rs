@@ -170,7 +170,7 @@ impl World {
             run_simulated(restore_backup(deployment, &deployment.backup_disk.clone()))
                 .context("after an interrupted backup")?;
         }
-        if deployment.is_redundant {
+        if std::mem::take(&mut deployment.has_discarded_copy) || deployment.is_redundant {
             self.verify_best_mirror(deployment).context("in a mirror")?;
         }
         if !deployment.has_latent_damage {

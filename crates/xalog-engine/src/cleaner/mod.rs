@@ -136,7 +136,7 @@ impl Node {
     /// Returns whether there was anything to clean.
     async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
         self.environment.yield_at("cleaner.before_plan").await;
-        let spending_guard = self.space.lock_spending_if_full().await;
+        let spending_guard = self.acquire_cleaning_permit().await;
         let volume = spending_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
         let Some(plan) = self.plan_pass(effort, volume) else { return Ok(false) };
         let result = match self.clean_victims(&plan).await {

@@ -52,6 +52,8 @@ pub struct Deployment {
     pub is_redundant: bool,
     /// A copy may have damage that only scrubbing finds.
     pub has_latent_damage: bool,
+    /// A discard has ended the redundancy in this round. The other mirror must have every record.
+    pub has_discarded_copy: bool,
     pub random: SmallRng,
     pub coverage: Coverage,
     pub is_traced: bool,
@@ -74,6 +76,7 @@ impl Deployment {
             has_backup: false,
             is_redundant: false,
             has_latent_damage: false,
+            has_discarded_copy: false,
             random: SmallRng::seed_from_u64(seed),
             coverage: Coverage::default(),
             is_traced,
@@ -190,7 +193,12 @@ impl Deployment {
             Ok(mirror) => {
                 // The node would repair it, which would hide a fault in the mirror's recovery.
                 let is_damaged = has_file(&disk, "identity") && mirror.get_status().tip.is_none();
-                ensure!(self.has_latent_damage || !is_damaged, "a crash has damaged {address}");
+                let is_discarded =
+                    disk.list_files(LOG_DIRECTORY).iter().any(|path| path.ends_with("incomplete"));
+                ensure!(
+                    self.has_latent_damage || is_discarded || !is_damaged,
+                    "a crash has damaged {address}"
+                );
                 network.0.lock().listeners.insert(address, (host.clone(), mirror.connect()));
                 let process = host.clone();
                 host.scheduler.spawn_worker(
@@ -291,6 +299,19 @@ impl Deployment {
         };
         self.is_redundant = false;
         self.record_event(event);
+        Ok(())
+    }
+
+    /// A discarded copy counts as the one loss that a redundant store tolerates.
+    pub fn record_discards(&mut self, network: &Network) -> Result<()> {
+        for address in std::mem::take(&mut network.0.lock().discard_addresses) {
+            if self.is_redundant {
+                ensure!(self.mirrors.len() > 1, "the node discarded the copy of its only mirror, {address}");
+                (self.is_redundant, self.has_discarded_copy) = (false, true);
+            }
+            self.mirrors.iter_mut().for_each(|machine| machine.is_witness &= machine.address != address);
+            self.record_event("a mirror discards its copy");
+        }
         Ok(())
     }
 

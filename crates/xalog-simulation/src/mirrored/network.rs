@@ -24,7 +24,7 @@ use xalog_log::{
 };
 use xalog_mirror::{
     MirrorError,
-    protocol::{Call, Peer, Reply, Transport},
+    protocol::{Call, Peer, Reply, Request, Transport},
 };
 
 const MAX_MESSAGES_IN_TRANSIT: usize = 64;
@@ -66,6 +66,8 @@ pub struct NetworkState {
     pub loss_probability: f64,
     /// By address.
     pub max_delays_ms: BTreeMap<String, u64>,
+    /// The mirrors that a node has asked to discard their copies.
+    pub discard_addresses: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -79,6 +81,7 @@ impl Network {
             cut_links: BTreeSet::new(),
             loss_probability: 0.0,
             max_delays_ms: BTreeMap::new(),
+            discard_addresses: Vec::new(),
         })))
     }
 
@@ -162,6 +165,9 @@ async fn report_loss() -> Reply {
 
 impl Peer for Connection {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        if matches!(call.request, Request::DiscardCopy { .. }) {
+            self.network.0.lock().discard_addresses.push(self.address.clone());
+        }
         let connection = self.clone();
         Box::pin(async move {
             connection.schedule_duplicate(&call);

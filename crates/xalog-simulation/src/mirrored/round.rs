@@ -117,7 +117,7 @@ impl<'a> Round<'a> {
         deployment.crash_disk(&world.disk);
         (0..deployment.mirrors.len()).for_each(|index| deployment.stop_mirror(index));
         self.network.0.lock().listeners.clear();
-        result
+        result.and_then(|()| deployment.record_discards(&self.network))
     }
 
     async fn run_machines(&self) -> Result<()> {
@@ -126,6 +126,7 @@ impl<'a> Round<'a> {
                 let deployment = &mut **self.deployment.borrow_mut();
                 let name =
                     self.current_node.borrow().as_ref().map_or(String::new(), |node| node.host.name.clone());
+                deployment.record_discards(&self.network)?;
                 if Instant::now() >= self.fault_end_time.get() {
                     deployment.end_faults(&self.network, &name);
                 } else if deployment.random.random_bool(self.plan.fault_probability) {
@@ -244,6 +245,7 @@ impl<'a> Round<'a> {
         let is_running = self
             .serve_clients(world, &first, &engine, self.plan.waits_for_redundancy && !self.plan.has_failover)
             .await?;
+        self.deployment.borrow_mut().record_discards(&self.network)?;
         if !(is_running && self.plan.has_failover && self.deployment.borrow().is_redundant) {
             return Ok(());
         }

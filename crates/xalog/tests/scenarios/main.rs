@@ -8,6 +8,7 @@ mod full_volume;
 mod io_faults;
 mod limits;
 mod memory;
+mod mirror_volume;
 mod overload;
 mod restarts;
 #[path = "../support/mod.rs"]

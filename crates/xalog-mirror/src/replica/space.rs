@@ -1,0 +1,119 @@
+//! Frees the space that a snapshot needs on a replica's volume.
+//!
+//! Files that can be recomputed go first, and leave the copy complete. Segments go only at the request of
+//! the sender, who knows whether the store depends on this copy.
+
+use std::collections::BTreeSet;
+
+use xalog_engine::ownership::is_table_file_name;
+use xalog_log::{IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
+
+use super::{Content, Replica};
+use crate::{
+    error::{MirrorError, Result, fail},
+    snapshot::FileEntry,
+};
+
+/// Bounds a file's entries in `log/install` and in the manifest.
+const METADATA_BYTES_PER_FILE: u64 = 160;
+/// Those two files and the checkpoint take whole blocks.
+const METADATA_ROUNDING_BYTES: u64 = 4 * BLOCK_SIZE as u64;
+/// A file system takes at most one byte in this many for the block maps of new files.
+const BLOCK_MAP_RATIO: u64 = 256;
+
+/// A snapshot's files, and those of them that the replica lacks.
+pub(super) struct SnapshotFiles<'a> {
+    pub tip: LogTip,
+    pub all_files: &'a [FileEntry],
+    pub absent_files: &'a [FileEntry],
+}
+
+/// What a `DiscardCopy` with this token deletes. Any later listing or append cancels it, so that a
+/// delayed request has no effect.
+pub(super) struct DiscardOffer {
+    token: u64,
+    kept_names: BTreeSet<String>,
+}
+
+fn is_obsolete(kept_names: &BTreeSet<String>, name: &str) -> bool {
+    (SegmentId::from_file_name(name).is_some() || is_table_file_name(name)) && !kept_names.contains(name)
+}
+
+impl Replica {
+    /// Includes the files that only wait to be recycled.
+    pub fn measure_available_bytes(&self) -> Result<u64> {
+        let recyclable_bytes = self.get_log().map_or(0, |(directory, _)| directory.get_recyclable_bytes());
+        Ok(self.measure_free_bytes()? + recyclable_bytes)
+    }
+
+    fn measure_free_bytes(&self) -> Result<u64> {
+        let path = &self.files.log_directory;
+        Ok(self.files.environment.file_system.get_available_bytes(path).with_path("read", path)?)
+    }
+
+    /// Frees enough to write `byte_count` bytes and install `snapshot`, if the copy can stay complete.
+    /// The caller holds the lock on `removed_segments`.
+    pub(super) fn ensure_free_space(&self, snapshot: &SnapshotFiles<'_>, byte_count: u64) -> Result<()> {
+        self.discard_offer.lock().take();
+        let metadata_bytes =
+            METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * snapshot.all_files.len() as u64;
+        let required_bytes = byte_count + byte_count / BLOCK_MAP_RATIO + metadata_bytes;
+        if self.measure_free_bytes()? >= required_bytes {
+            return Ok(());
+        }
+        // Some file systems report freed blocks late, so the sums do not measure again.
+        let available_bytes = self.measure_available_bytes()?;
+        if let Content::Intact(log) = &mut *self.content.lock() {
+            log.clean_up()?;
+            log.get_directory().delete_unused_files()?;
+        }
+        if available_bytes >= required_bytes {
+            return Ok(self.staging.sync_directories()?);
+        }
+        let list_names =
+            |files: &[FileEntry]| BTreeSet::from_iter(files.iter().map(|file| file.name.clone()));
+        let kept_names = &list_names(snapshot.all_files) - &list_names(snapshot.absent_files);
+        // Until the snapshot is installed, whoever serves the copy has to rebuild the index.
+        let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
+        if available_bytes + self.staging.measure_files(is_obsolete_table)? >= required_bytes {
+            self.staging.delete_files(|_, name| is_obsolete_table(name))?;
+            return Ok(self.staging.sync_directories()?);
+        }
+        let message = format!(
+            "the volume of {:?} has {available_bytes} bytes free, but a snapshot needs {required_bytes}",
+            self.files.data_directory
+        );
+        let obsolete_bytes = self.staging.measure_files(|name| is_obsolete(&kept_names, name))?;
+        // A copy without a tip cannot identify its last head segment, and receives that one again.
+        let last_head = snapshot.all_files.iter().rfind(|file| {
+            kept_names.contains(&file.name) && file.get_segment().is_some_and(SegmentId::is_head)
+        });
+        if available_bytes + obsolete_bytes < required_bytes + last_head.map_or(0, |file| file.length) {
+            fail!(Refused, "{message}; free space on that volume, or enlarge it");
+        }
+        let token = self.files.environment.scheduler.generate_random();
+        // The batches after the snapshot may have been confirmed. The sender needs a later snapshot.
+        let content = self.content.lock();
+        if !matches!(&*content, Content::Intact(log) if log.get_tip() > Some(snapshot.tip)) {
+            *self.discard_offer.lock() = Some(DiscardOffer { token, kept_names });
+        }
+        Err(MirrorError::DiscardNeeded { message, token })
+    }
+
+    /// Deletes the files that the offer's snapshot lacks. Until a snapshot is installed, the copy is
+    /// treated as a damaged one, also after a crash: it has no tip, and cannot be promoted.
+    pub(super) fn discard_copy(&self, token: u64) -> Result<()> {
+        let _guard = self.removed_segments.lock();
+        let mut content = self.content.lock();
+        let Some(offer) = self.discard_offer.lock().take_if(|offer| offer.token == token) else {
+            fail!(Refused, "the copy has changed since the snapshot for which it was to be discarded")
+        };
+        self.staging.mark_incomplete()?;
+        *content = Content::Damaged(self.staging.create_incomplete_error());
+        drop(content);
+        tracing::warn!("the volume is too small for two copies; replacing the old one with a snapshot");
+        let result = self.staging.delete_files(|_, name| is_obsolete(&offer.kept_names, name));
+        self.files.forget_headers();
+        result.and_then(|()| Ok(self.staging.sync_directories()?))
+    }
+}

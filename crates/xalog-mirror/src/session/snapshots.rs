@@ -1,0 +1,132 @@
+//! The snapshots of a session: at full speed before its batches, and in the background beside them.
+
+use std::convert::Infallible;
+
+use tokio::time::{Instant, sleep, timeout};
+use xalog_log::{LogTip, Manifest, SegmentPin};
+
+use super::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, Session};
+use crate::{
+    error::{MirrorError, Result},
+    mirror_set::RETRY_DELAY,
+    protocol::Link,
+    snapshot::Snapshot,
+    space_policy::CleaningBudget,
+    transfer::{Pace, Transfer, TransferProgress},
+};
+
+impl Session<'_> {
+    fn connect_transfer(&self, pace: Pace) -> Result<Transfer> {
+        let (transport, epoch) = (&self.set.node.transport, self.set.engine.get_log().get_incarnation());
+        Transfer::new(pace, || {
+            Ok((self.set.store.connect(), Link::new(transport.connect_for_files(self.address)?, epoch)))
+        })
+    }
+
+    fn has_cleaning_budget(&self) -> bool {
+        let manifest = self.set.engine.get_log().get_manifest();
+        self.inspect(|mirror| mirror.has_cleaning_budget(&manifest))
+    }
+
+    async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
+        let budget = CleaningBudget::new(installed_manifest, link.get_available_bytes().await?);
+        self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
+        Ok(())
+    }
+
+    /// For a mirror that cannot be sent batches. Returns its new tip, and a pin of the batches after it.
+    pub(super) async fn send_catch_up_snapshots(&self, link: &Link) -> Result<(LogTip, SegmentPin)> {
+        tracing::info!(address = self.address, "sending a snapshot to a mirror");
+        let transfer = self.connect_transfer(Pace::CATCH_UP)?;
+        loop {
+            let (pin, snapshot) = self.set.store.pin_snapshot().await?;
+            self.overwrite_copy(link, &transfer, &snapshot).await?;
+            self.renew_cleaning_budget(link, &snapshot.manifest).await?;
+            // The store must not come to depend on a new mirror whose next snapshot may not fit.
+            if self.inspect(|mirror| mirror.is_admitted) || self.has_cleaning_budget() {
+                return Ok((snapshot.tip, pin.segments));
+            }
+        }
+    }
+
+    /// Stops counting the mirror, and returns true, unless the store depends on its copy.
+    async fn revoke_admission(&self) -> bool {
+        let (log, address) = (self.set.engine.get_log(), self.address.to_owned());
+        let round = log.get_epoch_rounds().get_next_round();
+        log.request_epoch_round(round);
+        let _ = timeout(
+            HEARTBEAT_INTERVAL,
+            self.wait_until(move |state, _| state.permits_discard(&address, round)),
+        )
+        .await;
+        // One step, so that two mirrors never discard their copies in reliance on each other.
+        self.set.state.modify(|state| {
+            let is_permitted = state.permits_discard(self.address, round);
+            if let Some(mirror) = state.mirrors.get_mut(self.address) {
+                mirror.is_admitted &= !is_permitted;
+            }
+            is_permitted
+        })
+    }
+
+    async fn overwrite_copy(&self, link: &Link, transfer: &Transfer, snapshot: &Snapshot) -> Result<()> {
+        loop {
+            let result = transfer.copy_snapshot(snapshot.clone(), &self.set.node.progress).await;
+            let Err(MirrorError::DiscardNeeded { token, .. }) = result else { return result };
+            if !self.revoke_admission().await {
+                return result;
+            }
+            transfer.discard_copy(token).await?;
+            // The mirror keeps its promise, so the next handshake need not ask the other members for theirs.
+            self.update(|mirror| mirror.highest_tip = None);
+            link.call_for_status(self.set.create_fence(false).0).await?;
+        }
+    }
+
+    /// Sends the cleaner's output and the index, which lets the mirror remove what the node has
+    /// removed. A failure interrupts the log only if the mirror is to discard its copy.
+    pub(super) async fn send_checkpoints(&self, link: &Link) -> Result<Infallible> {
+        let (engine, transfer) = (&self.set.engine, self.connect_transfer(Pace::BACKGROUND)?);
+        let mut sent_state = None;
+        loop {
+            let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
+            if state != sent_state {
+                match self.send_checkpoint(link, &transfer).await {
+                    Ok(()) => sent_state = state,
+                    Err(MirrorError::DiscardNeeded { message, .. })
+                        if self.set.state.lock().permits_discard(self.address, 0) =>
+                    {
+                        return Err(MirrorError::SnapshotNeeded(message));
+                    }
+                    Err(error) => {
+                        self.report_checkpoint_error(&error);
+                        self.recover_from(&error).await;
+                        sleep(CHECKPOINT_INTERVAL).await;
+                        continue;
+                    }
+                }
+            }
+            // A cleaner that has used its budget waits for the next snapshot.
+            let deadline = Instant::now() + CHECKPOINT_INTERVAL;
+            sleep(RETRY_DELAY).await;
+            while Instant::now() < deadline && self.has_cleaning_budget() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
+        let (pin, snapshot) = self.set.store.pin_snapshot().await?;
+        self.wait_for_confirmation(snapshot.tip).await;
+        transfer.copy_snapshot(snapshot, &TransferProgress::default()).await?;
+        self.renew_cleaning_budget(link, pin.segments.get_manifest()).await
+    }
+
+    fn report_checkpoint_error(&self, error: &MirrorError) {
+        let message = Some(error.to_string());
+        if self.inspect(|mirror| mirror.checkpoint_error != message) {
+            tracing::warn!(address = self.address, error = message, "cannot send a checkpoint to a mirror");
+        }
+        self.update(|mirror| mirror.checkpoint_error = message);
+    }
+}

@@ -1,0 +1,82 @@
+//! The node's rules for its mirrors' space: how far the cleaner may be ahead of them, and which of them
+//! may discard its copy. `journal/mirror-space.md` has the reasons.
+
+use xalog_log::{Manifest, SegmentId};
+
+use crate::mirror_set::{MirrorState, SetState};
+
+/// The cleaner's output may take one byte in this many of a mirror's free space. Batches may take half
+/// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
+const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
+
+/// How much the cleaner may write after the last snapshot that a mirror installed. The mirror must
+/// stage all of it before the next snapshot frees anything.
+#[derive(Clone, Copy)]
+pub struct CleaningBudget {
+    first_unsent_segment: SegmentId,
+    byte_limit: u64,
+}
+
+impl CleaningBudget {
+    pub fn new(installed_manifest: &Manifest, available_bytes: u64) -> Self {
+        Self {
+            first_unsent_segment: SegmentId::from_sealed_number(installed_manifest.next_sealed_number),
+            byte_limit: available_bytes / FREE_BYTES_PER_OUTPUT_BYTE,
+        }
+    }
+
+    /// False while the mirror has all output, however small the limit, so cleaning always continues.
+    pub fn is_exceeded(&self, manifest: &Manifest) -> bool {
+        let later_segments = manifest.segments.range(self.first_unsent_segment..);
+        let unsent_segments = later_segments.filter(|(segment, _)| !segment.is_head());
+        unsent_segments.map(|(_, length)| u64::from(*length)).sum::<u64>() > self.byte_limit
+    }
+}
+
+impl MirrorState {
+    pub fn has_cleaning_budget(&self, manifest: &Manifest) -> bool {
+        self.cleaning_budget.is_some_and(|budget| !budget.is_exceeded(manifest))
+    }
+
+    /// Whether a snapshot is going to renew its budget soon. A first copy of the store takes too long.
+    fn is_following_cleaner(&self) -> bool {
+        (self.confirmed_tip.is_some() || self.cleaning_budget.is_some())
+            && self.dropped_at.is_none()
+            && self.session_error.is_none()
+            && self.checkpoint_error.is_none()
+    }
+}
+
+impl SetState {
+    /// The cleaner waits for every mirror that follows it. It leaves a failed mirror behind only while
+    /// another member keeps up, so one complete copy can always be updated without being discarded.
+    pub fn permits_cleaning(&self, manifest: &Manifest) -> bool {
+        let mut members = self.list_members().peekable();
+        let mut following_mirrors = self.mirrors.values().filter(|mirror| mirror.is_following_cleaner());
+        (members.peek().is_none() || members.any(|(_, mirror)| mirror.has_cleaning_budget(manifest)))
+            && following_mirrors.all(|mirror| mirror.has_cleaning_budget(manifest))
+    }
+
+    /// False if the mirror at `address` may be the only one that has every acknowledged record. Another
+    /// mirror may have lost its disk unnoticed, so it must have answered `epoch_round`.
+    pub fn permits_discard(&self, address: &str, epoch_round: u64) -> bool {
+        let Some(mirror) = self.mirrors.get(address) else { return false };
+        let supersedes_mirror = |other: &MirrorState| match other.dropped_at {
+            // The store cannot go on until this mirror has what only the dropped one had.
+            Some(tip) => other.is_ready && Some(tip.sequence) > mirror.highest_tip.map(|tip| tip.sequence),
+            None => {
+                other.is_admitted
+                    && other.confirmed_tip >= mirror.highest_tip
+                    && other.confirmed_round >= epoch_round
+            }
+        };
+        let lacks_confirmed_records =
+            mirror.highest_tip.is_none_or(|tip| tip.sequence < self.confirmed_sequence);
+        !mirror.is_admitted
+            || lacks_confirmed_records
+            || self
+                .mirrors
+                .iter()
+                .any(|(other_address, other)| other_address != address && supersedes_mirror(other))
+    }
+}

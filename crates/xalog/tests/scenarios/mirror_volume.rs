@@ -1,0 +1,235 @@
+//! A node and its mirrors on real volumes of equal size, with default options.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Mutex,
+    time::sleep,
+};
+use xalog_client::{Client, operation::*};
+use xalog_harness::{cluster::LocalNode, power_loss::PowerLossVolume};
+use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
+
+use crate::{fixture::*, support::*};
+
+const VOLUME_SIZE: usize = 512 * MIB;
+const VALUE_LENGTH: usize = 16 << 10;
+const ROWS_PER_BRANCH: usize = 20;
+const LINK_BYTES_PER_SECOND: f64 = 55e6;
+
+/// Returns the address of a proxy that limits the bytes sent to `destination`, over all connections.
+async fn start_slow_link(destination: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, link) = (listener.local_addr().unwrap().to_string(), Arc::new(Mutex::new(())));
+    let forward_connection = async |mut source: TcpStream, destination: String, link: Arc<Mutex<()>>| {
+        let mut destination = TcpStream::connect(destination).await?;
+        source.set_nodelay(true).and(destination.set_nodelay(true))?;
+        let ((mut calls, mut reply_sink), (mut replies, mut call_sink)) =
+            (source.split(), destination.split());
+        let forward_calls = async {
+            let mut buffer = vec![0; MIB];
+            while let length @ 1.. = calls.read(&mut buffer).await? {
+                let guard = link.lock().await;
+                sleep(Duration::from_secs_f64(length as f64 / LINK_BYTES_PER_SECOND)).await;
+                drop(guard);
+                call_sink.write_all(&buffer[..length]).await?;
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            result = forward_calls => result,
+            result = tokio::io::copy(&mut replies, &mut reply_sink) => result,
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((source, _)) = listener.accept().await {
+            tokio::spawn(forward_connection(source, destination.clone(), link.clone()));
+        }
+    });
+    address
+}
+
+/// The node and its first mirror each have a volume. The fields are dropped in this order.
+struct Setup {
+    node: TestNode,
+    volumes: [PowerLossVolume; 2],
+    _directory: TempDir,
+    mirror_addresses: Vec<String>,
+}
+
+impl Setup {
+    async fn start(mirror_count: usize) -> Self {
+        let directory = create_directory();
+        let volumes = ["node", "mirror"]
+            .map(|name| PowerLossVolume::create(&directory.path().join(name), VOLUME_SIZE as u64).unwrap());
+        let mut node = start_node(|options| options.mirror_count = mirror_count);
+        let process = &mut node.process;
+        process.kill().unwrap();
+        process.data_directory = volumes[0].get_directory().join("data");
+        process.create_store().unwrap();
+        for (index, mirror) in process.mirrors.iter_mut().enumerate() {
+            let parent = if index == 0 { volumes[1].get_directory() } else { directory.path() };
+            mirror.data_directory = parent.join("data");
+            mirror.restart().unwrap();
+        }
+        let mut mirror_addresses: Vec<_> = process.mirrors.iter().map(LocalNode::get_endpoint).collect();
+        mirror_addresses[0] = start_slow_link(mirror_addresses[0].clone()).await;
+        process.serve_arguments =
+            mirror_addresses.iter().map(|address| format!("--mirror={address}")).collect();
+        process.start().unwrap();
+        let setup = Self { node, volumes, _directory: directory, mirror_addresses };
+        setup.wait_for_mirrors().await;
+        setup
+    }
+
+    async fn wait_for_mirrors(&self) {
+        let list_sealed_segments = |process: &LocalNode| {
+            let manifest: Option<Manifest> =
+                metadata_file::read(&OsFileSystem, &process.data_directory.join("log/manifest")).unwrap();
+            manifest.map(|manifest| {
+                Vec::from_iter(manifest.segments.into_keys().filter(|segment| !segment.is_head()))
+            })
+        };
+        let process = &self.node.process;
+        wait_until("all mirrors count, and the first has the cleaner's output", async || {
+            list_sealed_segments(process) == list_sealed_segments(&process.mirrors[0])
+                && self.node.get_metric("counting_mirrors").await == self.mirror_addresses.len()
+                && self.node.get_metric("failing_mirrors").await == 0
+                && self.node.get_metric("mirror_lag_records").await == 0
+        })
+        .await;
+    }
+
+    /// Loses the node and any other mirror, and checks the rows of the first mirror.
+    async fn promote_and_audit(&mut self, expected_keys: &[String], generation: usize) {
+        let process = &mut self.node.process;
+        process.kill().unwrap();
+        process.mirrors.iter_mut().for_each(|mirror| mirror.kill().unwrap());
+        (process.data_directory, process.serve_arguments) =
+            (process.mirrors[0].data_directory.clone(), Vec::new());
+        let drop_arguments = self.mirror_addresses[1..]
+            .iter()
+            .flat_map(|address| ["--drop-mirror", address, "--accept-split-brain-risk"]);
+        CommandResult::from(process.build_command("promote").args(drop_arguments).output().unwrap())
+            .assert_success();
+        let mut remaining_keys = expected_keys.iter();
+        let check_row = |key: String, value| {
+            assert!(value == create_row_value(&key, generation), "{key} has the wrong value");
+            assert_eq!(Some(&key), remaining_keys.next());
+        };
+        visit_rows(&self.node.crash_and_restart(), "row", "rox", check_row).await.unwrap();
+        assert_eq!(remaining_keys.next(), None);
+    }
+}
+
+impl Drop for Setup {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let process = &self.node.process;
+            println!("{}\n{}", process.read_log_tail(), process.mirrors[0].read_log_tail());
+        }
+    }
+}
+
+fn create_keys(volume_percent: usize) -> Vec<String> {
+    create_names("row", VOLUME_SIZE * volume_percent / 100 / VALUE_LENGTH)
+}
+
+fn create_row_value(key: &str, generation: usize) -> Vec<u8> {
+    create_value(&format!("{key}/{generation}"), VALUE_LENGTH)
+}
+
+async fn write_rows(client: &Client, keys: &[String], generation: usize) {
+    let write_branch = async |keys: &[String]| {
+        let puts: Vec<_> = keys.iter().map(|key| put(&**key, create_row_value(key, generation))).collect();
+        wait_until("a branch is admitted", async || {
+            let result = commit_operations(client, puts.clone()).await;
+            result
+                .map_err(|error| {
+                    assert!(error.get_node_error().is_some_and(|error| error.retryable), "{error}")
+                })
+                .is_ok()
+        })
+        .await;
+    };
+    stream::iter(keys.chunks(ROWS_PER_BRANCH)).for_each_concurrent(8, write_branch).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root"]
+async fn the_only_mirror_follows_a_cleaning_of_the_whole_store_and_commits_continue() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(1).await;
+    let (client, keys) = (setup.node.create_client(), create_keys(70));
+    write_rows(&client, &keys, 0).await;
+    commit_with_retries(&client, keys.iter().step_by(5).map(|key| delete(&**key)).collect()).await;
+    let remaining_keys: Vec<String> = keys.chunks(5).flat_map(|keys| keys[1..].to_vec()).collect();
+    let (in_doubt_names, is_cleaned) = (create_names("held", 3000), Cell::new(false));
+    prepare_named_branches(&client, &in_doubt_names).await;
+
+    let clean_log = async {
+        // One run ends when its output and its victims have filled the node's volume.
+        wait_until("the cleaner has rewritten the store", async || {
+            setup.node.clean_log().await;
+            setup.node.get_metric("cleaner_written_bytes_total").await > VOLUME_SIZE / 2
+        })
+        .await;
+        setup.wait_for_mirrors().await;
+        is_cleaned.set(true);
+    };
+    let commit_singly = async {
+        let mut max_latency = Duration::ZERO;
+        for name in in_doubt_names.iter().take_while(|_| !is_cleaned.get()) {
+            let start_time = std::time::Instant::now();
+            client.commit(create_commit(name)).await.unwrap();
+            max_latency = max_latency.max(start_time.elapsed());
+            sleep(Duration::from_millis(10)).await;
+        }
+        println!("the slowest commit during the cleaning took {max_latency:?}");
+    };
+    tokio::join!(clean_log, commit_singly);
+
+    // Every segment loses a part of its values at a time, so the cleaner competes with the batches.
+    let scattered_keys: Vec<String> =
+        (0..3).flat_map(|offset| remaining_keys.iter().skip(offset).step_by(3).cloned()).collect();
+    write_rows(&client, &scattered_keys, 1).await;
+    setup.wait_for_mirrors().await;
+    setup.promote_and_audit(&remaining_keys, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root"]
+async fn a_mirror_that_missed_a_full_turnover_catches_up_across_a_power_loss() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(2).await;
+    let (client, keys) = (setup.node.create_client(), create_keys(50));
+    write_rows(&client, &keys, 0).await;
+    setup.wait_for_mirrors().await;
+    setup.node.process.mirrors[0].kill().unwrap();
+    write_rows(&client, &keys, 1).await;
+    setup.node.clean_log().await;
+
+    let mirror = &mut setup.node.process.mirrors[0];
+    mirror.start().unwrap();
+    let marker_path = mirror.data_directory.join("log/incomplete");
+    let has_staged_file = || {
+        let paths = list_directory(&mirror.data_directory.join("log"));
+        paths.iter().any(|path| get_file_name(path).ends_with(".staged"))
+    };
+    wait_until("the mirror replaces its copy", async || marker_path.exists() && has_staged_file()).await;
+    setup.volumes[1].cut_power().unwrap();
+    mirror.kill().unwrap();
+    setup.volumes[1].remount().unwrap();
+    let promotion = CommandResult::from(mirror.build_command("promote").output().unwrap());
+    assert!(promotion.exit_code != Some(0) && promotion.stderr.contains("incomplete"), "{promotion:?}");
+    assert_eq!(setup.node.get_metric("counting_mirrors").await, 1);
+
+    setup.node.process.mirrors[0].start().unwrap();
+    write_rows(&client, &keys, 2).await;
+    setup.wait_for_mirrors().await;
+    setup.promote_and_audit(&keys, 2).await;
+}

@@ -34,6 +34,17 @@ Reading found three more of the same kind: a node omitted for one run, two JVMs 
 
 The ID file is locked, and the context also has a run ID. A branch of the same log and another run, without a record, can therefore never be committed, and is rolled back at registration. Narayana needs two scans for that, 130 s apart, and Atomikos waits for `max_timeout`, 300 s.
 
+Logged commits stay Narayana's job. Replaying them from the client would mean activating its records beside its own scan. Instead the first scan's backoff is 2 s, not 10, and a second scan follows for resources that are registered later.
+
+Seconds from the new JVM's launch until no branch is in doubt, with default timers. Three runs each, on a 32-core VM at a load average of 66:
+
+| Crash | Narayana | Atomikos |
+|---|---|---|
+| After the prepares | 2.3, 3.3, 3.7 | 3.2, 4.4, 3.7 |
+| Between the commits | 6.4, 4.9, 5.6 | 4.0, 3.2, 3.6 |
+
+Against the client of 890b57d, 24 of the new test cases fail. The three cases of `recoveryIgnoresTheBranchesOfAnotherLog` end with a half-applied booking.
+
 ## Wrong guesses
 
 - The first node scan committed every logged decision at once, since commits are idempotent. It overtook the transaction's own thread, and `operatorRollbackAgainstTheDecisionIsReported` failed. Only decisions of earlier runs are now sent before they expire.

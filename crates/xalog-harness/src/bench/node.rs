@@ -78,6 +78,27 @@ where
     }
 }
 
+/// Repeats `attempt` after the advised delay while a node's admission queue refuses it, for a bounded time.
+pub async fn retry_until_admitted<T, F: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    let start_time = Instant::now();
+    loop {
+        let error = match attempt().await {
+            Err(error) if start_time.elapsed() < RETRY_TIMEOUT => error,
+            result => return result,
+        };
+        let refusal = error.chain().find_map(|cause| cause.downcast_ref::<ClientError>()?.get_node_error());
+        let delay_us = match refusal {
+            Some(refusal) if refusal.code() == ErrorCode::Overloaded && refusal.retry_after_us > 0 => {
+                refusal.retry_after_us
+            }
+            _ => return Err(error),
+        };
+        tokio::time::sleep(Duration::from_micros(delay_us.into())).await;
+    }
+}
+
 /// The branch whose lock caused `result`, or `None` if `result` is anything but `LOCK_CONFLICT`.
 pub fn get_blocking_xid<T>(result: &Result<T, ClientError>) -> Option<&Xid> {
     let error = result.as_ref().err()?.get_node_error()?;

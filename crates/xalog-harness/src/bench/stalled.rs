@@ -10,7 +10,9 @@ use xalog_proto::{BranchState, RecoverResponse, Xid};
 use super::{
     dataset::Dataset,
     ledger::NodeLedger,
-    node::{BENCH_FORMAT_ID, NodeSession, XidSequence, get_blocking_xid, retry_request},
+    node::{
+        BENCH_FORMAT_ID, NodeSession, XidSequence, get_blocking_xid, retry_request, retry_until_admitted,
+    },
 };
 use crate::workload::{RowCodec, RowKind};
 
@@ -79,9 +81,12 @@ impl StalledBranches {
             let build_put =
                 |id| operation::put(self.build_key(id), self.codec.build_value(RowKind::Stalled, id));
             let increment = self.counter_id.map(|id| self.codec.build_increment(id));
-            let operations = get_row_ids(index).map(build_put).chain(increment).collect();
-            Branch::new(&self.session.client, xid).execute_and_prepare(operations, Vec::new()).await?;
-            Ok(())
+            let operations: Vec<_> = get_row_ids(index).map(build_put).chain(increment).collect();
+            retry_until_admitted(|| async {
+                let mut branch = Branch::new(&self.session.client, xid.clone());
+                Ok(branch.execute_and_prepare(operations.clone(), Vec::new()).await.map(drop)?)
+            })
+            .await
         })
         .await
     }

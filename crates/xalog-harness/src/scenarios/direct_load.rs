@@ -15,7 +15,10 @@ use super::{
     fixture::{Fixture, describe_load},
 };
 use crate::{
-    bench::{node::NodeSession, statistics::LoadStatistics},
+    bench::{
+        node::{NodeSession, retry_until_admitted},
+        statistics::LoadStatistics,
+    },
     workload::{BookingGenerator, BranchPlan, Workload},
 };
 
@@ -42,12 +45,13 @@ pub async fn connect_clients(fixture: &Fixture, concurrency: usize) -> Result<Ve
     Ok(clients)
 }
 
-/// `run_call` runs one branch of the fixture's workload and commits its writes. Any error is fatal.
+/// `run_call` runs one branch of the fixture's workload and commits its writes.
+/// Any error but a refusal of the admission queue is fatal.
 pub async fn run_direct_load<F: Future<Output = Result<()>> + Send>(
     fixture: &mut Fixture,
     concurrency: usize,
     duration: Duration,
-    run_call: impl Fn(Call) -> F + Clone + Send + 'static,
+    run_call: impl Fn(Call) -> F + Clone + Send + Sync + 'static,
 ) -> Result<Figures> {
     fixture.workload.validate()?;
     let (clients, workload) =
@@ -64,11 +68,13 @@ pub async fn run_direct_load<F: Future<Output = Result<()>> + Send>(
             while start_time.elapsed() < duration {
                 let (plan, call_time) =
                     (Arc::new(generator.generate_booking().branches.remove(0)), Instant::now());
-                run_call(Call {
-                    client: client.clone(),
-                    task_index,
-                    workload: workload.clone(),
-                    plan: plan.clone(),
+                retry_until_admitted(|| {
+                    run_call(Call {
+                        client: client.clone(),
+                        task_index,
+                        workload: workload.clone(),
+                        plan: plan.clone(),
+                    })
                 })
                 .await?;
                 statistics.ledgers[0].record_committed_branch(&plan);

@@ -22,7 +22,10 @@ use super::{
     store_files::DiskUsage,
 };
 use crate::{
-    bench::{progress::run_with_progress, report::divide_rounded, stalled::run_concurrently},
+    bench::{
+        node::retry_until_admitted, progress::run_with_progress, report::divide_rounded,
+        stalled::run_concurrently,
+    },
     workload::{Workload, mix_bits},
 };
 
@@ -143,14 +146,18 @@ async fn add_outcomes(
             while let Ok(number) = next_number
                 .fetch_update(Relaxed, Relaxed, |number| (number < end_number).then_some(number + 1))
             {
-                let mut branch = Branch::new(&client, style.build_xid(number));
-                let operations = vec![operation::put(format!("xb/o{task_index}"), "")];
-                if is_rollback(number) {
-                    branch.execute_and_prepare(operations, Vec::new()).await?;
-                    branch.rollback().await?;
-                } else {
-                    branch.execute_and_commit(operations).await?;
-                }
+                retry_until_admitted(|| async {
+                    let mut branch = Branch::new(&client, style.build_xid(number));
+                    let operations = vec![operation::put(format!("xb/o{task_index}"), "")];
+                    if is_rollback(number) {
+                        branch.execute_and_prepare(operations, Vec::new()).await?;
+                        branch.rollback().await?;
+                    } else {
+                        branch.execute_and_commit(operations).await?;
+                    }
+                    Ok(())
+                })
+                .await?;
             }
             anyhow::Ok(())
         });

@@ -17,7 +17,10 @@ use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, Reque
 
 use super::RECOVERY_TIMEOUT;
 use crate::{
-    bench::{node::NodeSession, stalled::list_in_doubt_xids},
+    bench::{
+        node::{NodeSession, retry_until_admitted},
+        stalled::list_in_doubt_xids,
+    },
     workload::{Bounds, Workload},
 };
 
@@ -80,8 +83,11 @@ impl InDoubtSet {
                     operations: rows.map(|(key, value)| operation::put(key, value)).collect(),
                 }
             };
-            let branches = self.list_nodes(transaction).map(build_branch).into();
-            let (prepared, _) = coordinator.begin().execute_and_prepare(branches).await?;
+            let (prepared, _) = retry_until_admitted(|| async {
+                let branches = self.list_nodes(transaction).map(build_branch).into();
+                Ok(coordinator.begin().execute_and_prepare(branches).await?)
+            })
+            .await?;
             self.xids[transaction].get_or_init(|| prepared.get_xid());
             if is_committed(transaction) {
                 return anyhow::Ok(Some(prepared.log_commit().await?));

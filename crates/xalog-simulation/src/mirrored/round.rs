@@ -3,7 +3,6 @@
 use std::{
     cell::{Cell, RefCell},
     convert::Infallible,
-    mem,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -38,6 +37,8 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(100);
 const FAULT_DURATION: Duration = Duration::from_secs(20);
 /// A throttled request is refused after 2 s. The throttle may begin a little before the log stalls.
 const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
+/// After such a stall, requests are refused at once until the checkpoint that waited for it is published.
+const MAX_OVERLOAD_AFTER_STALL: Duration = Duration::from_millis(250);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]
@@ -355,23 +356,24 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// Accepts `OVERLOADED` only in a round's period of faults, after no mirror has confirmed a pending record.
+    /// Accepts `OVERLOADED` only in a round's period of faults, once a record is unconfirmed for [`MIN_OVERLOADING_STALL`].
     async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
-        let (engine, mut durable_sequence, mut progress_time) = (&process.engine, 0, Instant::now());
+        let (engine, mut pending_sequence, mut pending_time) = (&process.engine, 0, Instant::now());
+        let mut overload_end_time = Instant::now();
         loop {
             sleep(Deployment::TICK).await;
-            let previous_sequence = mem::replace(&mut durable_sequence, engine.get_durable_sequence());
-            let is_stalled = durable_sequence == previous_sequence
-                && durable_sequence < engine.get_log().get_end_position().sequence;
-            if !is_stalled {
-                progress_time = Instant::now();
+            if engine.get_durable_sequence() >= pending_sequence {
+                (pending_sequence, pending_time) =
+                    (engine.get_log().get_end_position().sequence, Instant::now());
+            } else if pending_time.elapsed() >= MIN_OVERLOADING_STALL {
+                overload_end_time = Instant::now() + MAX_OVERLOAD_AFTER_STALL;
             }
             // A mirror needs a moment to return after the last fault.
             let has_faults = self.plan.fault_probability > 0.0
                 && Instant::now() < self.fault_end_time.get() + Duration::from_secs(1);
             let codes = &mut process.model.borrow_mut().tolerated_codes;
             codes.retain(|code| *code != ErrorCode::Overloaded);
-            if has_faults && progress_time.elapsed() >= MIN_OVERLOADING_STALL {
+            if has_faults && Instant::now() < overload_end_time {
                 codes.push(ErrorCode::Overloaded);
             }
         }

@@ -3,11 +3,11 @@
 //! In-doubt branches can hold all of `max_branch_memory_bytes` for hours, and more than that after a
 //! restart with a lower limit. Reads of other keys must not depend on it, so they have two more sources.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use crossbeam_utils::CachePadded;
 use xalog_proto::ErrorCode;
 
-use super::Admission;
 use crate::{options::Limits, records::Vote, refusal::Refusal};
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
@@ -18,6 +18,21 @@ const RESERVATION_STEP: usize = 4096;
 /// A read takes this much without a reservation, so reads that wait for a lock cannot exclude small
 /// reads of other keys. The server bounds the number of waiting requests.
 const UNRESERVED_READ_BYTES: usize = 4096;
+
+/// A prepare writes all of these, so they share one cache line.
+#[derive(Default)]
+pub struct Usage {
+    pub memory_bytes: AtomicUsize,
+    /// The part of `memory_bytes` that reads outside any branch hold.
+    read_memory_bytes: AtomicUsize,
+    prepared_count: AtomicUsize,
+}
+
+#[derive(Default)]
+pub struct Admission {
+    /// Padded, because every branch reads its neighbours in [`crate::engine::Node`].
+    pub usage: CachePadded<Usage>,
+}
 
 /// One workspace's share of the memory limit.
 #[derive(Default)]

@@ -7,31 +7,14 @@ mod queue;
 mod requests;
 mod write_rate;
 
-use std::sync::{Arc, atomic::AtomicUsize};
-
-use crossbeam_utils::CachePadded;
+use std::sync::Arc;
 
 use self::write_rate::MAX_UNSYNCED_BYTES;
 pub use self::{
-    memory::{BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
+    memory::{Admission, BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
     queue::{AdmissionQueue, AdmissionTicket},
 };
 use crate::{branches::ActiveBranch, engine::Node, refusal::Refusal};
-
-/// A prepare writes all of these, so they share one cache line.
-#[derive(Default)]
-pub struct Usage {
-    pub memory_bytes: AtomicUsize,
-    /// The part of `memory_bytes` that reads outside any branch hold.
-    read_memory_bytes: AtomicUsize,
-    prepared_count: AtomicUsize,
-}
-
-#[derive(Default)]
-pub struct Admission {
-    /// Padded, because every branch reads its neighbours in [`Node`].
-    pub usage: CachePadded<Usage>,
-}
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record

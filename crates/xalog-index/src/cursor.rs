@@ -3,7 +3,7 @@
 use xalog_log::file_system::ReadMode;
 
 use crate::{
-    Direction, Entry, IndexError,
+    Direction, Entry, IndexError, Value,
     storage::Storage,
     table::{
         Table,
@@ -35,8 +35,8 @@ impl<'a> RunCursor<'a> {
             let reader = TableReader { storage, table, direction, mode };
             let bound = first_bound.max(&table.first_key);
             let mut position = reader.seek(bound)?;
-            let mut key = Vec::new();
-            while let Some(entry) = reader.read_next(&mut position, &mut key)? {
+            let (mut key, mut entry) = (Vec::new(), Entry { version: 0, value: Value::Tombstone });
+            while reader.read_next(&mut position, &mut key, &mut entry)? {
                 if !direction.is_before_bound(&key, bound) {
                     let unread_tables = tables.as_slice();
                     return Ok(Some(Self { reader, position, first_bound, unread_tables, key, entry }));
@@ -49,11 +49,8 @@ impl<'a> RunCursor<'a> {
     /// Returns false at the end of the run.
     #[inline]
     fn advance(&mut self) -> Result<bool, IndexError> {
-        if let Some(entry) = self.reader.read_next(&mut self.position, &mut self.key)? {
-            self.entry = entry;
-            return Ok(true);
-        }
-        self.advance_table()
+        Ok(self.reader.read_next(&mut self.position, &mut self.key, &mut self.entry)?
+            || self.advance_table()?)
     }
 
     #[cold]

@@ -131,8 +131,9 @@ impl KeyOrder {
         };
         let (start, end) = direction.orient_pair(Key::from(first_bound), selection.last_bound.clone());
         if start < end {
-            let keys = direction.orient_items(sorted.keys.range(start..end));
-            selection.keys.extend(keys.take(limit + 1).cloned());
+            for key in direction.orient_items(sorted.keys.range(start..end)).take(limit + 1) {
+                selection.keys.push(key.clone());
+            }
         }
         drop(sorted);
         selection.apply_limit();

@@ -52,8 +52,8 @@ struct Scan<'a> {
     deleted_ranges: &'a RangeList,
     page: ScanPage,
     tombstone_count: usize,
-    /// The first tombstone since the last returned entry.
-    gap_first_key: Option<Key>,
+    /// The first tombstone since the last returned entry, unless `gap_tombstone_count` is 0.
+    gap_first_key: Key,
     gap_tombstone_count: usize,
 }
 
@@ -77,9 +77,9 @@ impl<'a> Scan<'a> {
 
     #[inline]
     fn close_gap(&mut self, get_last_bound: impl FnOnce() -> Key) {
-        let Some(tombstone_key) = self.gap_first_key.take() else { return };
         let tombstone_count = mem::take(&mut self.gap_tombstone_count);
         if tombstone_count >= MIN_RECORDED_TOMBSTONE_COUNT {
+            let tombstone_key = self.gap_first_key.clone();
             let (start, end) = self.direction.orient_pair(self.get_covered_bound(), get_last_bound());
             let gap =
                 Gap { range: start..end, tombstone_key, tombstone_count, max_version: self.page.max_version };
@@ -96,7 +96,9 @@ impl<'a> Scan<'a> {
             self.page.entries.push((key.into(), entry));
             return Ok(None);
         }
-        self.gap_first_key.get_or_insert_with(|| key.into());
+        if self.gap_tombstone_count == 0 {
+            self.gap_first_key = key.into();
+        }
         self.gap_tombstone_count += 1;
         self.tombstone_count += 1;
         if self.mode == ReadMode::CachedOnly && self.tombstone_count > MAX_CACHED_TOMBSTONE_COUNT {
@@ -211,7 +213,7 @@ impl Index {
                 ..ScanPage::default()
             },
             tombstone_count: 0,
-            gap_first_key: None,
+            gap_first_key: Key::default(),
             gap_tombstone_count: 0,
         };
         let mut position =

@@ -181,7 +181,7 @@ impl Block {
     }
 
     /// Decodes the record at `offset` and advances it. `key` holds the previous key and receives this one.
-    #[inline]
+    #[inline(always)]
     pub fn read_next(&self, offset: &mut usize, key: &mut Vec<u8>) -> Result<Option<Entry>, MalformedBlock> {
         let mut input = self.bytes.get(*offset..self.records_length).ok_or(MalformedBlock)?;
         if input.is_empty() {

@@ -107,41 +107,49 @@ impl TableReader<'_> {
         Ok(true)
     }
 
-    /// `key` holds the previous key and receives the next. Returns `None` at the end of the table.
+    /// Replaces `key` and `entry` with the next ones. Returns false at the end of the table.
+    /// Returning the entry instead would copy it at each level of calls; see `journal/scans.md`.
     #[inline]
     pub fn read_next(
         &self,
         position: &mut TablePosition,
         key: &mut Vec<u8>,
-    ) -> Result<Option<Entry>, IndexError> {
+        entry: &mut Entry,
+    ) -> Result<bool, IndexError> {
         loop {
-            let entry = match self.direction {
-                Direction::Ascending => position.block.read_next(&mut position.record_offset, key),
-                Direction::Descending => position.read_previous_record(key),
-            };
-            let entry = entry.map_err(|_| {
+            let has_record = position.read_record(self.direction, key, entry).map_err(|_| {
                 let extent = position.partition.fences.extents[position.block_index];
                 self.table.file.report_malformed_block(self.storage, extent)
             })?;
-            if entry.is_some() || !self.advance_block(position)? {
+            if has_record {
                 // An ascending scan seeks past the trimmed entries.
-                let has_reached_trimmed_entry = self.table.is_trimmed
-                    && self.direction == Direction::Descending
-                    && **key < *self.table.first_key;
-                return Ok(entry.filter(|_| !has_reached_trimmed_entry));
+                let may_be_trimmed = self.table.is_trimmed && self.direction == Direction::Descending;
+                return Ok(!may_be_trimmed || **key >= *self.table.first_key);
+            }
+            if !self.advance_block(position)? {
+                return Ok(false);
             }
         }
     }
 }
 
 impl TablePosition {
-    /// Returns `None` at the start of the block.
+    /// Returns false at the end of the block.
     #[inline]
-    fn read_previous_record(&mut self, key: &mut Vec<u8>) -> Result<Option<Entry>, MalformedBlock> {
+    fn read_record(
+        &mut self,
+        direction: Direction,
+        key: &mut Vec<u8>,
+        entry: &mut Entry,
+    ) -> Result<bool, MalformedBlock> {
+        let store_entry = |next_entry| *entry = next_entry;
+        if direction == Direction::Ascending {
+            return Ok(self.block.read_next(&mut self.record_offset, key)?.map(store_entry).is_some());
+        }
         if self.stack.entries.is_empty() && self.record_offset > 0 {
             self.decode_previous_interval(key)?;
         }
-        Ok(self.stack.pop_record(key))
+        Ok(self.stack.pop_record(key).map(store_entry).is_some())
     }
 
     fn decode_previous_interval(&mut self, key: &mut Vec<u8>) -> Result<(), MalformedBlock> {

@@ -29,6 +29,7 @@ An option marked † was rejected by argument, and not built.
 | [Background CPU](background-cpu.md) | Segment histories and a batched swap: from about 9 to 5 µs a branch | An index lookup for each survivor |
 | [Memory](memory.md) | A pool of huge pages; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
 | [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
+| [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
 | [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |
 | [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU; sync polling | Skipping the inode write, which is not always durable |

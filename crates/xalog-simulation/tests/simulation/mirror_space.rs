@@ -241,9 +241,9 @@ impl Setup {
     }
 }
 
-/// One mirror at 80% of its capacity, on which every segment has a dead value.
-async fn start_fragmented_store() -> Setup {
-    let mut setup = Setup::start(1, CAPACITY).await;
+/// Mirrors at over 72% of their capacity, on which every segment has a dead value.
+async fn start_fragmented_store(mirror_count: usize) -> Setup {
+    let mut setup = Setup::start(mirror_count, CAPACITY).await;
     setup.write_rows(0..count_rows(72), Some(1)).await;
     setup.write_rows((0..count_rows(72)).step_by(4), None).await;
     setup
@@ -257,6 +257,21 @@ async fn start_with_outdated_mirror() -> Setup {
     setup.stop_mirror(0);
     setup.overwrite_rows(count_rows(55)).await;
     setup
+}
+
+/// Another process fills the volume of the first mirror while the cleaner runs.
+async fn check_copy_survives_full_volume(setup: &Setup) {
+    setup.mirror_disks[0].take_free_space();
+    let free_space = async {
+        let get_error = || setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
+        setup.wait_until("the report", || get_error().contains("free space on that volume")).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.audit_mirror().await;
+        setup.mirror_disks[0].set_capacity(CAPACITY);
+    };
+    tokio::join!(setup.clean_log(), free_space);
+    setup.wait_for_mirror().await;
+    assert_eq!(setup.count_discards(), 0);
 }
 
 #[test]
@@ -277,7 +292,7 @@ fn a_mirror_with_late_snapshots_delays_the_node_and_never_fills_its_volume() {
 #[test]
 fn the_only_mirror_stays_complete_while_the_whole_store_is_cleaned() {
     build_runtime().block_on(async {
-        let mut setup = start_fragmented_store().await;
+        let mut setup = start_fragmented_store(1).await;
         setup.network.state.lock().file_delay = Duration::from_millis(200);
         let engine = setup.get_engine().clone();
         let cleaning = tokio::spawn(async move { timeout(DEADLOCK_TIMEOUT, engine.clean_log()).await });
@@ -296,7 +311,7 @@ fn the_only_mirror_stays_complete_while_the_whole_store_is_cleaned() {
 #[test]
 fn the_cleaner_waits_for_the_only_mirror_while_it_is_down() {
     build_runtime().block_on(async {
-        let setup = start_fragmented_store().await;
+        let setup = start_fragmented_store(1).await;
         setup.stop_mirror(0);
         let restart_mirror = async {
             sleep(Duration::from_secs(60)).await;
@@ -312,19 +327,9 @@ fn the_cleaner_waits_for_the_only_mirror_while_it_is_down() {
 #[test]
 fn the_only_mirror_keeps_its_copy_when_another_process_fills_its_volume() {
     build_runtime().block_on(async {
-        let setup = start_fragmented_store().await;
+        let setup = start_fragmented_store(1).await;
         sleep(Duration::from_secs(5)).await;
-        setup.mirror_disks[0].take_free_space();
-        let free_space = async {
-            let get_error = || setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
-            setup.wait_until("the report", || get_error().contains("free space on that volume")).await;
-            sleep(Duration::from_secs(60)).await;
-            setup.audit_mirror().await;
-            setup.mirror_disks[0].set_capacity(CAPACITY);
-        };
-        tokio::join!(setup.clean_log(), free_space);
-        setup.wait_for_mirror().await;
-        assert_eq!(setup.count_discards(), 0);
+        check_copy_survives_full_volume(&setup).await;
     });
 }
 
@@ -391,5 +396,15 @@ fn a_node_with_an_outdated_disk_catches_up_without_room_for_two_copies() {
         setup.node_disk = image;
         setup.start_node().await;
         setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+#[test]
+fn a_full_mirror_keeps_its_copy_while_the_other_does_not_answer() {
+    build_runtime().block_on(async {
+        let setup = start_fragmented_store(2).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.stop_mirror(1);
+        check_copy_survives_full_volume(&setup).await;
     });
 }

@@ -13,6 +13,7 @@ use tokio::{
 use xalog_client::{Client, operation::*};
 use xalog_harness::{cluster::LocalNode, power_loss::PowerLossVolume};
 use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
+use xalog_proto::{ErrorCode, Operation};
 
 use crate::{fixture::*, support::*};
 
@@ -143,20 +144,34 @@ fn create_row_value(key: &str, generation: usize) -> Vec<u8> {
     create_value(&format!("{key}/{generation}"), VALUE_LENGTH)
 }
 
+fn create_row_puts(keys: &[String], generation: usize) -> Vec<Operation> {
+    keys.iter().map(|key| put(&**key, create_row_value(key, generation))).collect()
+}
+
+/// In this order every segment loses a third of its values at a time, so the cleaner has to copy.
+fn scatter_keys(keys: &[String]) -> Vec<String> {
+    (0..3).flat_map(|offset| keys.iter().skip(offset).step_by(3).cloned()).collect()
+}
+
+/// Repeats the branch after any retryable refusal, `STORAGE_FULL` included.
+async fn commit_when_admitted(client: &Client, operations: Vec<Operation>) {
+    wait_until("a branch is admitted", async || {
+        let Err(error) = commit_operations(client, operations.clone()).await else { return true };
+        assert!(error.get_node_error().is_some_and(|error| error.retryable), "{error}");
+        false
+    })
+    .await;
+}
+
 async fn write_rows(client: &Client, keys: &[String], generation: usize) {
-    let write_branch = async |keys: &[String]| {
-        let puts: Vec<_> = keys.iter().map(|key| put(&**key, create_row_value(key, generation))).collect();
-        wait_until("a branch is admitted", async || {
-            let result = commit_operations(client, puts.clone()).await;
-            result
-                .map_err(|error| {
-                    assert!(error.get_node_error().is_some_and(|error| error.retryable), "{error}")
-                })
-                .is_ok()
-        })
-        .await;
-    };
+    let write_branch = |keys| commit_when_admitted(client, create_row_puts(keys, generation));
     stream::iter(keys.chunks(ROWS_PER_BRANCH)).for_each_concurrent(8, write_branch).await;
+}
+
+/// Returns the keys that remain.
+async fn delete_every_fifth_row(client: &Client, keys: &[String]) -> Vec<String> {
+    commit_when_admitted(client, keys.iter().step_by(5).map(|key| delete(&**key)).collect()).await;
+    keys.chunks(5).flat_map(|keys| keys[1..].to_vec()).collect()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -166,8 +181,7 @@ async fn the_only_mirror_follows_a_cleaning_of_the_whole_store_and_commits_conti
     let mut setup = Setup::start(1).await;
     let (client, keys) = (setup.node.create_client(), create_keys(70));
     write_rows(&client, &keys, 0).await;
-    commit_with_retries(&client, keys.iter().step_by(5).map(|key| delete(&**key)).collect()).await;
-    let remaining_keys: Vec<String> = keys.chunks(5).flat_map(|keys| keys[1..].to_vec()).collect();
+    let remaining_keys = delete_every_fifth_row(&client, &keys).await;
     let (in_doubt_names, is_cleaned) = (create_names("held", 3000), Cell::new(false));
     prepare_named_branches(&client, &in_doubt_names).await;
 
@@ -192,13 +206,7 @@ async fn the_only_mirror_follows_a_cleaning_of_the_whole_store_and_commits_conti
         println!("the slowest commit during the cleaning took {max_latency:?}");
     };
     tokio::join!(clean_log, commit_singly);
-
-    // Every segment loses a part of its values at a time, so the cleaner competes with the batches.
-    let scattered_keys: Vec<String> =
-        (0..3).flat_map(|offset| remaining_keys.iter().skip(offset).step_by(3).cloned()).collect();
-    write_rows(&client, &scattered_keys, 1).await;
-    setup.wait_for_mirrors().await;
-    setup.promote_and_audit(&remaining_keys, 1).await;
+    setup.promote_and_audit(&remaining_keys, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -232,4 +240,25 @@ async fn a_mirror_that_missed_a_full_turnover_catches_up_across_a_power_loss() {
     write_rows(&client, &keys, 2).await;
     setup.wait_for_mirrors().await;
     setup.promote_and_audit(&keys, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs root"]
+async fn the_only_mirror_follows_a_full_node_that_recovers_through_deletes() {
+    let _permit = acquire_large_test_permit().await;
+    let mut setup = Setup::start(1).await;
+    let (client, mut keys) = (setup.node.create_client(), Vec::new());
+    for branch_keys in create_keys(100).chunks(4 * ROWS_PER_BRANCH) {
+        let result = commit_operations(&client, create_row_puts(branch_keys, 0)).await;
+        match result.map_err(|error| error.get_code()) {
+            Ok(()) => keys.extend_from_slice(branch_keys),
+            Err(Some(ErrorCode::StorageFull)) => break,
+            Err(code) => assert_eq!(code, Some(ErrorCode::Overloaded)),
+        }
+    }
+    assert!(keys.len() > create_keys(75).len(), "the volume was full after {} rows", keys.len());
+    let remaining_keys = delete_every_fifth_row(&client, &keys).await;
+    write_rows(&client, &scatter_keys(&remaining_keys), 1).await;
+    setup.wait_for_mirrors().await;
+    setup.promote_and_audit(&remaining_keys, 1).await;
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, btree_map};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Index, Key, Value};
-use xalog_log::{Location, LogDirectory, file_system::ReadMode};
+use xalog_log::{Location, LogDirectory, LogError, file_system::ReadMode};
 
 use crate::{
     branches::PreparedBranch,
@@ -51,9 +51,17 @@ impl HeldCounters {
         for (key, HeldCounter { committed, .. }) in &mut counters.0 {
             // Nothing deletes a held key, so an absent one was absent at every prepare too.
             let entry = index.get(key, ReadMode::Blocking)?;
-            let Some(entry) = entry.filter(|entry| entry.value != Value::Tombstone) else { continue };
+            let Some(entry) = entry.filter(|entry| entry.value != Value::Tombstone) else {
+                *committed = CommittedValue::default();
+                continue;
+            };
             if entry.version != committed.version {
                 let stored = read_stored_value(directory, key, entry.value, ReadMode::Blocking);
+                if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored {
+                    tracing::error!(%error, "a counter that prepared branches hold is damaged");
+                    *committed = CommittedValue::DAMAGED;
+                    continue;
+                }
                 let stored = stored.map_err(|failure| match failure {
                     ReadFailure::DamagedValue(error) => error.into(),
                     ReadFailure::Store(error) => error,
@@ -67,6 +75,20 @@ impl HeldCounters {
             (committed.version, committed.location) = (entry.version, ReplacedValue::from_value(entry.value));
         }
         Ok(counters)
+    }
+
+    /// A commit must get a higher version than the value that it replaces.
+    pub fn check_versions(&self, last_sequence: u64) -> Result<(), StoreError> {
+        for (key, HeldCounter { committed, .. }) in &self.0 {
+            if committed.version > last_sequence && !committed.is_damaged() {
+                return Err(StoreError::IndexDamaged(format!(
+                    "counter {} has version {}, but the log ends at sequence {last_sequence}",
+                    describe_key(key),
+                    committed.version
+                )));
+            }
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -58,6 +58,15 @@ pub struct CommittedValue {
     pub location: Option<ReplacedValue>,
 }
 
+impl CommittedValue {
+    /// A rebuild found the value damaged. The holders can still be decided, but the key stays damaged.
+    pub const DAMAGED: Self = Self { value: 0, version: u64::MAX, location: None };
+
+    pub fn is_damaged(self) -> bool {
+        self.version == Self::DAMAGED.version
+    }
+}
+
 /// The counter of a key exists for as long as any branch has an escrow lock on it.
 pub type SharedCounter = Arc<Mutex<Counter>>;
 
@@ -113,6 +122,10 @@ impl Counter {
     }
 
     fn check_reservation(&self, reservation: Reservation) -> Result<Reservation, ReserveError> {
+        if self.get_committed().is_damaged() {
+            // Only recovery reserves on such a counter, and its branches have voted already.
+            return Ok(reservation);
+        }
         let (value, delta) = (i128::from(self.get_committed().value), reservation.delta);
         let (lowest, highest) = (value + self.negative_sum, value + self.positive_sum);
         let (minimum, maximum) = reservation.get_bounds();

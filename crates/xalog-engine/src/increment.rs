@@ -84,6 +84,10 @@ impl Runner<'_> {
             let location = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
             counter.lock().committed.get_or_insert(CommittedValue { value, version, location });
         }
+        if counter.lock().get_committed().is_damaged() {
+            let message = format!("checksum mismatch in the value of key {}", describe_key(key));
+            return Err(Refusal::new(ErrorCode::DataCorrupted, message));
+        }
         Ok(())
     }
 

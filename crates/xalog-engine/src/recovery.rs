@@ -299,14 +299,16 @@ pub(crate) fn replay_tail(
     log.prefetch_tail(position)?;
     let (branches, mut counters) = get_branches()?;
     let state = State::new(index, segments, released, branches);
-    let mut decided_votes = Vec::new();
+    let (mut decided_votes, mut last_sequence) = (Vec::new(), position.sequence);
     let end = log.replay(Some(position), |record| {
+        last_sequence = record.sequence;
         let decided_branch = replay_record(&state, &mut counters, &record)?;
         decided_votes.extend(
             decided_branch.filter(|branch| branch.sequence <= position.sequence).map(|branch| branch.vote),
         );
         Ok::<(), StoreError>(())
     })?;
+    counters.check_versions(last_sequence)?;
     Ok(RecoveredState {
         state,
         checkpoint_position: Some(position),

@@ -40,6 +40,9 @@ impl Node {
         for (key, reservation, counter) in increments {
             let counter = counter.lock();
             let committed = counter.get_committed();
+            if committed.is_damaged() {
+                continue;
+            }
             let value = reservation.add_to(committed.value).expect("a granted reservation can always commit");
             writes.push(LockedKey {
                 key: key.clone(),

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
 use xalog_proto::{
     Completion::{Commit, Prepare, Unspecified},
-    ErrorCode::{ConditionFailed, InvalidArgument, LockConflict},
+    ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, LockConflict, StorageFull},
     Operation, Scan,
     operation::Kind,
 };
@@ -94,6 +94,35 @@ async fn counter_that_a_branch_increments_and_then_deletes_stays_deleted() {
     }
     assert_eq!(node.read_value("sailing").await, None);
     assert_eq!(node.rebuild().await.read_value("sailing").await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_value_of_a_held_counter_does_not_prevent_a_rebuild() {
+    let slot_count = 0x0123_4567_89ab_cdef;
+    let node = create_sailing(slot_count + 1).await;
+    node.start("in doubt", sell_slots(5), Prepare).await.unwrap();
+    node.start("sale", sell_slots(1), Commit).await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    let node = node.lose_power().await;
+    for path in node
+        .disk
+        .list_files(DATA_DIRECTORY)
+        .iter()
+        .filter(|path| path.extension() == Some("segment".as_ref()))
+    {
+        let offset = node.disk.read_file(path).windows(8).position(|bytes| bytes == slot_count.to_be_bytes());
+        offset.into_iter().for_each(|offset| node.disk.flip_bit(path, offset as u64, 0));
+    }
+    node.overwrite_other_keys(0, 400_000).await;
+    node.engine.clean_log().await.unwrap();
+    let node = node.rebuild().await;
+    node.engine.write_checkpoint().await.unwrap();
+    let node = node.lose_power().await;
+    assert_eq!(get_code(node.start("refused", sell_slots(1), Commit).await), DataCorrupted);
+    node.commit("in doubt").await.unwrap();
+    assert_eq!(get_code(node.read(get("sailing")).await), DataCorrupted);
+    node.start("repair", vec![delete("sailing"), increment("sailing", 7)], Commit).await.unwrap();
+    assert_eq!(node.rebuild().await.read_counter("sailing").await, 7);
 }
 
 #[tokio::test(start_paused = true)]
@@ -186,4 +215,30 @@ async fn one_counter_takes_100_000_holders_across_a_restart() {
     }
     node.roll_back(&names[0], None).await.unwrap();
     assert_eq!(node.read_counter("sailing").await, 1);
+}
+
+/// Each commit record is about as large as its prepare record, and those fill the volume.
+#[tokio::test(start_paused = true)]
+async fn holders_that_filled_the_volume_can_commit() {
+    let node = TestNode::create(get_small_options());
+    node.disk.set_capacity(8 << 20);
+    let keys: Vec<_> = (0..50).map(|index| format!("{index:0100}")).collect();
+    let increments: Vec<_> = keys.iter().map(|key| increment(key, 1)).collect();
+    let mut names = Vec::new();
+    while let name = names.len().to_string()
+        && node
+            .start(&name, increments.clone(), Prepare)
+            .await
+            .inspect_err(|error| assert_eq!(error.code(), StorageFull))
+            .is_ok()
+    {
+        names.push(name);
+    }
+    node.disk.take_free_space();
+    for name in &names {
+        let commit = tokio::time::timeout(Duration::from_secs(120), node.commit(name)).await;
+        commit.unwrap_or_else(|_| panic!("commit {name} of {} waits for space", names.len())).unwrap();
+    }
+    assert!(names.len() > 100, "{} branches", names.len());
+    assert_eq!(node.lose_power().await.read_counter(&keys[0]).await, names.len() as i64);
 }

@@ -7,6 +7,7 @@
 
 mod branch;
 mod branch_replies;
+mod counters;
 mod locks;
 mod recovery;
 mod rows;
@@ -20,17 +21,19 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::time::Instant;
-use xalog_proto::{ErrorCode, HistoryPoint, Operation, Request, Response, Xid};
+use xalog_proto::{BranchState, ErrorCode, HistoryPoint, Operation, OperationResult, Request, Response, Xid};
 
 use self::{
     branch::Branch,
-    locks::{Lock, has_conflict},
+    locks::{Lock, has_common_counter, has_conflict, list_upgrades},
     rows::Rows,
 };
-pub use self::{branch::Phase, rows::SCAN_RESPONSE_BYTES};
+pub use self::{branch::Phase, counters::parse_counter, rows::SCAN_RESPONSE_BYTES};
 
 /// How long after its timeout an active branch may still hold locks.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(3);
+/// Without a fault, only a new branch with less time than this may be refused admission. It holds nothing.
+const MAX_ADMISSION_WAIT_MS: u32 = 2000;
 const DEFAULT_BRANCH_TIMEOUT_MS: u32 = 60_000;
 
 /// Logical time: the number of phase changes so far.
@@ -50,10 +53,12 @@ struct Call {
     request: Request,
     branch_index: Option<usize>,
     start_step: Step,
-    /// One for each operation.
+    /// One for each operation, followed by the upgrades that its `read_committed` reads may need.
     locks: Vec<Lock>,
     /// Another branch or request may have held or awaited a conflicting lock during the call.
     is_contended: bool,
+    /// Another request may have changed a reservation on one of its counters during the call.
+    has_concurrent_increment: bool,
     /// The branches that held a conflicting lock at the start, with the index of the operation.
     blockers: Vec<(usize, usize)>,
     /// Another request with the same branch token overlapped the call.
@@ -161,18 +166,27 @@ impl Model {
                 .map(|operation| Lock::from_operation(operation, None))
                 .collect(),
             is_contended: false,
+            has_concurrent_increment: false,
             blockers: Vec::new(),
             has_duplicate: false,
         };
+        if let Some(index) = call.branch_index {
+            call.locks.extend(list_upgrades(&call.locks, &self.branches[index].work.locks));
+        }
         for other in self.calls.values_mut() {
-            if other.branch_index != call.branch_index && has_conflict(&other.locks, &call.locks) {
-                (other.is_contended, call.is_contended) = (true, true);
-            } else if other.branch_index == call.branch_index && other.get_token() == call.get_token() {
+            if other.branch_index != call.branch_index {
+                other.is_contended |= has_conflict(&other.locks, &call.locks);
+                call.is_contended |= has_conflict(&call.locks, &other.locks);
+                if has_common_counter(&call.locks, &other.locks) {
+                    (other.has_concurrent_increment, call.has_concurrent_increment) = (true, true);
+                }
+            } else if other.get_token() == call.get_token() {
                 (other.has_duplicate, call.has_duplicate) = (true, true);
             }
         }
         if !call.locks.is_empty() {
             self.find_lock_holders(&mut call);
+            call.is_contended |= self.may_wait_for_reservation(&call);
         }
         if let Some(branch) = call.branch_index.map(|index| &mut self.branches[index]) {
             branch.is_used = true;
@@ -200,8 +214,10 @@ impl Model {
                 call.locks.chunks(1).enumerate().filter(|(_, lock)| has_conflict(lock, &work.locks));
             call.blockers.extend(blocked_operations.map(|(operation_index, _)| (index, operation_index)));
             let may_conflict = call.blockers.len() > blocker_count
-                || has_conflict(&work.optional_locks, &call.locks)
-                || work.abandoned_locks.as_ref().is_some_and(|locks| has_conflict(locks, &call.locks));
+                || has_conflict(&call.locks, &work.optional_locks)
+                || work.abandoned_locks.as_ref().is_some_and(|locks| {
+                    has_conflict(&call.locks, locks) || has_common_counter(&call.locks, locks)
+                });
             let has_timed_out =
                 phase != Phase::Prepared && work.latest_timeout.is_some_and(|deadline| now > deadline);
             call.is_contended |= may_conflict && !has_timed_out;
@@ -241,6 +257,7 @@ impl Model {
     pub fn finish_call(&mut self, call_id: CallId, response: &Response, durable_at: u64) -> Result<()> {
         let call = self.calls.remove(&call_id).expect("each call finishes once");
         self.bound_timeout(&call);
+        let durable_at = self.cover_earlier_grants(&call, response, durable_at);
         let result = self.check_reply(&call, response).with_context(|| {
             let history = call.branch_index.map(|index| &self.branches[index].history);
             format!(
@@ -253,6 +270,14 @@ impl Model {
         });
         self.unacknowledged_facts.extend(self.revealed_facts.drain(..).map(|fact| (durable_at, fact)));
         result
+    }
+
+    /// A reply need not wait again for what the grants of its branch revealed: the request had their token.
+    fn cover_earlier_grants(&mut self, call: &Call, response: &Response, durable_at: u64) -> u64 {
+        let (Some(index), Response::Execute(_)) = (call.branch_index, response) else { return durable_at };
+        let work = &mut self.branches[index].work;
+        work.token_durable_at = work.token_durable_at.max(durable_at);
+        if work.changes.increments.is_empty() { durable_at } else { work.token_durable_at }
     }
 
     fn check_reply(&mut self, call: &Call, response: &Response) -> Result<()> {
@@ -271,6 +296,14 @@ impl Model {
     }
 
     fn check_refusal(&mut self, call: &Call, error: &xalog_proto::Error) -> Result<()> {
+        if let Request::Execute(request) = &call.request
+            && request.branch_token.is_empty()
+            && request.remaining_time_ms.is_some_and(|time_ms| time_ms < MAX_ADMISSION_WAIT_MS)
+            && (error.code(), error.state()) == (ErrorCode::Overloaded, BranchState::Unspecified)
+            && !self.tolerated_codes.contains(&error.code())
+        {
+            return Ok(());
+        }
         ensure!(self.tolerated_codes.contains(&error.code()), "no fault or limit justifies the error");
         self.record_indefinite_outcome(call);
         let Some(index) = call.branch_index else { return Ok(()) };
@@ -357,6 +390,39 @@ impl Model {
                 self.revealed_facts.push(Fact { branch_index, history_index });
             }
         }
+    }
+
+    /// A grant of increments reveals each decision, at or before `step`, of a prepared holder of their counters.
+    fn reveal_reservation_releases(&mut self, locks: &[Lock], step: Step, owner_index: usize) {
+        for (branch_index, branch) in self.branches.iter().enumerate() {
+            let is_decision = |pair: &[(Step, Phase)]| pair[0].1 == Phase::Prepared && pair[1].0 <= step;
+            if let Some(history_index) =
+                branch.history.windows(2).position(is_decision).map(|index| index + 1)
+                && has_common_counter(locks, &branch.work.locks)
+                && !has_conflict(&self.branches[owner_index].work.locks, &branch.work.locks)
+            {
+                self.revealed_facts.push(Fact { branch_index, history_index });
+            }
+        }
+    }
+
+    /// Fails if a branch that blocked an operation at the start of the call must still hold its locks.
+    fn check_blockers_released(&mut self, call: &Call, results: &[OperationResult]) -> Result<()> {
+        let locks = Lock::from_results(get_operations(&call.request), results);
+        for &(blocker_index, operation_index) in
+            call.blockers.iter().filter(|blocker| blocker.1 < results.len())
+        {
+            // A limited scan may have ended before the locks that its blocker held at the start.
+            let blocker = &self.branches[blocker_index];
+            let is_unchanged =
+                blocker.list_phases_since(call.start_step).all(|(_, phase)| phase == Phase::Prepared);
+            if results[operation_index].resume_key.is_none()
+                || (is_unchanged && has_conflict(&locks, &blocker.work.locks))
+            {
+                self.check_locks_released(blocker_index)?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the branch must still hold its locks, which another request has just obtained.

@@ -115,6 +115,10 @@ pub struct Plan {
 
 fn choose_fault(random: &mut SmallRng, effect: FaultEffect) -> Fault {
     use IoKind::{Allocate, Create, Read, Remove, Rename, Sync, SyncDirectory, Write};
+    if random.random_bool(0.05) {
+        // A process seldom recycles more than one segment, so the filters below almost never hit that.
+        return Fault { effect, kind: Some(Rename), path_substring: "head", skip_count: 0 };
+    }
     // A filter makes the operations that are rare as likely to be hit as the common ones.
     let kinds = [Read, Write, Sync, Sync, Allocate, Create, Remove, Rename, SyncDirectory];
     let kind = random.random_bool(0.45).then(|| choose_one(random, &kinds));

@@ -193,7 +193,29 @@ impl Process<'_> {
         Ok(())
     }
 
-    /// Checks the whole state: rows, shared, exclusive and range locks, and the writes of in-doubt
+    /// Sends increments to held counters. A lost or surplus reservation or bound changes an answer.
+    async fn probe_reservations(&self, workload: &Workload) -> Result<()> {
+        let held_keys = workload
+            .keys
+            .iter()
+            .filter_map(|key| Some((key, self.model.borrow().get_counter_outcomes(key)?)));
+        let probes = held_keys.flat_map(|(key, (lowest, highest))| {
+            [
+                build_increment(key, 0, Some(lowest), Some(highest)),
+                build_increment(key, 0, Some(lowest.saturating_add(1)), None),
+                build_increment(key, 0, None, Some(highest.saturating_sub(1))),
+                build_increment(key, -10, None, None),
+                build_increment(key, 15, None, None),
+            ]
+        });
+        for (branch_index, probe) in workload.list_reservation_probe_indexes().zip(probes) {
+            let xid = self.model.borrow().get_xid(branch_index);
+            self.submit_request(build_execute(xid, vec![probe], Completion::Commit)).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks the whole state: rows, key and range locks, reservations, and the writes of in-doubt
     /// branches. It decides those branches and uses up the probe XIDs.
     pub async fn check_state(
         &self,
@@ -202,6 +224,7 @@ impl Process<'_> {
     ) -> Result<()> {
         self.check_history_point().await?;
         self.check_rows(workload).await?;
+        self.probe_reservations(workload).await?;
         for (key_index, key) in workload.keys.iter().enumerate() {
             let xid = self.model.borrow().get_xid(workload.get_probe_index(key_index));
             self.submit_request(build_execute(xid, vec![build_get(key, true)], Completion::Commit)).await?;

@@ -2,7 +2,8 @@
 
 use xalog_proto::{
     Add, Check, CommitRequest, Completion, Delete, ExecuteRequest, ForgetRequest, Get, GetBranchRequest,
-    Operation, Put, ReadRequest, RecoverRequest, Request, RollbackRequest, Scan, Xid, operation::Kind,
+    Increment, Operation, Put, ReadRequest, RecoverRequest, Request, RollbackRequest, Scan, Xid,
+    operation::Kind,
 };
 
 pub fn build_get(key: &[u8], for_update: bool) -> Operation {
@@ -19,6 +20,10 @@ pub fn build_delete(key: &[u8]) -> Operation {
 
 pub fn build_add(key: &[u8], delta: i64, minimum: Option<i64>) -> Operation {
     Operation { kind: Some(Kind::Add(Add { key: key.into(), delta, minimum })) }
+}
+
+pub fn build_increment(key: &[u8], delta: i64, minimum: Option<i64>, maximum: Option<i64>) -> Operation {
+    Operation { kind: Some(Kind::Increment(Increment { key: key.into(), delta, minimum, maximum })) }
 }
 
 pub fn build_check(key: &[u8], expected_value: Option<Vec<u8>>) -> Operation {

@@ -1,7 +1,7 @@
 //! Random requests. Each run draws its own keys, XIDs, sizes and request mix, and leaves some kinds
 //! of request out, because a rare state needs a long stretch without the requests that end it.
 
-use std::{collections::VecDeque, rc::Rc, time::Duration};
+use std::{collections::VecDeque, ops::Range, rc::Rc, time::Duration};
 
 use rand::{
     Rng, SeedableRng,
@@ -9,19 +9,21 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 use xalog_proto::{
-    Completion, ExecuteRequest, Operation, PrepareRequest, ReadRequest, ReleaseOutcomesRequest, Request, Xid,
+    Completion, ExecuteRequest, Get, Operation, PrepareRequest, ReadRequest, ReleaseOutcomesRequest, Request,
+    Scan, Xid, operation::Kind,
 };
 
 use crate::{
-    model::{Model, Phase},
+    model::{Model, Phase, parse_counter},
     requests::*,
 };
 
-/// XIDs for random requests. One more for each key follows them, for lock probes.
+/// XIDs for random requests. Those of the lock probes and of the reservation probes follow them.
 const XID_COUNT: usize = 400;
 /// Each global transaction has two qualifiers in each of two formats.
 const XIDS_PER_TRANSACTION: usize = 4;
 const MAX_KEY_COUNT: usize = 40;
+const RESERVATION_PROBE_COUNT: usize = 15;
 const REMEMBERED_REQUEST_COUNT: usize = 24;
 const MAX_STALLED_BRANCH_COUNT: usize = 3;
 
@@ -63,6 +65,7 @@ enum OperationKind {
     Add,
     Check,
     Scan,
+    Increment,
 }
 
 /// Multiplies each weight by 0, 1 or 3, except the first.
@@ -108,6 +111,12 @@ pub struct Workload {
     max_operation_count: usize,
     drop_probability: f64,
     stall_probability: f64,
+    read_committed_probability: f64,
+    /// Most increments go to this many of the last keys, so that each has many holders. 0 disables them.
+    counter_count: usize,
+    /// That an operation takes the key of the one before it.
+    key_repeat_probability: f64,
+    previous_key_index: usize,
     next_branch_index: usize,
     next_value_number: u32,
     /// Branches that stay in doubt until an arbitrary decision happens to name them.
@@ -127,6 +136,8 @@ impl Workload {
             (WriteCheckpoint, 3), (CleanLog, 4),
         ];
         let completions = [(Completion::Prepare, 3), (Completion::Commit, 3), (Completion::Unspecified, 2)];
+        let counter_count = choose_one(random, &[0, 0, 1, 2, 3]);
+        let increment_weight = if counter_count == 0 { 0 } else { choose_one(random, &[4, 15, 40]) };
         Self {
             keys: generate_keys(random).into(),
             format_ids: choose_one(random, &[[0, 1], [i32::MIN, i32::MAX], [-2, 0x100]]),
@@ -134,13 +145,25 @@ impl Workload {
             action_weights: vary_weights(random, &action_weights),
             operation_weights: vary_weights(
                 random,
-                &[(Put, 8), (Delete, 3), (Get, 3), (Add, 2), (Check, 1), (Scan, 1)],
+                &[
+                    (Put, 8),
+                    (Delete, 3),
+                    (Get, 3),
+                    (Add, 2),
+                    (Check, 1),
+                    (Scan, 1),
+                    (Increment, increment_weight),
+                ],
             ),
             completion_weights: vary_weights(random, &completions),
             max_value_length: choose_one(random, &[16, 200, 200, 2_000, 2_000, 20_000]),
             max_operation_count: choose_one(random, &[1, 2, 3, 6]),
             drop_probability: choose_one(random, &[0.0, 0.05, 0.3]),
             stall_probability: choose_one(random, &[0.0, 0.05, 0.3]),
+            read_committed_probability: choose_one(random, &[0.0, 0.2, 0.7]),
+            counter_count,
+            key_repeat_probability: choose_one(random, &[0.0, 0.0, 0.1, 0.3]),
+            previous_key_index: 0,
             next_branch_index: 0,
             next_value_number: 0,
             stalled_branches: Vec::new(),
@@ -160,7 +183,7 @@ impl Workload {
             global_transaction_id: self.build_transaction_id(index / XIDS_PER_TRANSACTION),
             branch_qualifier: vec![0; index / 2 % 2 * (1 + self.id_prefix.len())],
         };
-        (0..XID_COUNT + MAX_KEY_COUNT).map(build_xid).collect()
+        (0..self.list_reservation_probe_indexes().end).map(build_xid).collect()
     }
 
     /// Returns a branch index that no random request uses.
@@ -168,10 +191,27 @@ impl Workload {
         XID_COUNT + key_index
     }
 
-    /// Favours the first keys, so that the others stay live in old segments.
+    pub fn list_reservation_probe_indexes(&self) -> Range<usize> {
+        let start_index = self.get_probe_index(MAX_KEY_COUNT);
+        start_index..start_index + RESERVATION_PROBE_COUNT
+    }
+
     fn choose_key(&mut self) -> Vec<u8> {
+        let index = self.choose_key_index(0.1);
+        self.keys[index].clone()
+    }
+
+    fn get_first_counter_index(&self) -> usize {
+        self.keys.len().saturating_sub(self.counter_count)
+    }
+
+    /// Favours the first keys, so that the others stay live in old segments.
+    fn choose_key_index(&mut self, counter_probability: f64) -> usize {
+        if self.counter_count > 0 && self.random.random_bool(counter_probability) {
+            return self.random.random_range(self.get_first_counter_index()..self.keys.len());
+        }
         let bound = self.random.random_range(1..=2 * self.keys.len()).min(self.keys.len());
-        self.keys[self.random.random_range(0..bound)].clone()
+        self.random.random_range(0..bound)
     }
 
     /// Values of 4 bytes or more are unique, so that a stale one is never mistaken for the right one.
@@ -198,15 +238,65 @@ impl Workload {
             end_key.push(0);
         }
         let limit = choose_one(&mut self.random, &[0, 0, 1, 3]);
-        build_scan_in_direction(&start_key, &end_key, limit, self.random.random())
+        let scan = build_scan_in_direction(&start_key, &end_key, limit, self.random.random());
+        self.vary_isolation(scan)
+    }
+
+    fn vary_isolation(&mut self, mut read: Operation) -> Operation {
+        if let Some(
+            Kind::Get(Get { for_update: false, read_committed, .. })
+            | Kind::Scan(Scan { read_committed, .. }),
+        ) = &mut read.kind
+        {
+            *read_committed = self.random.random_bool(self.read_committed_probability);
+        }
+        read
+    }
+
+    fn generate_get(&mut self, key: &[u8], for_update_probability: f64) -> Operation {
+        let get = build_get(key, self.random.random_bool(for_update_probability));
+        self.vary_isolation(get)
+    }
+
+    /// The bounds are near the committed value, so that the undecided increments determine the answer.
+    fn generate_increment(&mut self, model: &Model, key: &[u8]) -> Operation {
+        let value = match parse_counter(model.get_value(key).as_deref()) {
+            Err(_) if self.random.random_bool(0.7) => return self.generate_counter_put(key),
+            value => value.unwrap_or(0),
+        };
+        let delta = match self.random.random_bool(0.05) {
+            true => choose_one(&mut self.random, &[i64::MIN, i64::MAX]),
+            false => self.random.random_range(-6..=6),
+        };
+        let [minimum, maximum] = [-1, 1].map(|sign| {
+            self.random
+                .random_bool(0.4)
+                .then(|| value.saturating_add(sign * self.random.random_range(-2..16)))
+        });
+        build_increment(key, delta, minimum, maximum)
+    }
+
+    fn generate_counter_put(&mut self, key: &[u8]) -> Operation {
+        let origin = choose_one(&mut self.random, &[0, 1000, i64::MIN + 10, i64::MAX - 10]);
+        build_put(key, &(origin + self.random.random_range(-10..=10)).to_be_bytes())
     }
 
     fn generate_operation(&mut self, model: &Model) -> Operation {
-        let key = self.choose_key();
-        match choose_weighted(&mut self.random, &self.operation_weights) {
+        let kind = choose_weighted(&mut self.random, &self.operation_weights);
+        if !self.random.random_bool(self.key_repeat_probability) {
+            let counter_probability = if matches!(kind, OperationKind::Increment) { 0.9 } else { 0.0 };
+            self.previous_key_index = self.choose_key_index(counter_probability);
+        }
+        let key = self.keys[self.previous_key_index].clone();
+        let is_counter = self.previous_key_index >= self.get_first_counter_index();
+        match kind {
+            OperationKind::Increment => self.generate_increment(model, &key),
+            OperationKind::Put if is_counter && self.random.random_bool(0.7) => {
+                self.generate_counter_put(&key)
+            }
             OperationKind::Put => build_put(&key, &self.generate_value()),
             OperationKind::Delete => build_delete(&key),
-            OperationKind::Get => build_get(&key, self.random.random_bool(0.3)),
+            OperationKind::Get => self.generate_get(&key, 0.3),
             OperationKind::Add => {
                 let delta = choose_one(&mut self.random, &[1, 7, -3, 1000, i64::MAX, i64::MIN]);
                 build_add(&key, delta, self.random.random_bool(0.2).then_some(0))
@@ -245,7 +335,11 @@ impl Workload {
                 Vec::new()
             },
             branch_token,
-            ..ExecuteRequest::default()
+            transaction_age_ms: choose_one(&mut self.random, &[0, 0, 5, 300, u32::MAX]),
+            remaining_time_ms: choose_one(
+                &mut self.random,
+                &[None, None, None, Some(0), Some(10), Some(2000), Some(u32::MAX)],
+            ),
         })
     }
 
@@ -345,7 +439,8 @@ impl Workload {
                         if self.random.random_bool(0.3) {
                             self.generate_scan()
                         } else {
-                            build_get(&self.choose_key(), false)
+                            let key = self.choose_key();
+                            self.generate_get(&key, 0.0)
                         }
                     })
                     .collect();

@@ -282,6 +282,7 @@ impl World {
             ("checkpoints", status.checkpoint_count),
             ("cleaned segments", status.cleaned_segment_count),
             ("lock waits", status.lock_wait_count),
+            ("escrow waits", status.escrow_wait_count),
             ("throttling periods", status.throttle_count),
             ("rebuilds", status.recovery.was_rebuilt.into()),
         ];

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tokio::time::Instant;
 use xalog_proto::{BranchState, Xid};
 
-use super::{Fact, Step, locks::Lock, rows::Writes};
+use super::{Fact, Step, locks::Lock, rows::Changes};
 
 /// What a client can observe of an XID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +57,9 @@ pub struct Work {
     pub locks: Vec<Lock>,
     /// Locks that it may hold beyond `locks`.
     pub optional_locks: Vec<Lock>,
-    pub writes: Writes,
+    pub changes: Changes,
+    /// The highest `durable_at` of its replies that carried a token.
+    pub token_durable_at: u64,
     /// The commits that it read from.
     pub dependencies: Vec<Fact>,
     pub coordinator_context: Vec<u8>,

@@ -4,12 +4,13 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::time::Instant;
 use xalog_proto::{
     BranchState, Completion, Error, ErrorCode, ExecuteRequest, ExecuteResponse, GetBranchResponse,
-    HeuristicBranch, InDoubtBranch, Request, Response,
+    HeuristicBranch, InDoubtBranch, Request, Response, operation::Kind,
 };
 
 use super::{
     Call, Model, Phase,
-    locks::{Lock, has_conflict},
+    counters::get_bounds,
+    locks::{Lock, LockMode, has_conflict},
     rows::Evaluation,
 };
 
@@ -33,10 +34,11 @@ impl Model {
                 );
                 if phase == Phase::Active {
                     self.check_token(index, &request.branch_token)?;
+                    self.check_reservations(index)?;
                     let work = &mut self.branches[index].work;
                     work.coordinator_context = request.coordinator_context.clone();
                     let vote =
-                        if work.writes.is_empty() { BranchState::ReadOnly } else { BranchState::Prepared };
+                        if work.changes.is_empty() { BranchState::ReadOnly } else { BranchState::Prepared };
                     self.enter_phase(index, Phase::from_state(vote, false));
                 }
                 self.observe_phase(call, index, Phase::from_state(response.state(), false))
@@ -44,7 +46,7 @@ impl Model {
             (Request::Commit(request), Response::Commit(response)) => {
                 ensure!(response.state() == BranchState::Committed, "state must be COMMITTED");
                 if phase == Phase::Prepared {
-                    self.decide_branch(index, BranchState::Committed, request.heuristic_reason.as_ref());
+                    self.decide_branch(index, BranchState::Committed, request.heuristic_reason.as_ref())?;
                 }
                 self.observe_phase(call, index, Phase::from_state(response.state(), response.heuristic))
             }
@@ -60,7 +62,7 @@ impl Model {
                 branch.decision.was_unknown.check_value("was_unknown", response.was_unknown)?;
                 if phase == Phase::Unknown || phase.holds_locks() {
                     let reason = request.heuristic_reason.as_ref().filter(|_| phase == Phase::Prepared);
-                    self.decide_branch(index, BranchState::RolledBack, reason);
+                    self.decide_branch(index, BranchState::RolledBack, reason)?;
                 }
                 self.observe_phase(call, index, Phase::from_state(response.state(), response.heuristic))
             }
@@ -105,14 +107,22 @@ impl Model {
         Ok(())
     }
 
-    fn decide_branch(&mut self, index: usize, state: BranchState, heuristic_reason: Option<&String>) {
+    fn decide_branch(
+        &mut self,
+        index: usize,
+        state: BranchState,
+        heuristic_reason: Option<&String>,
+    ) -> Result<()> {
         let fact = self.enter_phase(index, Phase::from_state(state, heuristic_reason.is_some()));
         self.revealed_facts.push(fact);
         let branch = &mut self.branches[index];
         branch.decision.heuristic_reason = heuristic_reason.cloned().unwrap_or_default();
         if state == BranchState::Committed {
-            self.rows.apply_writes(&branch.work.writes, self.step, fact);
+            let vote = branch.history.iter().find(|(_, phase)| *phase == Phase::Prepared);
+            let vote_step = vote.map_or(self.step, |(step, _)| *step);
+            self.rows.apply_changes(&branch.work.changes, vote_step, self.step, fact)?;
         }
+        Ok(())
     }
 
     fn check_execute(
@@ -123,20 +133,31 @@ impl Model {
         response: &ExecuteResponse,
     ) -> Result<()> {
         self.check_token(index, &request.branch_token)?;
-        let locks = Lock::from_results(&request.operations, &response.results);
+        let changes = std::mem::take(&mut self.branches[index].work.changes);
+        let mut evaluation = Evaluation::new(&self.rows, call.start_step, self.step, changes);
+        evaluation.check_results(&request.operations, &response.results)?;
+        let Evaluation { changes, upgraded_locks, observed_commits, .. } = evaluation;
+
+        let (unlocked_reads, locks): (Vec<_>, Vec<_>) =
+            Lock::from_results(&request.operations, &response.results)
+                .into_iter()
+                .chain(upgraded_locks)
+                .partition(|lock| lock.mode == LockMode::ReadCommitted);
+        self.check_blockers_released(call, &response.results)?;
         for other_index in self.list_branches(Phase::holds_locks) {
             if other_index != index && has_conflict(&locks, &self.branches[other_index].work.locks) {
                 self.check_locks_released(other_index)?;
             }
         }
         self.reveal_lock_releases(&locks, self.step, Some(index));
+        self.reveal_lock_releases(&unlocked_reads, call.start_step, Some(index));
+        self.reveal_reservation_releases(&locks, call.start_step, index);
+        self.revealed_facts.extend(&observed_commits);
+        self.branches[index].work.changes = changes;
+        self.check_reservations(index)?;
 
         let branch = &mut self.branches[index];
-        let mut evaluation = Evaluation::new(&self.rows, self.step, std::mem::take(&mut branch.work.writes));
-        evaluation.check_results(&request.operations, &response.results)?;
-        self.revealed_facts.extend(&evaluation.observed_commits);
-        branch.work.dependencies.extend(evaluation.observed_commits);
-        branch.work.writes = evaluation.writes;
+        branch.work.dependencies.extend(observed_commits);
         branch.work.locks.extend(locks);
         if call.start_step < self.step {
             // Rows that were inserted while a limited scan waited can end it before what it locked.
@@ -164,7 +185,7 @@ impl Model {
                 BranchState::Prepared
             }
             Completion::Commit => {
-                self.decide_branch(index, BranchState::Committed, None);
+                self.decide_branch(index, BranchState::Committed, None)?;
                 BranchState::Committed
             }
         };
@@ -177,8 +198,18 @@ impl Model {
         let is_start = call.get_branch_timeout().is_some();
         let is_justified = match (error.code(), &call.request) {
             (ErrorCode::OutcomeReleased, _) => return self.observe_phase(call, index, Phase::Released),
-            (ErrorCode::LockConflict | ErrorCode::ConditionFailed, Request::Execute(request)) => {
+            (
+                ErrorCode::LockConflict | ErrorCode::ConditionFailed | ErrorCode::InvalidArgument,
+                Request::Execute(request),
+            ) => {
                 self.check_failed_operation(call, index, request, error)?;
+                // Such a refusal reveals nothing, so it waits for no sync.
+                let may_omit_state = error.code() == ErrorCode::LockConflict
+                    && request.remaining_time_ms.is_some()
+                    && request.completion() != Completion::Commit;
+                if may_omit_state && reported_phase == Phase::Unknown {
+                    return Ok(());
+                }
                 reported_phase == Phase::ROLLED_BACK
             }
             (ErrorCode::DuplicateXid, _) => is_start && reported_phase != Phase::Unknown,
@@ -228,19 +259,38 @@ impl Model {
         error: &Error,
     ) -> Result<()> {
         if error.code() == ErrorCode::LockConflict {
-            ensure!(call.is_contended, "no other request or branch held a conflicting lock");
+            ensure!(
+                call.is_contended || call.has_concurrent_increment,
+                "no other request or branch held a conflicting lock"
+            );
         } else {
             let operation_index = error.operation_index.context("operation_index must be set")? as usize;
-            for (blocker_index, _) in call.blockers.iter().filter(|blocker| blocker.1 == operation_index) {
+            let increment =
+                match request.operations.get(operation_index).and_then(|operation| operation.kind.as_ref()) {
+                    Some(Kind::Increment(increment)) => Some(increment),
+                    _ => None,
+                };
+            let needs_lock = increment.is_none_or(|increment| !get_bounds(increment).is_empty());
+            for (blocker_index, _) in
+                call.blockers.iter().filter(|blocker| needs_lock && blocker.1 == operation_index)
+            {
                 self.check_locks_released(*blocker_index)?;
             }
             let observed_commits = (call.start_step..=self.step).find_map(|step| {
-                let mut evaluation =
-                    Evaluation::new(&self.rows, step, self.branches[index].work.writes.clone());
-                let failing_index = evaluation.find_failing_operation(&request.operations);
-                (failing_index == Some(operation_index)).then_some(evaluation.observed_commits)
+                let changes = self.branches[index].work.changes.clone();
+                let mut evaluation = Evaluation::new(&self.rows, call.start_step, step, changes);
+                let failure = evaluation.find_failing_operation(&request.operations);
+                let increments =
+                    increment.and_then(|increment| evaluation.changes.increments.get(&increment.key));
+                let is_premature = error.code() == ErrorCode::ConditionFailed
+                    && increments
+                        .is_some_and(|increments| self.depends_on_undecided_write(call, step, increments));
+                (failure == Some((operation_index, error.code())) && !is_premature)
+                    .then_some(evaluation.observed_commits)
             });
-            self.revealed_facts.extend(observed_commits.context("that operation is not the first to fail")?);
+            let message =
+                "that operation is not the first to fail in every outcome of the undecided branches";
+            self.revealed_facts.extend(observed_commits.context(message)?);
         }
         if self.branches[index].accepts_token(&request.branch_token) {
             self.enter_phase(index, Phase::ROLLED_BACK);

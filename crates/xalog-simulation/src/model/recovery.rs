@@ -39,6 +39,9 @@ impl Model {
         }
         self.calls.clear();
         self.unacknowledged_facts.clear();
+        self.list_branches(Phase::holds_locks)
+            .into_iter()
+            .try_for_each(|index| self.check_reservations(index))?;
         replies.iter().try_for_each(|(index, response)| match response {
             Response::GetBranch(response) => self.check_branch_details(*index, response),
             _ => Ok(()),

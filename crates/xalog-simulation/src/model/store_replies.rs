@@ -10,8 +10,8 @@ use xalog_proto::{
 
 use super::{
     Call, Fact, Model, Phase,
-    locks::{Lock, has_conflict},
-    rows::{Evaluation, Writes},
+    locks::Lock,
+    rows::{Changes, Evaluation},
 };
 
 impl Model {
@@ -80,7 +80,7 @@ impl Model {
     fn check_read(&mut self, call: &Call, request: &ReadRequest, response: &ReadResponse) -> Result<()> {
         let mut result = Ok(Vec::new());
         for step in call.start_step..=self.step {
-            let mut evaluation = Evaluation::new(&self.rows, step, Writes::new());
+            let mut evaluation = Evaluation::new(&self.rows, call.start_step, step, Changes::default());
             result = evaluation
                 .check_results(&request.operations, &response.results)
                 .map(|()| evaluation.observed_commits);
@@ -91,17 +91,7 @@ impl Model {
         self.revealed_facts.extend(result?);
         let locks = Lock::from_results(&request.operations, &response.results);
         self.reveal_lock_releases(&locks, call.start_step, None);
-        for &(blocker_index, operation_index) in &call.blockers {
-            let resume_key = response.results[operation_index].resume_key.as_ref();
-            // A limited scan may have ended before the locks that its blocker held at the start.
-            let blocker = &self.branches[blocker_index];
-            let is_unchanged =
-                blocker.list_phases_since(call.start_step).all(|(_, phase)| phase == Phase::Prepared);
-            if resume_key.is_none() || (is_unchanged && has_conflict(&locks, &blocker.work.locks)) {
-                self.check_locks_released(blocker_index)?;
-            }
-        }
-        Ok(())
+        self.check_blockers_released(call, &response.results)
     }
 
     fn check_listing(&mut self, call: &Call, response: &RecoverResponse) -> Result<()> {

@@ -1,4 +1,5 @@
 mod corruption;
+mod counter_threads;
 mod full_disk;
 mod fuzzing;
 mod mirror_space;

@@ -21,7 +21,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
     #[rustfmt::skip]
     let required_paths: [(_, &[_]); 7] = [
         ("log", &["relocated prepares", "prepares with two copies", "dropped tombstones", "dropped decisions", "torn tails"]),
-        ("engine", &["checkpoints", "cleaned segments", "lock waits", "rebuilds"]),
+        ("engine", &["checkpoints", "cleaned segments", "lock waits", "escrow waits", "rebuilds"]),
         ("process", &["stopped during recovery", "with a full disk"]),
         ("crash", &["power loss", "process only"]),
         ("crash in", &[
@@ -33,7 +33,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
         ("reply", &[
             "dropped", "ERROR_CODE_LOCK_CONFLICT", "ERROR_CODE_STORAGE_FULL", "ERROR_CODE_CONDITION_FAILED",
             "ERROR_CODE_UNKNOWN_XID", "ERROR_CODE_DUPLICATE_XID", "ERROR_CODE_ALREADY_DECIDED", "ERROR_CODE_INVALID_STATE",
-            "ERROR_CODE_OUTCOME_RELEASED",
+            "ERROR_CODE_OUTCOME_RELEASED", "ERROR_CODE_INVALID_ARGUMENT",
         ]),
     ];
     for (category, names) in required_paths {

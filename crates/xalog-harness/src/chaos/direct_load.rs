@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use xalog_client::{
     Branch, Client, ClientError, ClientOptions,
-    operation::{check, delete, get, get_for_update, put},
+    operation::{check, delete, get, get_committed, get_for_update, put},
 };
 use xalog_proto::{
     CommitRequest, ForgetRequest, GetBranchRequest, Operation, ReadRequest, RecoverRequest, Request,
@@ -31,18 +31,21 @@ pub enum Role {
     Lister,
     /// Compare-and-swap in one phase.
     Swapper,
+    /// Increments a counter in one phase.
+    Incrementer,
     /// Sends conflicting requests for one branch at once, on two connections.
     Racer,
     /// Keeps a branch in doubt for up to this long, and meanwhile tries to take its locks.
     Staller(Duration),
 }
 
-pub const ROLES: [Role; 9] = [
+pub const ROLES: [Role; 10] = [
     Role::Reader,
     Role::Reader,
     Role::Lister,
     Role::Swapper,
     Role::Swapper,
+    Role::Incrementer,
     Role::Racer,
     Role::Staller(Duration::from_secs(2)),
     Role::Staller(Duration::from_secs(20)),
@@ -81,6 +84,7 @@ pub async fn run_direct_client(
             Role::Reader => direct.read_keys().await,
             Role::Lister => drop(direct.list_branches().await),
             Role::Swapper => direct.swap_value().await?,
+            Role::Incrementer => direct.increment_counter().await?,
             Role::Racer => direct.race_requests().await?,
             Role::Staller(max_duration) => direct.stall_branch(max_duration).await?,
         }
@@ -133,8 +137,17 @@ impl DirectClient {
             true => delete(key.clone()),
             false => put(key.clone(), self.generator.create_value()),
         };
+        self.commit_operations(vec![check(key, Some(old_value)), write]).await
+    }
+
+    async fn increment_counter(&mut self) -> Result<()> {
+        let operations = self.generator.create_increments();
+        self.commit_operations(operations).await
+    }
+
+    async fn commit_operations(&mut self, operations: Vec<Operation>) -> Result<()> {
         let mut branch = self.create_branch();
-        if branch.execute_and_commit(vec![check(key, Some(old_value)), write]).await.is_err() {
+        if branch.execute_and_commit(operations).await.is_err() {
             self.decide_branch(&branch, false, None).await?;
         }
         Ok(())
@@ -192,6 +205,7 @@ impl DirectClient {
                 Some(Kind::Get(read)) => get(read.key),
                 Some(Kind::Put(write)) => get(write.key),
                 Some(Kind::Delete(write)) => get(write.key),
+                Some(Kind::Increment(write)) => get_committed(write.key),
                 _ => return Ok(()),
             };
         let mut branch = self.create_branch();

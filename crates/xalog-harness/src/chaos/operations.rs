@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_client::operation::{add, delete, get, get_for_update, put, scan, scan_reverse};
+use xalog_client::operation::{
+    add, delete, get, get_for_update, increment, put, scan, scan_reverse, with_read_committed,
+};
 use xalog_proto::Operation;
 
 /// Few and skewed, so that transactions conflict and segments fill with garbage.
@@ -11,6 +13,9 @@ const HOT_KEY_COUNT: u32 = 400;
 /// Rarely rewritten, so that the cleaner has to relocate their values and keep their tombstones.
 const COLD_KEY_COUNT: u32 = 3000;
 const COUNTER_COUNT: u32 = 50;
+/// Few, so that each has several holders. Stalled branches hold only the first half, so the rest can be read.
+const ESCROW_COUNTER_COUNT: u32 = 6;
+const MAX_ESCROW_VALUE: i64 = 60;
 const MAX_SCAN_WIDTH: u32 = 10;
 
 /// An abandoned active branch holds its locks for this long.
@@ -102,7 +107,41 @@ impl OperationGenerator {
                 _ => {}
             }
         }
+        if self.random.random_ratio(1, 3) {
+            operations.extend(self.create_increments());
+        }
         operations
+    }
+
+    /// The receipt tells the checker the outcome, which no read of the counter does.
+    pub fn create_increments(&mut self) -> Vec<Operation> {
+        let key = self.choose_escrow_counter();
+        let mut operations = vec![self.create_receipt()];
+        for _ in 0..self.random.random_range(1..=2) {
+            operations.push(increment(
+                key.clone(),
+                self.random.random_range(-9..=9),
+                Some(0),
+                Some(MAX_ESCROW_VALUE),
+            ));
+        }
+        if self.hot_key_ratio > 0.0 && self.random.random_ratio(1, 10) {
+            operations.push(self.create_get(key));
+        }
+        operations
+    }
+
+    fn choose_escrow_counter(&mut self) -> String {
+        let count = if self.hot_key_ratio > 0.0 { ESCROW_COUNTER_COUNT } else { ESCROW_COUNTER_COUNT / 2 };
+        format_key("escrow", self.random.random_range(0..count))
+    }
+
+    fn create_get(&mut self, key: String) -> Operation {
+        self.vary_isolation(get(key))
+    }
+
+    fn vary_isolation(&mut self, read: Operation) -> Operation {
+        if self.random.random_ratio(1, 4) { with_read_committed(read) } else { read }
     }
 
     fn create_read(&mut self) -> Operation {
@@ -115,13 +154,17 @@ impl OperationGenerator {
                 self.create_scan(format_key(prefix, index), end_key, limit)
             }
             3 if self.hot_key_ratio > 0.0 => get(self.choose_counter()),
-            _ => get(format_key(prefix, index)),
+            4 if self.hot_key_ratio > 0.0 && self.random.random() => {
+                let key = self.choose_escrow_counter();
+                self.create_get(key)
+            }
+            _ => self.create_get(format_key(prefix, index)),
         }
     }
 
     fn create_scan(&mut self, start_key: String, end_key: String, limit: u32) -> Operation {
         let build_scan = if self.random.random() { scan_reverse } else { scan };
-        build_scan(start_key, end_key, limit)
+        self.vary_isolation(build_scan(start_key, end_key, limit))
     }
 
     fn choose_counter(&mut self) -> String {

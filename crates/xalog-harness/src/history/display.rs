@@ -67,13 +67,17 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         other => return write!(formatter, "{other:?}"),
     };
     operations.iter().filter_map(|operation| operation.kind.as_ref()).try_for_each(|kind| match kind {
+        Kind::Get(get) if get.read_committed => {
+            write!(formatter, " get_committed({})", get.key.escape_ascii())
+        }
         Kind::Get(get) => {
             write!(formatter, " get({}, for_update={})", get.key.escape_ascii(), get.for_update)
         }
         Kind::Put(put) => write!(formatter, " put({}, {})", put.key.escape_ascii(), put.value.escape_ascii()),
         Kind::Delete(delete) => write!(formatter, " delete({})", delete.key.escape_ascii()),
         Kind::Increment(increment) => {
-            write!(formatter, " increment({}, {})", increment.key.escape_ascii(), increment.delta)
+            let (key, delta) = (increment.key.escape_ascii(), increment.delta);
+            write!(formatter, " increment({key}, {delta}, {:?}, {:?})", increment.minimum, increment.maximum)
         }
         Kind::Add(add) => write!(formatter, " add({}, {})", add.key.escape_ascii(), add.delta),
         Kind::Check(check) => {
@@ -83,7 +87,8 @@ fn write_request(formatter: &mut Formatter<'_>, request: &Request) -> fmt::Resul
         Kind::Scan(scan) => {
             let (start_key, end_key) = (scan.start_key.escape_ascii(), scan.end_key.escape_ascii());
             let name = if scan.reverse { "scan_reverse" } else { "scan" };
-            write!(formatter, " {name}({start_key}, {end_key}, limit={})", scan.limit)
+            let suffix = if scan.read_committed { "_committed" } else { "" };
+            write!(formatter, " {name}{suffix}({start_key}, {end_key}, limit={})", scan.limit)
         }
     })
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use xalog_proto::{
-    Completion, ErrorCode, Operation, OperationResult, Request, Response, Scan, operation::Kind,
+    Completion, ErrorCode, Increment, Operation, OperationResult, Request, Response, Scan, operation::Kind,
 };
 
 use super::{
@@ -34,6 +34,15 @@ pub enum Owner {
     Read(Time),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockMode {
+    /// Waits only for the writers that hold the key when it arrives, and is never held.
+    ReadCommitted,
+    Shared,
+    Escrow,
+    Exclusive,
+}
+
 /// The lock was acquired between `sent_at` and `received_at`, and not released before `held_until`.
 #[derive(Clone)]
 pub struct Access<'h> {
@@ -41,14 +50,17 @@ pub struct Access<'h> {
     pub sent_at: Time,
     pub received_at: Time,
     pub held_until: Time,
-    pub is_exclusive: bool,
+    pub mode: LockMode,
     /// The access belongs to a `Read`, or to the steps that were prepared or committed.
     pub is_completed: bool,
     /// What it found, unless that was the branch's own write.
     pub read: Option<Value<'h>>,
-    /// A failed `Check`: the key held anything but `read`.
-    pub is_read_negated: bool,
+    /// `CONDITION_FAILED`. For a `Check`, the key held anything but `read`.
+    pub has_failed: bool,
     pub written: Option<Value<'h>>,
+    pub increment: Option<&'h Increment>,
+    /// The sum of the branch's earlier increments of the key.
+    pub own_delta: i128,
 }
 
 type Accesses<'h> = BTreeMap<Key<'h>, Vec<Access<'h>>>;
@@ -56,6 +68,7 @@ type Accesses<'h> = BTreeMap<Key<'h>, Vec<Access<'h>>>;
 struct Collector<'h, 'r> {
     accesses: Accesses<'h>,
     own_writes: HashMap<&'h [u8], Value<'h>>,
+    own_deltas: HashMap<&'h [u8], i128>,
     report: &'r mut Report,
 }
 
@@ -64,7 +77,12 @@ pub fn collect_accesses<'h>(
     branches: &Branches<'h>,
     report: &mut Report,
 ) -> Accesses<'h> {
-    let mut collector = Collector { accesses: list_keys(history), own_writes: HashMap::new(), report };
+    let mut collector = Collector {
+        accesses: list_keys(history),
+        own_writes: HashMap::new(),
+        own_deltas: HashMap::new(),
+        report,
+    };
     for (index, branch) in branches.all.iter().enumerate() {
         collector.add_branch(Owner::Branch(index), branch);
     }
@@ -73,7 +91,7 @@ pub fn collect_accesses<'h>(
             (&exchange.request, &exchange.response)
         {
             let template = Access::new(Owner::Read(exchange.sent_at), exchange.sent_at, exchange.received_at);
-            collector.own_writes.clear();
+            collector.clear_own_changes();
             collector.add_operations(exchange.node, &request.operations, &response.results, &template);
         }
     }
@@ -99,6 +117,11 @@ fn list_keys(history: &History) -> Accesses<'_> {
 }
 
 impl<'h> Collector<'h, '_> {
+    fn clear_own_changes(&mut self) {
+        self.own_writes.clear();
+        self.own_deltas.clear();
+    }
+
     fn add_branch(&mut self, owner: Owner, branch: &Branch<'h>) {
         let held_until = match branch.completed_steps.last() {
             _ if branch.prepared_at != NEVER => branch.get_in_doubt_end(),
@@ -122,7 +145,7 @@ impl<'h> Collector<'h, '_> {
                 self.add_steps(owner, branch.node, &attempt, step.sent_at, false);
             }
         }
-        branch.exchanges.iter().for_each(|exchange| self.add_failed_check(owner, exchange));
+        branch.exchanges.iter().for_each(|exchange| self.add_failed_condition(owner, exchange));
     }
 
     fn add_steps(
@@ -133,7 +156,7 @@ impl<'h> Collector<'h, '_> {
         held_until: Time,
         is_completed: bool,
     ) {
-        self.own_writes.clear();
+        self.clear_own_changes();
         for step in steps {
             let template = Access {
                 held_until: held_until.max(step.sent_at),
@@ -145,21 +168,30 @@ impl<'h> Collector<'h, '_> {
         }
     }
 
-    /// Only the first operation of a branch is certain not to have seen the branch's own write.
-    fn add_failed_check(&mut self, owner: Owner, exchange: &'h Exchange) {
+    /// Only a branch's first operation on a key is certain not to have seen the branch's own write.
+    fn add_failed_condition(&mut self, owner: Owner, exchange: &'h Exchange) {
         if let (Request::Execute(request), Some(Response::Error(error))) =
             (&exchange.request, &exchange.response)
-            && (error.code(), error.operation_index) == (ErrorCode::ConditionFailed, Some(0))
+            && let (ErrorCode::ConditionFailed, Some(index)) = (error.code(), error.operation_index)
             && request.branch_token.is_empty()
-            && let Some(Operation { kind: Some(Kind::Check(check)) }) = request.operations.first()
+            && let Some((earlier, [Operation { kind: Some(kind) }, ..])) =
+                request.operations.split_at_checked(index as usize)
+            && let Some(bytes) = get_key(kind)
+            && earlier.iter().all(|operation| operation.kind.as_ref().and_then(get_key) != Some(bytes))
         {
-            let access = Access {
+            let mut access = Access {
+                mode: get_lock_mode(kind),
                 is_completed: false,
-                read: Some(check.expected_value.as_deref().map(Cow::from)),
-                is_read_negated: true,
+                has_failed: true,
                 ..Access::new(owner, exchange.sent_at, exchange.received_at)
             };
-            self.add_access(Key { node: exchange.node, bytes: &check.key }, access);
+            match kind {
+                Kind::Check(check) => access.read = Some(check.expected_value.as_deref().map(Cow::from)),
+                Kind::Increment(increment) => access.increment = Some(increment),
+                _ => return,
+            }
+            self.clear_own_changes();
+            self.add_access(Key { node: exchange.node, bytes }, access);
         }
     }
 
@@ -173,7 +205,11 @@ impl<'h> Collector<'h, '_> {
     ) {
         for (index, operation) in operations.iter().enumerate() {
             let (Some(kind), result) = (&operation.kind, results.get(index)) else { continue };
-            let mut access = Access { is_exclusive: is_exclusive(kind), ..template.clone() };
+            let mut access = Access { mode: get_lock_mode(kind), ..template.clone() };
+            if access.mode == LockMode::ReadCommitted {
+                access.held_until = access.sent_at;
+                self.report.add_count("reads without a lock", 1);
+            }
             match kind {
                 Kind::Get(_) => access.read = result.map(|result| result.value.as_deref().map(Cow::from)),
                 Kind::Put(put) => access.written = Some(Some(Cow::from(&put.value))),
@@ -188,9 +224,9 @@ impl<'h> Collector<'h, '_> {
                         access.written = Some(encode_counter(sum));
                     }
                 }
-                Kind::Increment(_) => unreachable!("no recorded workload has increments"),
+                Kind::Increment(increment) => access.increment = Some(increment),
                 Kind::Scan(scan) => {
-                    result.into_iter().for_each(|result| self.add_scan(node, scan, result, template))
+                    result.into_iter().for_each(|result| self.add_scan(node, scan, result, &access))
                 }
             }
             if let Some(bytes) = get_key(kind) {
@@ -229,7 +265,7 @@ impl<'h> Collector<'h, '_> {
     }
 
     fn add_access(&mut self, key: Key<'h>, mut access: Access<'h>) {
-        if let Some(expected) = self.own_writes.get(key.bytes).filter(|_| !access.is_read_negated)
+        if let Some(expected) = self.own_writes.get(key.bytes)
             && let Some(actual) = access.read.take()
         {
             self.report.add_count("reads of a branch's own write", 1);
@@ -242,6 +278,10 @@ impl<'h> Collector<'h, '_> {
         if let Some(value) = &access.written {
             self.own_writes.insert(key.bytes, value.clone());
         }
+        access.own_delta = self.own_deltas.get(key.bytes).copied().unwrap_or(0);
+        if let Some(increment) = access.increment {
+            self.own_deltas.insert(key.bytes, access.own_delta + i128::from(increment.delta));
+        }
         self.accesses.entry(key).or_default().push(access);
     }
 }
@@ -253,11 +293,13 @@ impl Access<'_> {
             sent_at,
             received_at,
             held_until: sent_at,
-            is_exclusive: false,
+            mode: LockMode::Shared,
             is_completed: true,
             read: None,
-            is_read_negated: false,
+            has_failed: false,
             written: None,
+            increment: None,
+            own_delta: 0,
         }
     }
 }
@@ -298,10 +340,13 @@ pub fn get_key(kind: &Kind) -> Option<&[u8]> {
     }
 }
 
-pub fn is_exclusive(kind: &Kind) -> bool {
+pub fn get_lock_mode(kind: &Kind) -> LockMode {
     match kind {
-        Kind::Get(get) => get.for_update,
-        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) | Kind::Increment(_) => true,
-        Kind::Check(_) | Kind::Scan(_) => false,
+        Kind::Get(get) if get.for_update => LockMode::Exclusive,
+        Kind::Get(get) if get.read_committed => LockMode::ReadCommitted,
+        Kind::Scan(scan) if scan.read_committed => LockMode::ReadCommitted,
+        Kind::Put(_) | Kind::Delete(_) | Kind::Add(_) => LockMode::Exclusive,
+        Kind::Increment(_) => LockMode::Escrow,
+        Kind::Get(_) | Kind::Check(_) | Kind::Scan(_) => LockMode::Shared,
     }
 }

@@ -4,7 +4,7 @@ use xalog_proto::{ErrorCode, Response, operation::Kind};
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, get_key, get_operations, is_exclusive},
+    accesses::{Access, Key, LockMode, get_key, get_lock_mode, get_operations},
     branches::{Branch, Branches},
     outcomes::find_node_stop,
 };
@@ -12,13 +12,25 @@ use crate::history::{Exchange, History, Time};
 
 /// Two accesses conflict unless one can have released its lock before the other acquired it.
 pub fn check_exclusion(key: Key, accesses: &[Access], branches: &Branches, report: &mut Report) {
-    let mut writers: Vec<&Access> = accesses.iter().filter(|access| access.is_exclusive).collect();
+    for writer_mode in [LockMode::Exclusive, LockMode::Escrow] {
+        check_writers(key, writer_mode, accesses, branches, report);
+    }
+}
+
+fn check_writers(
+    key: Key,
+    writer_mode: LockMode,
+    accesses: &[Access],
+    branches: &Branches,
+    report: &mut Report,
+) {
+    let mut writers: Vec<&Access> = accesses.iter().filter(|access| access.mode == writer_mode).collect();
     writers.sort_by_key(|writer| writer.received_at);
     let mut latest_releases: Vec<Time> = Vec::with_capacity(writers.len());
     for writer in &writers {
         latest_releases.push(writer.held_until.max(latest_releases.last().copied().unwrap_or(0)));
     }
-    for access in accesses {
+    for access in accesses.iter().filter(|access| [access.mode, writer_mode] != [LockMode::Escrow; 2]) {
         let earlier_count = writers.partition_point(|writer| writer.received_at < access.held_until);
         let conflict = (0..earlier_count)
             .rev()
@@ -30,7 +42,7 @@ pub fn check_exclusion(key: Key, accesses: &[Access], branches: &Branches, repor
             report.add_violation(
                 ViolationKind::ConflictingLocks,
                 [writer.received_at, writer.held_until, access.received_at, access.held_until],
-                format!("{holder} had an exclusive lock on {key} while {other} had a lock on it"),
+                format!("{holder} had an {writer_mode:?} lock on {key} while {other} had a lock on it"),
             );
         }
     }
@@ -96,8 +108,11 @@ fn list_waiting_operations<'h>(history: &'h History, refused: &Exchange) -> impl
         .filter_map(|operation| operation.kind.as_ref())
 }
 
+/// Whether `first` may have to wait for `second`. An increment may wait for another one's reservation.
 fn do_conflict(first: &Kind, second: &Kind) -> bool {
-    (is_exclusive(first) || is_exclusive(second))
+    let is_write = |kind| matches!(get_lock_mode(kind), LockMode::Escrow | LockMode::Exclusive);
+    (is_write(first) || is_write(second))
+        && get_lock_mode(second) != LockMode::ReadCommitted
         && match (first, second) {
             (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => get_key(other).is_some_and(|key| {
                 *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)

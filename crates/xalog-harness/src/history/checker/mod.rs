@@ -4,7 +4,7 @@
 //! faults were. That relies on three properties of the workload:
 //!
 //! - Each `Put` writes a value that is unique in the history. `Add` has a positive delta and is the
-//!   only write to its key.
+//!   only write to its key. So is `Increment`, with any delta.
 //! - A branch sends one distinct `Execute` for each token; copies of it may be sent at any time.
 //! - The `Execute` that commits in one phase first reads or checks each key that it writes and did
 //!   not lock earlier, and finds it present, unless no other branch writes that key.
@@ -12,6 +12,7 @@
 mod accesses;
 mod atomicity;
 mod branches;
+mod counters;
 mod locks;
 mod outcomes;
 mod recover;
@@ -49,7 +50,12 @@ pub fn check_history(history: &History) -> Report {
     let mut graph = serializability::DependencyGraph::new(history, &branches);
     for (key, accesses) in accesses::collect_accesses(history, &branches, &mut report) {
         locks::check_exclusion(key, &accesses, &branches, &mut report);
-        versions::check_reads(key, &accesses, history, &branches, &mut graph, &mut report);
+        if accesses.iter().any(|access| access.increment.is_some()) {
+            counters::check_counter(key, &accesses, &branches, &mut report);
+        } else {
+            versions::check_reads(key, &accesses, &branches, &mut graph, &mut report);
+        }
+        versions::check_audit(key, &accesses, history, &mut report);
     }
     graph.check_acyclicity(&branches, &mut report);
     report

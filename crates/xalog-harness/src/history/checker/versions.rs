@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, Owner, Value},
+    accesses::{Access, Key, LockMode, Owner, Value},
     branches::Branches,
     serializability::{Dependency, DependencyGraph},
 };
@@ -25,7 +25,6 @@ struct Version<'a, 'h> {
 pub fn check_reads(
     key: Key,
     accesses: &[Access],
-    history: &History,
     branches: &Branches,
     graph: &mut DependencyGraph,
     report: &mut Report,
@@ -43,7 +42,7 @@ pub fn check_reads(
     for access in accesses {
         let Some(actual) = &access.read else { continue };
         read_count += 1;
-        let is_match = |index: &usize| (versions[*index].value == actual) != access.is_read_negated;
+        let is_match = |index: &usize| (versions[*index].value == actual) != access.has_failed;
         let own_index = version_indexes.get(&Some(access.owner)).copied().filter(|_| access.is_completed);
         // Nothing older than the last acknowledged commit, nothing newer than the last requested one.
         let oldest = acknowledged_by.partition_point(|time| *time < access.sent_at).saturating_sub(1);
@@ -51,7 +50,7 @@ pub fn check_reads(
         let mut candidates = (oldest..=newest).filter(is_match).filter(|index| Some(*index) != own_index);
         let mut add_violation = |kind, evidence_at: Time, reason: String| {
             let (reader, value) = (access.owner.format_name(branches), format_value(actual.as_deref()));
-            let relation = if access.is_read_negated { "anything but " } else { "" };
+            let relation = if access.has_failed { "anything but " } else { "" };
             let message = format!("{reader} found {relation}{value} in {key}, {reason}");
             report.add_violation(kind, [evidence_at, access.sent_at, access.received_at], message);
         };
@@ -61,7 +60,7 @@ pub fn check_reads(
         };
 
         let Some(first) = candidates.next() else {
-            if (0..oldest).any(|index| is_match(&index)) || access.is_read_negated {
+            if (0..oldest).any(|index| is_match(&index)) || access.has_failed {
                 let reason = format!("instead of {}", format_version(&versions[oldest]));
                 add_violation(ViolationKind::CommittedWriteMissing, versions[oldest].acknowledged_at, reason);
             } else {
@@ -70,6 +69,9 @@ pub fn check_reads(
             }
             continue;
         };
+        if access.mode == LockMode::ReadCommitted {
+            continue;
+        }
         if let Some(own_index) = own_index {
             if !is_match(&(own_index - 1)) {
                 let previous = &versions[own_index - 1];
@@ -86,7 +88,9 @@ pub fn check_reads(
     }
     report.add_count("key reads", read_count);
     report.add_count("committed writes", versions.len() - 1);
+}
 
+pub fn check_audit(key: Key, accesses: &[Access], history: &History, report: &mut Report) {
     if let Some(audit_started_at) = history.audit_started_at
         && !accesses.iter().any(|access| access.read.is_some() && access.sent_at > audit_started_at)
     {
@@ -104,14 +108,17 @@ fn list_versions<'a, 'h>(accesses: &'a [Access<'h>], branches: &Branches) -> Vec
             && let branch = &branches.all[index]
             && branch.is_committed()
             && let Some(value) = run.iter().rev().find_map(|access| access.written.as_ref())
-            && let Some(lock) = run.iter().find(|access| access.is_exclusive)
+            && let Some(lock) = run.iter().find(|access| access.mode == LockMode::Exclusive)
         {
             let is_lock_observed = lock.received_at < lock.held_until;
+            let mut locked_accesses = run.iter().filter(|access| access.mode != LockMode::ReadCommitted);
             versions.push(Version {
                 writer: Some(Owner::Branch(index)),
                 value,
                 locked_at: if lock.received_at == NEVER { lock.sent_at } else { lock.received_at },
-                overwritten: run.iter().find_map(|access| access.read.as_ref()).filter(|_| !is_lock_observed),
+                overwritten: locked_accesses
+                    .find_map(|access| access.read.as_ref())
+                    .filter(|_| !is_lock_observed),
                 commit_requested_at: branch.commit_requested_at,
                 acknowledged_at: branch.decided_at,
             });

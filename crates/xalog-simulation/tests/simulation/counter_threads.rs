@@ -176,8 +176,9 @@ fn parallel_commits_of_one_counter_survive_checkpoints_cleaning_and_rebuilds() {
         let mut clients = (0..CLIENT_COUNT).map(create_client).collect();
         for process_index in 0..7 {
             let result = runtime.block_on(run_process(&world, clients, process_index));
-            clients =
-                result.unwrap_or_else(|error| panic!("seed {seed}, process {process_index}: {error:#}"));
+            clients = result.unwrap_or_else(|error| {
+                panic!("violation in seed {seed}, process {process_index}: {error:#}")
+            });
         }
     }
 }

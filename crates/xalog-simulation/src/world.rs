@@ -153,8 +153,8 @@ impl World {
         self.run_process(async |_, _| Ok(()))?;
         if self.model.list_branches(|phase| phase.is_listed() && !phase.holds_locks()).is_empty() {
             self.print_trace(format_args!("outcomes expire"));
-            // After downtime or a clock step, an outcome may last until the end of a third period.
-            const PERIOD_COUNT: i64 = 3;
+            // After downtime or a clock step, an outcome may last for two periods.
+            const PERIOD_COUNT: i64 = 2;
             self.run_process(async |_, _| {
                 for _ in 0..PERIOD_COUNT {
                     tokio::time::advance(OUTCOME_RETENTION).await;

@@ -242,3 +242,25 @@ async fn holders_that_filled_the_volume_can_commit() {
     assert!(names.len() > 100, "{} branches", names.len());
     assert_eq!(node.lose_power().await.read_counter(&keys[0]).await, names.len() as i64);
 }
+
+#[tokio::test(start_paused = true)]
+async fn grant_waits_for_the_sync_of_the_rollback_that_permitted_it() {
+    let node = create_sailing(10).await;
+    node.start("holder", sell_slots(6), Prepare).await.unwrap();
+    let (start_time, stall_time) = (Instant::now(), Duration::from_millis(500));
+    let stall = node.scheduler.hold_point_after("log.before_sync", 0);
+    tokio::join!(
+        async {
+            node.start_waiting("waiter", sell_slots(5), Unspecified, 1000).await.unwrap();
+            assert!(start_time.elapsed() >= stall_time);
+        },
+        async {
+            sleep(Duration::from_millis(5)).await;
+            node.roll_back("holder", None).await.unwrap();
+        },
+        async {
+            sleep(stall_time).await;
+            drop(stall);
+        }
+    );
+}

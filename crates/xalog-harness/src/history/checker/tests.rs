@@ -692,9 +692,9 @@ fn failed_increment_must_fail_in_every_outcome() {
     let check_failure = |held_delta, delta, expected| {
         let request =
             create_execute("y", "", vec![put("a", "1"), create_increment(delta)], Completion::Prepare);
-        start_with_held_counter(held_delta)
-            .refuse(request, ErrorCode::ConditionFailed, RolledBack)
-            .expect(expected);
+        let error =
+            Error { operation_index: Some(1), ..create_error(ErrorCode::ConditionFailed, RolledBack) };
+        start_with_held_counter(held_delta).call(request, Response::Error(error)).expect(expected);
     };
     check_failure(-6, -11, &[]);
     check_failure(-6, -10, &[PrematureConditionFailure]);

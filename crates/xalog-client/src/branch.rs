@@ -83,7 +83,13 @@ impl Branch {
     }
 
     pub async fn rollback(&self) -> Result<RollbackResponse, ClientError> {
-        self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), heuristic_reason: None }).await
+        self.client
+            .rollback(RollbackRequest {
+                xid: Some(self.xid.clone()),
+                heuristic_reason: None,
+                ..Default::default()
+            })
+            .await
     }
 
     fn check_not_rollback_only(&self) -> Result<(), ClientError> {

@@ -189,7 +189,7 @@ impl Client {
         let mut listing = RecoverResponse::default();
         let mut page_token = Vec::new();
         loop {
-            let page = self.recover(RecoverRequest { page_size: u32::MAX, page_token }).await?;
+            let page = self.recover(RecoverRequest { page_size: u32::MAX, page_token, filter: None }).await?;
             listing.branches.extend(page.branches);
             listing.heuristic_branches.extend(page.heuristic_branches);
             if page.next_page_token.is_empty() {

@@ -90,7 +90,7 @@ mod tests {
 
     fn create_request(request_id: u64) -> Request {
         let length = [0, 1, 200, FULL_CHUNK_LENGTH, 9000][request_id as usize % 5];
-        Request::Recover(RecoverRequest { page_size: 0, page_token: vec![7; length] })
+        Request::Recover(RecoverRequest { page_size: 0, page_token: vec![7; length], filter: None })
     }
 
     #[test]

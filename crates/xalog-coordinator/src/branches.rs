@@ -12,7 +12,7 @@ use xalog_proto::{
 use crate::{
     Coordinator, Decision, TransactionError,
     decision::build_decision_request,
-    id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context},
+    id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
     key_order::KeyOrder,
     schedule::Schedule,
     silence::SilencePolicy,
@@ -64,6 +64,7 @@ pub(crate) enum BranchStatus {
 pub(crate) struct BranchHandle {
     pub node_index: usize,
     pub status: BranchStatus,
+    pub voter: Voter,
     token: Vec<u8>,
 }
 
@@ -90,6 +91,9 @@ pub(crate) struct BranchSet {
     pub handles: SmallVec<[BranchHandle; 4]>,
     /// The transaction is committed or left undecided, so dropping this value must not end it.
     pub keeps_entry: bool,
+    /// The transaction is committed once every vote is durable. Cleared when that has become impossible.
+    pub is_marked: bool,
+    pub vote_request_count: usize,
     pub schedule: Schedule,
     pub silence_policy: SilencePolicy,
     /// Tagged with their handle indexes. Every round trip reuses it.
@@ -100,6 +104,10 @@ impl Drop for BranchSet {
     fn drop(&mut self) {
         let shared = self.coordinator.get_shared();
         if self.keeps_entry {
+            return self.schedule.finish(shared);
+        }
+        if self.may_be_committed() {
+            self.abandon_votes();
             return self.schedule.finish(shared);
         }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
@@ -124,7 +132,7 @@ impl BranchSet {
 
     /// Whether `run_with_retries` runs the transaction. Only then may scheduling risk a lock conflict
     /// on a node with another transaction of the same key queues.
-    fn is_retried(&self) -> bool {
+    pub fn is_retried(&self) -> bool {
         self.silence_policy != SilencePolicy::Ignore
     }
 
@@ -133,6 +141,10 @@ impl BranchSet {
     }
 
     fn send_request(&mut self, handle_index: usize, request: &Request) {
+        self.vote_request_count += usize::from(match request {
+            Request::Execute(request) => request.completion() == Completion::Prepare,
+            request => matches!(request, Request::Prepare(_)),
+        });
         let store = self.handles[handle_index].get_store(&self.coordinator);
         let Stream { client, decision_client, .. } = store.get_stream(self.id);
         let is_decision = matches!(request, Request::Commit(_) | Request::Rollback(_));
@@ -181,10 +193,11 @@ impl BranchSet {
             }
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
-                self.coordinator.wait_for_store(node_index).await?;
+                let store = self.coordinator.wait_for_store(node_index).await?;
                 self.handles.push(BranchHandle {
                     node_index,
                     status: BranchStatus::Unsent,
+                    voter: store.create_voter(self.id),
                     token: Vec::new(),
                 });
             }
@@ -227,6 +240,9 @@ impl BranchSet {
     }
 
     fn build_context(&self) -> Vec<u8> {
+        if self.is_marked {
+            return encode_marked_context(self.list_voters());
+        }
         encode_context((0..self.handles.len()).map(|index| self.get_store(index).key))
     }
 

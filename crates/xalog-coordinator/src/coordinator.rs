@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
-use tokio::task::JoinSet;
+use tokio::{sync::mpsc, task::JoinSet};
 use xalog_log::{Environment, Log, LogError, LogOptions, Watermark};
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
@@ -21,6 +21,7 @@ use crate::{
     key_queue::KeyQueues,
     load_control::{LoadControl, run_load_control},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
+    marked::{Resolution, run_resolutions, run_takeover},
     node::{Node, run_node},
     release::run_release_timer,
     report::Findings,
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
+    pub resolution_sender: mpsc::UnboundedSender<Resolution>,
     pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
     pub has_log_failed: AtomicBool,
     is_closed: AtomicBool,
@@ -189,6 +191,7 @@ impl Coordinator {
             }
         };
         let (table, stores) = restore_state(state);
+        let (resolution_sender, resolution_receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
@@ -199,7 +202,7 @@ impl Coordinator {
             table,
             nodes,
             stores,
-
+            resolution_sender,
             findings: Findings::default(),
             compaction_lock: Arc::default(),
             has_log_failed: AtomicBool::new(false),
@@ -210,6 +213,10 @@ impl Coordinator {
         tasks.spawn(run_load_control(shared.clone()));
         tasks.spawn(run_stream_checks(shared.clone()));
         tasks.spawn(relay_durable_sequence(shared.clone()));
+        tasks.spawn(run_resolutions(shared.clone(), resolution_receiver));
+        if let Some(takeover_timeout) = shared.options.takeover_timeout {
+            tasks.spawn(run_takeover(shared.clone(), takeover_timeout));
+        }
         if let Some(interval) = shared.options.release_interval {
             tasks.spawn(run_release_timer(shared.clone(), interval));
         }

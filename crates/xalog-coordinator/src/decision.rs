@@ -29,7 +29,11 @@ pub enum Delivery {
 pub(crate) fn build_decision_request(decision: Decision, xid: Xid) -> Request {
     match decision {
         Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
-        Decision::Rollback => Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason: None }),
+        Decision::Rollback => Request::Rollback(RollbackRequest {
+            xid: Some(xid),
+            heuristic_reason: None,
+            ..Default::default()
+        }),
     }
 }
 
@@ -147,21 +151,29 @@ impl PreparedTransaction {
     /// The first half of `commit`: the decision is durable, and nothing has been sent.
     pub async fn log_commit(self) -> Result<DecidedTransaction, TransactionError> {
         let mut branch_set = self.0;
-        if !branch_set.coordinator.get_shared().can_log_commits() {
+        if !branch_set.is_marked && !branch_set.coordinator.get_shared().can_log_commits() {
             return Err(TransactionError::Closed);
         }
         if branch_set.handles.iter().all(|handle| handle.status == BranchStatus::Finished) {
-            return Ok(DecidedTransaction {
+            branch_set.is_marked = false;
+            return Ok(CommitDelivery {
                 branch_set,
                 is_undelivered: false,
+                is_sent: false,
                 sync_latency: Duration::ZERO,
-            });
+            }
+            .into());
         }
         branch_set.keeps_entry = true;
         branch_set.schedule.release_keys_to_writers(branch_set.coordinator.get_shared());
         let start_time = Instant::now();
         let mut decided =
-            DecidedTransaction { branch_set, is_undelivered: true, sync_latency: Duration::ZERO };
+            CommitDelivery { branch_set, is_undelivered: true, is_sent: false, sync_latency: Duration::ZERO };
+        if decided.branch_set.is_marked {
+            decided.send_commits();
+            decided.append_commit();
+            return Ok(decided.into());
+        }
         let log_sequence = decided.append_commit();
         let shared = decided.branch_set.coordinator.get_shared();
         let result = if shared.options.syncs_inline {
@@ -176,21 +188,52 @@ impl PreparedTransaction {
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }
         decided.sync_latency = start_time.elapsed();
-        Ok(decided)
+        Ok(decided.into())
     }
 }
 
-/// A committed transaction whose participants do not know it yet. Dropping it delivers the decision
-/// in the background.
-pub struct DecidedTransaction {
+/// A committed transaction whose participants have not acknowledged that. Dropping it delivers the
+/// decision in the background.
+pub struct DecidedTransaction(Option<CommitDelivery>);
+
+impl From<CommitDelivery> for DecidedTransaction {
+    fn from(delivery: CommitDelivery) -> Self {
+        Self(Some(delivery))
+    }
+}
+
+impl Drop for DecidedTransaction {
+    /// Recovery would send each commit a second time.
+    fn drop(&mut self) {
+        if let Some(delivery) = self.0.take_if(|delivery| delivery.is_sent)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(delivery.deliver());
+        }
+    }
+}
+
+impl DecidedTransaction {
+    pub fn get_xid(&self) -> Xid {
+        self.0.as_ref().expect("only deliver and drop take the delivery").get_xid()
+    }
+
+    /// Returns after the last acknowledgement or `delivery_timeout`.
+    pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
+        self.0.take().expect("only deliver and drop take the delivery").deliver().await
+    }
+}
+
+struct CommitDelivery {
     branch_set: Box<BranchSet>,
     /// This value, not recovery, is responsible for delivery.
     is_undelivered: bool,
+    is_sent: bool,
     /// How long the commit record took to become durable.
     sync_latency: Duration,
 }
 
-impl Drop for DecidedTransaction {
+impl Drop for CommitDelivery {
     fn drop(&mut self) {
         if self.is_undelivered {
             drop(self.hand_over_to_recovery());
@@ -198,9 +241,16 @@ impl Drop for DecidedTransaction {
     }
 }
 
-impl DecidedTransaction {
-    pub fn get_xid(&self) -> Xid {
+impl CommitDelivery {
+    fn get_xid(&self) -> Xid {
         self.branch_set.coordinator.get_id().encode_xid(self.branch_set.id)
+    }
+
+    fn send_commits(&mut self) {
+        if !self.is_sent && !self.branch_set.coordinator.get_shared().is_closed() {
+            self.branch_set.send_decision(Decision::Commit);
+            self.is_sent = true;
+        }
     }
 
     fn append_commit(&self) -> u64 {
@@ -214,7 +264,8 @@ impl DecidedTransaction {
         let mut shard = shared.table.lock_shard(*id);
         let log_sequence = shared.log.append(&record).sequence;
         let entry = shard.entries.get_mut(id).expect("only its owner removes a prepared transaction");
-        entry.phase = Phase::Committing { log_sequence };
+        entry.phase =
+            Phase::Committing { log_sequence: if self.branch_set.is_marked { 0 } else { log_sequence } };
         log_sequence
     }
 
@@ -236,17 +287,16 @@ impl DecidedTransaction {
         receiver
     }
 
-    /// The second half of `commit`.
-    pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
+    async fn deliver(mut self) -> Result<Delivery, TransactionError> {
         if !self.is_undelivered {
             return Ok(Delivery::Complete);
         }
-        if self.branch_set.coordinator.get_shared().is_closed() {
+        self.send_commits();
+        if !self.is_sent {
             return Ok(Delivery::Pending);
         }
         let start_time = Instant::now();
         let mut is_complete = true;
-        self.branch_set.send_decision(Decision::Commit);
         while let Some((handle_index, response)) = self.branch_set.receive_response().await {
             match Acknowledgement::from_response(response) {
                 Ok(Acknowledgement::Plain) => {

@@ -84,11 +84,14 @@ impl TransactionError {
     pub fn is_retryable(&self) -> bool {
         match self {
             // A branch vanishes if its node restarts, or its timeout ends, while it is active.
+            // A resolver may roll it back even before it starts.
             Self::Node { source, .. } => {
                 source.is_retryable()
                     || source.get_node_error().is_some_and(|error| match error.code() {
                         ErrorCode::UnknownXid => true,
-                        ErrorCode::AlreadyDecided => error.state() == BranchState::RolledBack,
+                        ErrorCode::AlreadyDecided | ErrorCode::DuplicateXid => {
+                            error.state() == BranchState::RolledBack
+                        }
                         _ => false,
                     })
             }

@@ -5,12 +5,21 @@ use std::{fmt, str::FromStr};
 use smallvec::SmallVec;
 use xalog_proto::Xid;
 
-/// The `format_id` of every XID that this crate creates: `xalg` in ASCII.
-pub const FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
+/// The `format_id` of every XID that this crate creates. A transaction has its XID before it is known
+/// to be marked.
+pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
+/// That of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
+const LEGACY_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
+/// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.
+pub(crate) const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
 
 const CONTEXT_VERSION: u8 = 1;
+pub(crate) const MARKED_CONTEXT_VERSION: u8 = 2;
 /// A node stores at most 4 KiB of `coordinator_context`.
 pub(crate) const MAX_PARTICIPANT_COUNT: usize = (4096 - 1) / size_of::<StoreKey>();
+/// A store key and two variable-length integers.
+const MAX_VOTER_LENGTH: usize = size_of::<StoreKey>() + 2 * 10;
+pub(crate) const MAX_VOTER_COUNT: usize = (4096 - 1) / MAX_VOTER_LENGTH;
 
 #[derive(Debug, thiserror::Error, PartialEq)]
 #[error("{text:?} is not {expected}")]
@@ -45,7 +54,7 @@ impl FromStr for CoordinatorId {
 pub struct StoreKey(pub(crate) [u8; 8]);
 
 impl StoreKey {
-    pub(crate) fn from_store_id(store_id: &[u8; 16]) -> Self {
+    pub fn from_store_id(store_id: &[u8; 16]) -> Self {
         Self(std::array::from_fn(|index| store_id[index]))
     }
 }
@@ -82,6 +91,10 @@ pub(crate) struct TransactionId {
 }
 
 impl TransactionId {
+    pub fn get_format_id(self) -> i32 {
+        if self < FORMAT_BOUNDARY { LEGACY_FORMAT_ID } else { FORMAT_ID }
+    }
+
     pub fn get_successor(self) -> Self {
         // Saturates because a node may list any XID, including one that no coordinator created.
         Self { sequence: self.sequence.saturating_add(1), ..self }
@@ -96,7 +109,7 @@ impl CoordinatorId {
     /// A transaction has at most one branch on a node, so the branch qualifier is empty.
     pub(crate) fn encode_xid(self, id: TransactionId) -> Xid {
         Xid {
-            format_id: FORMAT_ID,
+            format_id: id.get_format_id(),
             global_transaction_id: self.encode_global_id(id),
             branch_qualifier: Vec::new(),
         }
@@ -107,9 +120,9 @@ impl CoordinatorId {
         let (&[owner, epoch, sequence], []) = xid.global_transaction_id.as_chunks::<8>() else {
             return None;
         };
-        (xid.format_id == FORMAT_ID && owner == self.0 && xid.branch_qualifier.is_empty()).then(|| {
-            TransactionId { epoch: u64::from_be_bytes(epoch), sequence: u64::from_be_bytes(sequence) }
-        })
+        let id = TransactionId { epoch: u64::from_be_bytes(epoch), sequence: u64::from_be_bytes(sequence) };
+        (xid.format_id == id.get_format_id() && owner == self.0 && xid.branch_qualifier.is_empty())
+            .then_some(id)
     }
 }
 
@@ -118,7 +131,8 @@ impl CoordinatorId {
 /// A counter would repeat after an old copy of the log is restored, so the epoch is the time. If the
 /// clock is behind the log, a random increment separates processes that start from the same copy.
 pub(crate) fn choose_epoch(previous_epoch: u64, unix_time_ns: u64, random: u32) -> u64 {
-    if unix_time_ns > previous_epoch { unix_time_ns } else { previous_epoch + 1 + u64::from(random) }
+    let clock_epoch = FORMAT_BOUNDARY.epoch | unix_time_ns.max(1);
+    if clock_epoch > previous_epoch { clock_epoch } else { previous_epoch + 1 + u64::from(random) }
 }
 
 pub(crate) fn encode_context(stores: impl ExactSizeIterator<Item = StoreKey>) -> Vec<u8> {
@@ -131,6 +145,33 @@ pub(crate) fn encode_context(stores: impl ExactSizeIterator<Item = StoreKey>) ->
 pub(crate) fn decode_context(context: &[u8]) -> Option<SmallVec<[StoreKey; 4]>> {
     let (keys, remainder) = context.strip_prefix(&[CONTEXT_VERSION])?.as_chunks::<8>();
     remainder.is_empty().then(|| keys.iter().copied().map(StoreKey).collect())
+}
+
+/// A participant of a marked transaction, with a point in its history from before the vote. An old or
+/// restored copy of the store can thus tell that it may have lost the vote. Encoded with postcard.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Voter {
+    pub store: StoreKey,
+    pub incarnation: u64,
+    pub synced_position: u64,
+}
+
+pub fn encode_marked_context(voters: impl ExactSizeIterator<Item = Voter>) -> Vec<u8> {
+    let mut context = Vec::with_capacity(1 + voters.len() * MAX_VOTER_LENGTH);
+    context.push(MARKED_CONTEXT_VERSION);
+    voters.fold(context, |context, voter| {
+        postcard::to_extend(&voter, context).expect("encoding into memory cannot fail")
+    })
+}
+
+pub(crate) fn decode_marked_context(context: &[u8]) -> Option<Vec<Voter>> {
+    let (mut voters, mut bytes) = (Vec::new(), context.strip_prefix(&[MARKED_CONTEXT_VERSION])?);
+    while voters.is_empty() || !bytes.is_empty() {
+        let (voter, remaining_bytes) = postcard::take_from_bytes(bytes).ok()?;
+        voters.push(voter);
+        bytes = remaining_bytes;
+    }
+    Some(voters)
 }
 
 #[cfg(test)]
@@ -159,9 +200,11 @@ mod tests {
 
     #[test]
     fn epoch_exceeds_the_previous_one_when_the_clock_is_behind() {
-        assert_eq!(choose_epoch(100, 200, 5), 200);
-        assert_eq!(choose_epoch(100, 100, 0), 101);
-        assert_ne!(choose_epoch(100, 50, 1), choose_epoch(100, 50, 2));
+        let previous_epoch = choose_epoch(7, 100, 5);
+        assert_eq!(previous_epoch, FORMAT_BOUNDARY.epoch + 100);
+        assert_eq!(choose_epoch(previous_epoch, 200, 5), previous_epoch + 100);
+        assert_eq!(choose_epoch(previous_epoch, 100, 0), previous_epoch + 1);
+        assert_ne!(choose_epoch(previous_epoch, 50, 1), choose_epoch(previous_epoch, 50, 2));
     }
 
     #[test]
@@ -171,6 +214,20 @@ mod tests {
         assert!(encode_context(std::iter::repeat_n(stores[0], MAX_PARTICIPANT_COUNT)).len() <= 4096);
         for malformed in [&[][..], &[2], &[1, 0]] {
             assert_eq!(decode_context(malformed), None);
+        }
+    }
+
+    #[test]
+    fn marked_context_round_trips_and_fits_the_node_limit() {
+        let voters = vec![
+            Voter { store: StoreKey([3; 8]), incarnation: u64::MAX, synced_position: u64::MAX };
+            MAX_VOTER_COUNT
+        ];
+        let context = encode_marked_context(voters.iter().copied());
+        assert!(context.len() <= 4096 && decode_context(&context).is_none());
+        assert_eq!(decode_marked_context(&context), Some(voters));
+        for length in [0, 1, 9, 18] {
+            assert_eq!(decode_marked_context(&context[..length]), None);
         }
     }
 

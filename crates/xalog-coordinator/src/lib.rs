@@ -1,4 +1,4 @@
-//! A presumed-abort two-phase commit coordinator for xalog nodes. See `docs/coordinator.md`.
+//! A two-phase commit coordinator for xalog nodes. See `docs/coordinator.md`.
 //!
 //! ```no_run
 //! use xalog_client::operation;
@@ -29,11 +29,14 @@ mod key_order;
 mod key_queue;
 mod load_control;
 mod maintenance;
+mod marked;
 mod node;
+pub mod one_sync;
 mod options;
 mod recovery;
 mod release;
 mod report;
+pub mod resolver;
 mod retry;
 mod schedule;
 mod silence;

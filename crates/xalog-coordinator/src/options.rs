@@ -15,6 +15,9 @@ pub struct CoordinatorOptions {
     pub delivery_timeout: Duration,
     /// Time between two `Recover` scans of a node. A reconnection starts one at once.
     pub recovery_interval: Duration,
+    /// Another coordinator's marked transaction is resolved once a branch has been prepared for this long.
+    /// With `None`, this coordinator resolves only its own.
+    pub takeover_timeout: Option<Duration>,
     /// Time between two `ReleaseOutcomes` calls to a node. With `None`, nodes keep every outcome.
     pub release_interval: Option<Duration>,
     /// The default policy's lock timeout where waiting cannot cause a deadlock across nodes.
@@ -34,7 +37,7 @@ pub struct CoordinatorOptions {
     pub log_segment_size: u64,
     /// A commit syncs the decision log on its own thread, which saves two wake-ups; see
     /// `journal/threading.md`. Off by default because it stalls the caller's runtime for the sync. Turn
-    /// it on where that runtime runs one transaction at a time.
+    /// it on where that runtime runs one transaction at a time, and decides each after its `prepare`.
     pub syncs_inline: bool,
     pub tls: Option<TlsOptions>,
     /// The ID that a new log takes, and that an existing log must have. Set it to recover the
@@ -58,6 +61,7 @@ impl Default for CoordinatorOptions {
             request_timeout: Duration::from_secs(10),
             delivery_timeout: Duration::from_secs(2),
             recovery_interval: Duration::from_secs(5),
+            takeover_timeout: Some(Duration::from_millis(1500)),
             release_interval: Some(Duration::from_millis(200)),
             lock_timeout: Duration::from_secs(1),
             parallel_lock_timeout: Duration::from_millis(5),
@@ -83,6 +87,7 @@ impl CoordinatorOptions {
             ("delivery_timeout", self.delivery_timeout.is_zero()),
             ("max_queue_delay", self.max_queue_delay.is_zero()),
             ("recovery_interval", self.recovery_interval.is_zero()),
+            ("takeover_timeout", self.takeover_timeout == Some(Duration::ZERO)),
             ("release_interval", self.release_interval == Some(Duration::ZERO)),
         ];
         match zero_checks.into_iter().find(|&(_, is_zero)| is_zero) {

@@ -19,6 +19,7 @@ use crate::{
     decision_log::Record,
     id::{TransactionId, decode_context},
     inquiry::{Evidence, infer_decision},
+    one_sync::MarkedTransaction,
     release::ReleasedRanges,
     store::Store,
     table::{Entry, Participant, Phase, Progress},
@@ -31,6 +32,24 @@ const PERIODIC_PAGE_SIZE: u32 = 250;
 const PERIODIC_PAGE_INTERVAL: Duration = Duration::from_millis(4);
 /// Longest wait after a failed round. A reconnection ends it at once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Shared {
+    /// Queues a `decision` that the participants' answers have proved. The caller holds the lock of `entry`.
+    pub fn start_delivery(&self, id: TransactionId, entry: &mut Entry, decision: Decision) {
+        entry.participants.retain(|participant| !self.stores.retired_keys.contains(&participant.store));
+        for participant in &mut entry.participants {
+            // One that has not answered may have the transaction queued already; a second request is harmless.
+            participant.progress = Progress::Pending;
+            self.stores.enqueue_transaction(participant.store, id);
+        }
+        entry.phase = Phase::RollingBack;
+        if decision == Decision::Commit {
+            // The answers are durable evidence, so delivery need not wait for this record.
+            self.append_record(&Record::from_participants(id, &entry.participants));
+            entry.phase = Phase::Committing { log_sequence: 0 };
+        }
+    }
+}
 
 pub(crate) struct RecoveryWorker<'a> {
     shared: &'a Shared,
@@ -108,7 +127,7 @@ impl<'a> RecoveryWorker<'a> {
         let mut page_token = Vec::new();
         loop {
             let page_size = if self.is_scan_periodic() { PERIODIC_PAGE_SIZE } else { SCAN_PAGE_SIZE };
-            let page = client.recover(RecoverRequest { page_size, page_token }).await?;
+            let page = client.recover(RecoverRequest { page_size, page_token, filter: None }).await?;
             let prepared = page
                 .branches
                 .into_iter()
@@ -149,6 +168,12 @@ impl<'a> RecoveryWorker<'a> {
             hash_map::Entry::Vacant(_) if id >= shared.table.get_next_id() => return false,
             hash_map::Entry::Vacant(vacant) if id.epoch == shared.table.epoch => {
                 (vacant.insert(Entry::new(Phase::RollingBack, Default::default())), true)
+            }
+            hash_map::Entry::Vacant(vacant)
+                if let Some(transaction) =
+                    MarkedTransaction::from_branch(&shared.id.encode_xid(id), context) =>
+            {
+                (vacant.insert(shared.start_resolution(id, transaction)), true)
             }
             hash_map::Entry::Vacant(vacant) => {
                 let Some(siblings) = decode_context(context) else { return false };
@@ -193,19 +218,11 @@ impl<'a> RecoveryWorker<'a> {
             _ => None,
         });
         let Some(decision) = infer_decision(answers) else { return false };
-        for participant in &mut entry.participants {
-            // One that has not answered may have the transaction queued already; a second request is harmless.
-            participant.progress = Progress::Pending;
-            self.shared.stores.enqueue_transaction(participant.store, id);
-        }
-        entry.phase = Phase::RollingBack;
         if decision == Decision::Commit {
             let xid = self.shared.id.encode_xid(id);
             tracing::warn!(%xid, "the log has no decision, but a participant has committed; committing");
-            // The committed participant is durable evidence, so delivery need not wait for this record.
-            self.shared.append_record(&Record::from_participants(id, &entry.participants));
-            entry.phase = Phase::Committing { log_sequence: 0 };
         }
+        self.shared.start_delivery(id, entry, decision);
         true
     }
 

@@ -16,7 +16,11 @@ use xalog_client::ClientError;
 use xalog_proto::{ErrorCode, ReleaseOutcomesRequest};
 
 use crate::{
-    CoordinatorId, FORMAT_ID, StoreKey, coordinator::Shared, id::TransactionId, store::Store, table::Phase,
+    CoordinatorId, StoreKey,
+    coordinator::Shared,
+    id::{FORMAT_BOUNDARY, TransactionId},
+    store::Store,
+    table::Phase,
 };
 
 /// Fewer transactions than this are worth a request only after a wait.
@@ -61,7 +65,8 @@ fn list_releasable_ranges(
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
     let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
-    let mut running_ids = Vec::new();
+    // A range has one format ID, so none may span the boundary.
+    let mut running_ids = vec![FORMAT_BOUNDARY];
     let mut ids_by_store: HashMap<StoreKey, Vec<TransactionId>> = HashMap::default();
     shared.table.visit_entries(|id, entry| match entry.phase {
         _ if id >= end => {}
@@ -151,7 +156,7 @@ impl ReleasedRanges {
     ) -> Result<(), ClientError> {
         let send_request = |range: &Range<TransactionId>| {
             store.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
-                format_id: FORMAT_ID,
+                format_id: range.start.get_format_id(),
                 start_id: owner.encode_global_id(range.start),
                 end_id: owner.encode_global_id(range.end),
             })

@@ -147,7 +147,7 @@ impl Shared {
                 Phase::Committing { .. } if id.epoch == self.table.epoch && entry.waiter.is_none() => return,
                 Phase::Committing { .. } => Some(Decision::Commit),
                 Phase::RollingBack => Some(Decision::Rollback),
-                Phase::Inquiring => None,
+                Phase::Inquiring | Phase::Resolving => None,
             };
             let pending_stores: Vec<StoreKey> = entry.list_pending_stores().collect();
             if !pending_stores.is_empty() {

@@ -19,7 +19,7 @@ use xalog_proto::{GetStoreInfoRequest, HistoryPoint, Session};
 use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
-    id::TransactionId,
+    id::{TransactionId, Voter},
     silence::SilenceDetector,
     slow_start::SlowStart,
     window::Window,
@@ -38,6 +38,8 @@ pub(crate) struct Store {
     /// `None` for a store that only a `coordinator_context` has named so far.
     pub record: Mutex<Option<StoreRecord>>,
     logged_point: Point,
+    /// From before the streams' first handshakes. It may be of an old disk, so no handshake presents it.
+    probed_point: OnceLock<Point>,
     /// Set once an endpoint has answered with this store's ID.
     streams: OnceLock<Box<[Stream]>>,
     /// Transactions that need a request to this store. Their table entries say which.
@@ -61,6 +63,7 @@ impl Store {
             key,
             record: Mutex::new(record),
             logged_point,
+            probed_point: OnceLock::new(),
             streams: OnceLock::new(),
             queue: Mutex::default(),
             releasable_ranges: Mutex::default(),
@@ -91,6 +94,7 @@ impl Store {
         session: Session,
         options: &CoordinatorOptions,
     ) -> Result<(), ClientError> {
+        self.probed_point.get_or_init(|| get_client_point(probe));
         let client_options = ClientOptions {
             expected_store_id: Some(store_id.into()),
             handshake_hook: Some(Arc::new(StoreHandshake { store: Arc::downgrade(self), store_id, session })),
@@ -117,6 +121,13 @@ impl Store {
     pub fn get_stream(&self, id: TransactionId) -> &Stream {
         let streams = self.get_streams();
         &streams[(id.sequence % streams.len() as u64) as usize]
+    }
+
+    /// Call it before the first request of `id`.
+    pub fn create_voter(&self, id: TransactionId) -> Voter {
+        let Point { incarnation, synced_position } =
+            self.get_stream(id).get_point().max(self.probed_point.get().copied().unwrap_or_default());
+        Voter { store: self.key, incarnation, synced_position }
     }
 
     /// Empty before `connect`.
@@ -155,9 +166,13 @@ impl Store {
 impl Stream {
     /// Covers every response received on this stream.
     pub fn get_point(&self) -> Point {
-        let (incarnation, synced_position) = self.client.get_history_position().unwrap_or_default();
-        Point { incarnation, synced_position }
+        get_client_point(&self.client)
     }
+}
+
+fn get_client_point(client: &Client) -> Point {
+    let (incarnation, synced_position) = client.get_history_position().unwrap_or_default();
+    Point { incarnation, synced_position }
 }
 
 pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOptions {

@@ -22,8 +22,10 @@ pub(crate) enum Phase {
     Prepared,
     /// The commit record is appended. No `Commit` may be sent before `log_sequence` is durable.
     Committing { log_sequence: u64 },
-    /// Found by a scan: of an earlier epoch and without a decision. The participants are asked.
+    /// Found by a scan: unmarked, of an earlier epoch and without a decision. The participants are asked.
     Inquiring,
+    /// Marked, and without a caller that knows its outcome; see [`crate::marked`].
+    Resolving,
     /// Found by a scan, and known not to be committed.
     RollingBack,
 }

@@ -7,18 +7,19 @@ use xalog_client::ClientError;
 use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
 
 use crate::{
-    Branch, BranchResults, Coordinator, CoordinatorId, Decision, Delivery, LockPolicy, PreparedTransaction,
-    TransactionError,
+    Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
+    PreparedTransaction, TransactionError,
     branches::{BranchSet, BranchStatus, ExecuteOptions},
     decision::{Acknowledgement, build_decision_request, roll_back_branches},
-    id::TransactionId,
+    id::{MAX_VOTER_COUNT, TransactionId},
     key_queue::get_locked_key,
     silence::SilencePolicy,
 };
 
 const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Any error rolls the whole transaction back. So does dropping it, or the future of any call.
+/// Any error but `OutcomeUnknown` and `Conflict` rolls the whole transaction back. So does dropping it, or the
+/// future of a call that does not commit.
 pub struct Transaction {
     owner: CoordinatorId,
     id: TransactionId,
@@ -36,6 +37,8 @@ impl Transaction {
             id,
             handles: Default::default(),
             keeps_entry: false,
+            is_marked: false,
+            vote_request_count: 0,
             schedule: Default::default(),
             silence_policy,
             responses: Default::default(),
@@ -115,9 +118,9 @@ impl Transaction {
         Ok(PreparedTransaction::new(branch_set))
     }
 
-    /// Runs both phases, even for one participant.
+    /// `execute_and_commit` without further operations. Runs both phases, even for one participant.
     pub async fn commit(self) -> Result<Delivery, TransactionError> {
-        self.prepare().await?.commit().await
+        Ok(self.execute_and_commit(Vec::new()).await?.0)
     }
 
     /// After a failed call this returns `Pending`: that call sent the rollback without waiting.
@@ -137,6 +140,15 @@ impl Transaction {
         branches: Vec<Branch>,
     ) -> Result<(PreparedTransaction, BranchResults), TransactionError> {
         let mut branch_set = self.take_branch_set()?;
+        let results = self.collect_votes(&mut branch_set, branches).await?;
+        Ok((PreparedTransaction::new(branch_set), results))
+    }
+
+    async fn collect_votes(
+        &self,
+        branch_set: &mut BranchSet,
+        branches: Vec<Branch>,
+    ) -> Result<BranchResults, TransactionError> {
         let is_default_first_call = self.options.lock_policy.is_none() && branch_set.handles.is_empty();
         let is_deferred = is_default_first_call && is_mostly_read_only(&branches);
         let completion = if is_deferred { Completion::Unspecified } else { Completion::Prepare };
@@ -144,16 +156,44 @@ impl Transaction {
         if is_deferred {
             branch_set.prepare_branches().await?;
         }
-        Ok((PreparedTransaction::new(branch_set), results))
+        Ok(results)
     }
 
-    /// `execute_and_prepare`, then commit.
+    /// Sends `branches` with their prepares, and returns at the commit point: after one sync, when every vote
+    /// is durable. The commits are sent by then, and a later read waits for them. Only if `branches` is empty
+    /// can a branch of an earlier call vote read-only.
+    ///
+    /// If the future is dropped, the transaction either commits or rolls back, as a whole.
+    pub async fn execute_and_decide(
+        mut self,
+        branches: Vec<Branch>,
+    ) -> Result<(DecidedTransaction, BranchResults), TransactionError> {
+        let mut branch_set = self.take_branch_set()?;
+        if !branch_set.coordinator.get_shared().can_log_commits() {
+            return Err(TransactionError::Closed);
+        }
+        let is_new =
+            |branch: &&Branch| branch_set.handles.iter().all(|handle| handle.node_index != branch.node_index);
+        branch_set.is_marked =
+            branch_set.handles.len() + branches.iter().filter(is_new).count() <= MAX_VOTER_COUNT;
+        let votes = match branches.is_empty() {
+            true => branch_set.prepare_branches().await.map(|()| Vec::new()),
+            false => self.collect_votes(&mut branch_set, branches).await,
+        };
+        match votes {
+            Ok(results) => Ok((PreparedTransaction::new(branch_set).log_commit().await?, results)),
+            // Boxed because it would enlarge every transaction's future.
+            Err(error) => Err(Box::pin(branch_set.settle_failure(error)).await),
+        }
+    }
+
+    /// `execute_and_decide`, and then the wait for every acknowledgement.
     pub async fn execute_and_commit(
         self,
         branches: Vec<Branch>,
     ) -> Result<(Delivery, BranchResults), TransactionError> {
-        let (prepared, results) = self.execute_and_prepare(branches).await?;
-        Ok((prepared.commit().await?, results))
+        let (decided, results) = self.execute_and_decide(branches).await?;
+        Ok((decided.deliver().await?, results))
     }
 
     /// Runs `branch` and lets its node decide, with one sync and no decision record. The transaction

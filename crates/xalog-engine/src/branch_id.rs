@@ -82,12 +82,14 @@ impl BranchId {
         &self.0[self.get_transaction_key().len()..self.0.len() - 1]
     }
 
+    pub(crate) fn get_format_id(&self) -> i32 {
+        i32::from_be_bytes(self.0[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"))
+    }
+
     pub fn to_xid(&self) -> Xid {
         let transaction_key = self.get_transaction_key();
         Xid {
-            format_id: i32::from_be_bytes(
-                self.0[1..PREFIX_LENGTH].try_into().expect("the slice has 4 bytes"),
-            ),
+            format_id: self.get_format_id(),
             global_transaction_id: transaction_key[PREFIX_LENGTH..].to_vec(),
             branch_qualifier: self.get_qualifier().to_vec(),
         }

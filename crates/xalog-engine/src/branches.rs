@@ -3,7 +3,12 @@
 //! A record is appended and applied under the mutex of its branch's shard. So with every shard
 //! locked, the state in memory reflects exactly the records that have been appended.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Bound, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    ops::Bound,
+    sync::Arc,
+};
 
 use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
@@ -13,7 +18,7 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_index::Key;
 use xalog_log::{Location, spinning::lock_after_spinning};
-use xalog_proto::{BranchState, HeuristicBranch, InDoubtBranch};
+use xalog_proto::{BranchFilter, BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
     branch_id::BranchId,
@@ -76,6 +81,12 @@ impl PreparedBranch {
 }
 
 impl Vote {
+    /// A step of the clock in either direction must not hide a branch for long.
+    fn matches_filter(&self, filter: &BranchFilter, unix_time_ms: i64) -> bool {
+        self.time_unix_ms.abs_diff(unix_time_ms) >= filter.min_age_ms.into()
+            && self.coordinator_context.starts_with(&filter.coordinator_context_prefix)
+    }
+
     pub(crate) fn to_message(&self) -> InDoubtBranch {
         InDoubtBranch {
             xid: Some(self.id.to_xid()),
@@ -155,11 +166,13 @@ pub struct BranchShard {
     pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
     pub prepared: LazyOrderMap<BranchId, PreparedBranch>,
     pub heuristics: BTreeMap<BranchId, Heuristic>,
+    /// The prepared branches that have a fence row; see [`crate::vote_fence`].
+    pub fenced_ids: BTreeSet<BranchId>,
     /// Kept here so that a request takes no global mutex for them.
     pub usage_changes: UsageChanges,
     pub token_count: u64,
     /// Decisions since the start, indexed by [`Outcome`].
-    pub outcome_counts: [u64; 4],
+    pub outcome_counts: [u64; Outcome::ALL.len()],
 }
 
 impl BranchShard {
@@ -210,15 +223,27 @@ impl BranchTable {
 
     /// The first `count` prepared or heuristic branches after `start`, in XID order. It locks one shard
     /// at a time, so a branch that changes meanwhile may appear in either state, but never twice.
-    pub fn list_recoverable(&self, start: Bound<&BranchId>, count: usize) -> Vec<ListedBranch> {
+    /// With a `filter`, `start` is not below the XIDs of its format.
+    pub fn list_recoverable(
+        &self,
+        start: Bound<&BranchId>,
+        count: usize,
+        filter: Option<&BranchFilter>,
+        unix_time_ms: i64,
+    ) -> Vec<ListedBranch> {
         let compare_ids = |left: &ListedBranch, right: &ListedBranch| left.get_id().cmp(right.get_id());
         let (mut branches, mut end) = (Vec::new(), Bound::Unbounded);
         for shard in &self.0 {
             let (mut shard, bounds) = (shard.lock(), (start, end.as_ref()));
             shard.prepared.sort_keys();
-            let prepared = shard.prepared.get_range(bounds).take(count);
+            let prepared = (shard.prepared.get_range(bounds))
+                .take_while(|(id, _)| filter.is_none_or(|filter| id.get_format_id() == filter.format_id))
+                .filter(|(_, branch)| {
+                    filter.is_none_or(|filter| branch.vote.matches_filter(filter, unix_time_ms))
+                })
+                .take(count);
             branches.extend(prepared.map(|(_, branch)| ListedBranch::Prepared(branch.vote.clone())));
-            let heuristics = shard.heuristics.range(bounds).take(count);
+            let heuristics = shard.heuristics.range(bounds).take(if filter.is_some() { 0 } else { count });
             branches.extend(
                 heuristics
                     .map(|(id, heuristic)| ListedBranch::Heuristic(id.clone(), heuristic.clone().into())),

@@ -17,6 +17,7 @@ use crate::{
     records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
     refusal::Refusal,
     update::Update,
+    vote_fence::{ConditionalRollback, take_fence},
 };
 
 const MAX_REASON_LENGTH: usize = 1 << 10;
@@ -50,18 +51,26 @@ impl Node {
     fn decide_prepared(
         &self,
         shard: &mut BranchShard,
-        decision: Decision,
+        mut decision: Decision,
         heuristic_reason: Option<String>,
     ) -> (u64, bool) {
+        if heuristic_reason.is_some() {
+            decision.outcome = if decision.outcome.is_committed() {
+                Outcome::HeuristicCommit
+            } else {
+                Outcome::HeuristicRollback
+            };
+        }
+        let mut writes = Vec::from_iter(take_fence(shard, &decision.id));
         let (id, outcome) = (decision.id.clone(), decision.outcome);
         let branch = &shard.prepared[&id];
         self.prefetch_decision(&branch.vote);
-        let escrow_holder =
-            (outcome == Outcome::Committed && !branch.counters.is_empty()).then(|| branch.clone());
+        let escrow_holder = (outcome.is_committed() && !branch.counters.is_empty()).then(|| branch.clone());
         let (decision, list_increments) =
             (Some(decision), || escrow_holder.iter().flat_map(PreparedBranch::list_increments));
         let Some(reason) = heuristic_reason else {
-            let update = Update { decision, increments: list_increments().collect(), ..Update::default() };
+            let update =
+                Update { decision, writes, increments: list_increments().collect(), ..Update::default() };
             return (self.log_update(shard, update), false);
         };
         tracing::warn!(xid = %id, ?outcome, ?reason, "heuristic decision");
@@ -72,13 +81,9 @@ impl Node {
         };
         let key = Heuristic::to_row_key(&id, outcome);
         let value = postcard::to_allocvec(&details).expect("encoding into memory cannot fail");
-        let write = LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } };
-        let update = Update {
-            decision,
-            writes: vec![write],
-            values: vec![&value],
-            increments: list_increments().collect(),
-        };
+        writes.push(LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } });
+        let update =
+            Update { decision, writes, values: vec![&value], increments: list_increments().collect() };
         let sequence = self.log_update(shard, update);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
         (sequence, true)
@@ -92,7 +97,7 @@ impl Node {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
             }
-            Known::Decided { outcome: Outcome::Committed, sequence, is_heuristic } => {
+            Known::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))
             }
             known => Err(Refusal::from_state("commit", &id, &known)),
@@ -110,7 +115,8 @@ impl Node {
     pub async fn roll_back(self: &Arc<Self>, request: RollbackRequest) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
+        let conditional = ConditionalRollback::from_request(&request)?;
+        let roll_back_branch = |shard: &mut BranchShard, known| match known {
             Known::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
                 Ok((self.decide_prepared(shard, decision, request.heuristic_reason), false))
@@ -129,6 +135,12 @@ impl Node {
                 Ok(((sequence, is_heuristic), outcome == Outcome::RolledBackUnknown))
             }
             known => Err(Refusal::from_state("roll back", &id, &known)),
+        };
+        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, mut known| {
+            if let Some(conditional) = conditional {
+                self.check_rollback_condition(shard, &id, &mut known, conditional)?;
+            }
+            roll_back_branch(shard, known)
         });
         let ((durable_at, heuristic), was_unknown) = decided.await?;
         let response = Response::Rollback(RollbackResponse {

@@ -51,6 +51,7 @@ mod state;
 mod status;
 mod trigger;
 mod update;
+mod vote_fence;
 mod warm_up;
 mod workspace;
 

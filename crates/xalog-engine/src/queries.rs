@@ -32,18 +32,22 @@ impl Node {
     /// listed exactly once, whatever happens between pages.
     pub fn recover(&self, request: RecoverRequest) -> Result<Reply, Refusal> {
         let start = match &request.page_token[..] {
-            [] => Bound::Unbounded,
-            token => Bound::Excluded(BranchId::from_key(token).ok_or_else(|| {
+            [] => None,
+            token => Some(BranchId::from_key(token).ok_or_else(|| {
                 Refusal::from_invalid_argument("page_token is not one that Recover returned")
             })?),
         };
+        let filter = request.filter.as_ref();
+        let start = start.max(filter.map(|filter| BranchId::from_parts(filter.format_id, &[], &[])));
+        let start = start.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
+        let unix_time_ms = self.environment.scheduler.get_unix_time_ms();
         let page_size = if request.page_size == 0 {
             DEFAULT_PAGE_SIZE
         } else {
             MAX_PAGE_SIZE.min(request.page_size as usize)
         };
         // One more than a page shows whether another page follows.
-        let branches = self.state.branches.list_recoverable(start.as_ref(), page_size + 1);
+        let branches = self.state.branches.list_recoverable(start, page_size + 1, filter, unix_time_ms);
         let mut branches = branches.into_iter().peekable();
         let (mut response, mut byte_count) = (RecoverResponse::default(), 0);
         response.branches.reserve(branches.len());

@@ -21,6 +21,7 @@ use crate::{
     keys::describe_key,
     records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
     refusal::Refusal,
+    released::is_expired,
 };
 
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one
@@ -246,11 +247,13 @@ impl Node {
             }
         };
         let decided = entry.and_then(|entry| match entry.value {
-            Value::Outcome { kind, time } if time >= self.get_outcome_expiry() => Some(Known::Decided {
-                outcome: Outcome::from_kind(kind)?,
-                sequence: entry.version,
-                is_heuristic: false,
-            }),
+            Value::Outcome { kind, time } if !is_expired(id.as_key(), time, self.get_outcome_expiry()) => {
+                Some(Known::Decided {
+                    outcome: Outcome::from_kind(kind)?,
+                    sequence: entry.version,
+                    is_heuristic: false,
+                })
+            }
             _ => None,
         });
         Some(decided.unwrap_or(Known::Unknown))

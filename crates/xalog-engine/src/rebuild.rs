@@ -89,7 +89,7 @@ impl Rebuild<'_> {
         // A prepare record is relocated only if its segment ended before its decision, so a pair
         // within one segment has no other copy.
         match self.undecided.remove(&prepare_sequence) {
-            Some(branch) if decision.outcome == Outcome::Committed => {
+            Some(branch) if decision.outcome.is_committed() => {
                 add_writes(&mut self.rows, &branch.vote.keys, branch.get_payload_location(), sequence)
             }
             Some(_) => Ok(()),
@@ -202,7 +202,7 @@ fn pair_records(
         match last_decision.take().filter(|(key, _)| *key == to_pairing_key(entry.version, false)) {
             None => in_doubt.push(read_branch()?),
             Some((_, Entry { version, value: Value::Outcome { kind, .. } }))
-                if kind == Outcome::Committed as u8 =>
+                if Outcome::from_kind(kind).is_some_and(Outcome::is_committed) =>
             {
                 let branch = read_branch()?;
                 add_writes(rows, &branch.vote.keys, branch.get_payload_location(), version)?;

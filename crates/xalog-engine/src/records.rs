@@ -157,28 +157,46 @@ pub enum Outcome {
     /// The rollback was the first that the node heard of the XID.
     RolledBackUnknown,
     ReadOnly,
+    /// An operator's decisions. They say nothing about the other branches, even after `Forget`.
+    HeuristicCommit,
+    HeuristicRollback,
 }
 
 impl Outcome {
-    /// The inverse of `outcome as u8`.
+    /// Indexed by `outcome as u8`.
+    pub(crate) const ALL: [Self; 6] = [
+        Self::Committed,
+        Self::RolledBack,
+        Self::RolledBackUnknown,
+        Self::ReadOnly,
+        Self::HeuristicCommit,
+        Self::HeuristicRollback,
+    ];
+
     pub(crate) fn from_kind(kind: u8) -> Option<Self> {
-        [Self::Committed, Self::RolledBack, Self::RolledBackUnknown, Self::ReadOnly]
-            .get(usize::from(kind))
-            .copied()
+        Self::ALL.get(usize::from(kind)).copied()
+    }
+
+    pub fn is_committed(self) -> bool {
+        self.to_state() == BranchState::Committed
+    }
+
+    pub(crate) fn is_heuristic(self) -> bool {
+        matches!(self, Self::HeuristicCommit | Self::HeuristicRollback)
     }
 
     pub fn to_state(self) -> BranchState {
         match self {
-            Self::Committed => BranchState::Committed,
-            Self::RolledBack | Self::RolledBackUnknown => BranchState::RolledBack,
+            Self::Committed | Self::HeuristicCommit => BranchState::Committed,
+            Self::RolledBack | Self::RolledBackUnknown | Self::HeuristicRollback => BranchState::RolledBack,
             Self::ReadOnly => BranchState::ReadOnly,
         }
     }
 
     pub(crate) fn describe(self) -> &'static str {
         match self {
-            Self::Committed => "was committed",
-            Self::RolledBack | Self::RolledBackUnknown => "was rolled back",
+            Self::Committed | Self::HeuristicCommit => "was committed",
+            Self::RolledBack | Self::RolledBackUnknown | Self::HeuristicRollback => "was rolled back",
             Self::ReadOnly => "voted read-only",
         }
     }

@@ -36,6 +36,7 @@ use crate::{
     space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
     state::State,
     status::RecoveryReport,
+    vote_fence::parse_fence_key,
 };
 
 pub const LOG_DIRECTORY_NAME: &str = "log";
@@ -367,6 +368,10 @@ fn restore_heuristics(
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {
+        if let Some(id) = parse_fence_key(&key) {
+            state.branches.lock_shard(&id).fenced_ids.insert(id.clone());
+            continue;
+        }
         let (id, outcome) = Heuristic::parse_row_key(&key)
             .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
         let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {

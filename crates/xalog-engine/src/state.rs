@@ -11,7 +11,7 @@ use xalog_log::{Location, SegmentId};
 use crate::{
     branches::{AllShards, BranchShard, BranchTable, PreparedBranch},
     keys::KeyRange,
-    records::{Decision, LockedKey, Outcome, get_row_size, list_writes},
+    records::{Decision, LockedKey, get_row_size, list_writes},
     released::ReleasedRanges,
     segments::SegmentTable,
 };
@@ -61,7 +61,7 @@ impl State {
         self.index.insert(Key::from(decision.id.as_key()), decision.to_entry(sequence));
         let branch = decision.prepare_sequence.and_then(|_| shard.prepared.remove(&decision.id))?;
         shard.usage_changes.add_live_bytes(branch.location.segment, -i64::from(branch.record_length));
-        if decision.outcome == Outcome::Committed {
+        if decision.outcome.is_committed() {
             self.apply_writes(shard, &branch.vote.keys, branch.get_payload_location(), sequence);
         }
         Some(branch)

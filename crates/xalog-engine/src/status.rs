@@ -251,7 +251,7 @@ impl Node {
 
     pub fn get_status(&self) -> EngineStatus {
         let (mut active_count, mut in_doubt_count, mut heuristic_count, mut outcome_counts) =
-            (0, 0, 0, [0; 4]);
+            (0, 0, 0, [0; Outcome::ALL.len()]);
         let mut oldest_prepare_time = None;
         for shard in self.state.branches.lock_each_shard() {
             active_count += shard.active.len() as u64;
@@ -275,6 +275,10 @@ impl Node {
             (measure_space(&table, &manifest, &filter), damaged_count as u64)
         };
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        let count_outcomes = |state| {
+            let outcomes = Outcome::ALL.into_iter().filter(|outcome| outcome.to_state() == state);
+            outcomes.map(|outcome| outcome_counts[outcome as usize]).sum()
+        };
         let counters = &self.counters;
         EngineStatus {
             store_id: self.log.get_store_id(),
@@ -286,10 +290,9 @@ impl Node {
             in_doubt_count,
             oldest_in_doubt_age: oldest_prepare_time.map(|time| self.get_age(time)),
             heuristic_count,
-            committed_count: outcome_counts[Outcome::Committed as usize],
-            rolled_back_count: outcome_counts[Outcome::RolledBack as usize]
-                + outcome_counts[Outcome::RolledBackUnknown as usize],
-            read_only_count: outcome_counts[Outcome::ReadOnly as usize],
+            committed_count: count_outcomes(BranchState::Committed),
+            rolled_back_count: count_outcomes(BranchState::RolledBack),
+            read_only_count: count_outcomes(BranchState::ReadOnly),
             released_range_count: filter.released.get_range_count() as u64,
             branch_memory_bytes: self.admission.usage.memory_bytes.load(Ordering::Relaxed) as u64,
             lock_wait_count: load(&counters.lock_wait_count),

@@ -71,7 +71,7 @@ impl Node {
         if let Some(decision) = &decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
-                if decision.outcome == Outcome::Committed {
+                if decision.outcome.is_committed() {
                     shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
                 }
                 self.release_prepared_locks(&branch, decision.outcome, sequence);
@@ -89,14 +89,14 @@ impl Node {
     /// the time for which a hot key is held.
     fn release_prepared_locks(&self, branch: &PreparedBranch, outcome: Outcome, sequence: u64) {
         let vote = &*branch.vote;
-        if outcome != Outcome::Committed {
+        if !outcome.is_committed() {
             for (_, reservation, counter) in branch.list_increments() {
                 counter.lock().release_reservation(Some(reservation), sequence);
             }
         }
         for LockedKey { key, access } in &vote.keys {
             // The version in the index already makes the next holder of a written key wait.
-            let is_written = outcome == Outcome::Committed && access.is_write();
+            let is_written = outcome.is_committed() && access.is_write();
             self.locks.release_key(key, &vote.id, if is_written { 0 } else { sequence });
         }
         self.locks.release_ranges(&vote.ranges, &vote.id, sequence);

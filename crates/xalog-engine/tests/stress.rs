@@ -75,7 +75,11 @@ async fn execute(
 /// Sends a decision and its duplicate, and then the opposite decision.
 async fn decide_branch(engine: &Engine, name: &str, commits: bool) {
     let commit = Request::Commit(CommitRequest { xid: to_xid(name), heuristic_reason: None });
-    let rollback = Request::Rollback(RollbackRequest { xid: to_xid(name), heuristic_reason: None });
+    let rollback = Request::Rollback(RollbackRequest {
+        xid: to_xid(name),
+        heuristic_reason: None,
+        ..Default::default()
+    });
     let (decision, opposite) = if commits { (commit, rollback) } else { (rollback, commit) };
     let response = send_request(engine, decision.clone()).await.unwrap();
     assert_eq!(send_request(engine, decision).await.unwrap(), response);
@@ -158,7 +162,8 @@ impl Client {
             0 => {
                 // The future is dropped at its first wait, so only Rollback reveals the outcome.
                 write(Completion::Commit).now_or_never();
-                let request = RollbackRequest { xid: to_xid(&name), heuristic_reason: None };
+                let request =
+                    RollbackRequest { xid: to_xid(&name), heuristic_reason: None, ..Default::default() };
                 let error = send_request(engine, Request::Rollback(request)).await.err()?;
                 assert_eq!(error.state(), BranchState::Committed);
                 Some(true)

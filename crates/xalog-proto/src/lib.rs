@@ -44,3 +44,7 @@ impl Request {
         }
     }
 }
+
+/// The `format_id` of xalog's own coordinator: `xal2` in ASCII. Its outcomes are released, and never
+/// expire, because a resolver takes a missing outcome as proof that the branch has not voted.
+pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");

@@ -23,6 +23,15 @@ impl Report {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Topology {
+    SingleNode,
+    /// A node with mirrors and backups.
+    Mirrored,
+    /// Several nodes, the owner of marked transactions, and resolvers.
+    Coordinated,
+}
+
 pub struct Campaign {
     pub seeds: Range<u64>,
     pub thread_count: usize,
@@ -30,8 +39,7 @@ pub struct Campaign {
     pub max_schedule_count: u64,
     pub max_violation_count: usize,
     pub is_traced: bool,
-    /// Runs the schedules of a node with mirrors and backups, in place of a single node's.
-    pub is_mirrored: bool,
+    pub topology: Topology,
 }
 
 impl Campaign {
@@ -49,8 +57,10 @@ impl Campaign {
             while let Some(seed) = take_seed() {
                 let mut world = World::new(seed);
                 world.is_traced = self.is_traced;
-                let result = catch_unwind(AssertUnwindSafe(|| {
-                    if self.is_mirrored { world.run_mirrored_schedules() } else { world.run_schedules(seed) }
+                let result = catch_unwind(AssertUnwindSafe(|| match self.topology {
+                    Topology::SingleNode => world.run_schedules(seed),
+                    Topology::Mirrored => world.run_mirrored_schedules(),
+                    Topology::Coordinated => world.run_coordinated_schedules(),
                 }));
                 let report = &mut lock_state().1;
                 report.coverage.merge_counts(&world.coverage);

@@ -3,6 +3,7 @@
 
 mod campaign;
 pub mod clients;
+mod coordinated;
 pub mod coverage;
 pub mod inspection;
 mod mirrored;
@@ -15,7 +16,7 @@ mod schedules;
 pub mod workload;
 mod world;
 
-pub use campaign::{Campaign, Report};
+pub use campaign::{Campaign, Report, Topology};
 pub use panics::catch_task_panics;
 pub use process::Process;
 pub use world::{DATA_DIRECTORY, Stop, World};

@@ -1,7 +1,7 @@
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
-use xalog_simulation::Campaign;
+use xalog_simulation::{Campaign, Topology};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ struct Arguments {
     /// Simulates a node with mirrors and backups, lost disks and partitions.
     #[arg(long)]
     mirrored: bool,
+    /// Simulates one-sync transactions on three nodes, with an owner that fails and two resolvers.
+    #[arg(long, conflicts_with = "mirrored")]
+    coordinated: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -38,7 +41,11 @@ fn main() -> std::io::Result<ExitCode> {
         max_schedule_count: arguments.schedules,
         max_violation_count: arguments.max_violations.get(),
         is_traced: arguments.trace.is_some(),
-        is_mirrored: arguments.mirrored,
+        topology: match arguments {
+            Arguments { mirrored: true, .. } => Topology::Mirrored,
+            Arguments { coordinated: true, .. } => Topology::Coordinated,
+            _ => Topology::SingleNode,
+        },
     };
     if campaign.is_traced {
         tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).without_time().init();

@@ -55,7 +55,7 @@ pub fn build_decision(xid: Xid, is_commit: bool, heuristic_reason: Option<String
     if is_commit {
         Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason })
     } else {
-        Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason })
+        Request::Rollback(RollbackRequest { xid: Some(xid), heuristic_reason, ..Default::default() })
     }
 }
 
@@ -65,7 +65,7 @@ pub fn build_read(operations: Vec<Operation>) -> Request {
 }
 
 pub fn build_recover(page_size: u32) -> Request {
-    Request::Recover(RecoverRequest { page_size, page_token: Vec::new() })
+    Request::Recover(RecoverRequest { page_size, page_token: Vec::new(), filter: None })
 }
 
 pub fn build_get_branch(xid: Xid) -> Request {

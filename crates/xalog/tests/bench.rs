@@ -114,6 +114,8 @@ fn bench_reuses_its_own_nodes_in_both_modes_and_loops() {
             read_passing_report(bench.spawn_bench(&format!("--duration 1s --directory run {arguments}")));
         let get_latency = |name: &str| report["latency_ms"][name].as_f64().unwrap();
         assert!(get_latency("p50") > 0.0 && ["p50", "p99", "p999", "max"].map(get_latency).is_sorted());
+        let commit_point_latency = report["commit_point_latency_ms"]["p50"].as_f64().unwrap();
+        assert!(0.0 < commit_point_latency && commit_point_latency <= get_latency("p50"), "{report}");
         assert_eq!(report["bookings_per_second"].as_f64(), report["committed_count"].as_f64());
         assert!(report["retry_count"].is_u64() && report["failed_count"].is_u64());
         assert!(report["audit"]["row_count"].as_u64().unwrap() > row_count);

@@ -20,7 +20,8 @@ fn parse_report(output: Output) -> Value {
     serde_json::from_str(&report).unwrap()
 }
 
-fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) {
+/// Returns the coverage counts.
+fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) -> Value {
     // A failure may be rare, so its history is kept.
     let mut directory = tempfile::tempdir().unwrap();
     directory.disable_cleanup(true);
@@ -47,11 +48,13 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) {
     fs::write(directory.path().join("truncated"), &history[..history.len() / 2]).unwrap();
     assert!(!run_xalog("chaos --check truncated", &directory).status.success());
     directory.disable_cleanup(false);
+    report["coverage"].clone()
 }
 
 #[test]
 fn promises_hold_under_process_and_network_faults() {
-    check_chaos_run("--fault-count 22", 11);
+    let coverage = check_chaos_run("--fault-count 22", 11);
+    assert!(coverage["votes fenced by a resolver"].as_u64() > Some(0), "{coverage}");
 }
 
 #[test]

@@ -39,7 +39,8 @@ async fn every_unary_call_works() {
     assert_eq!((branch.state(), branch.heuristic), (BranchState::Committed, None));
     let response = stub.read(create_get("key", LONG_TIMEOUT)).await.unwrap().into_inner();
     assert_eq!(response.results[0].value(), b"value");
-    let request = RollbackRequest { xid: Some(create_xid("z")), heuristic_reason: None };
+    let request =
+        RollbackRequest { xid: Some(create_xid("z")), heuristic_reason: None, ..Default::default() };
     assert!(stub.rollback(request).await.unwrap().get_ref().was_unknown);
     let point = stub.get_store_info(GetStoreInfoRequest::default()).await.unwrap().into_inner().point;
     assert_eq!(point.unwrap().store_id.len(), 16);

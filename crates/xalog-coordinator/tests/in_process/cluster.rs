@@ -34,6 +34,7 @@ pub fn build_options() -> CoordinatorOptions {
         request_timeout: TIMEOUT,
         delivery_timeout: TIMEOUT,
         recovery_interval: Duration::MAX,
+        takeover_timeout: None,
         release_interval: None,
         lock_timeout: TIMEOUT,
         log_segment_size: 256 << 10,
@@ -195,7 +196,10 @@ impl Node {
         match decision {
             Decision::Commit => _ = client.commit(CommitRequest { xid, heuristic_reason }).await.unwrap(),
             Decision::Rollback => {
-                _ = client.rollback(RollbackRequest { xid, heuristic_reason }).await.unwrap()
+                _ = client
+                    .rollback(RollbackRequest { xid, heuristic_reason, ..Default::default() })
+                    .await
+                    .unwrap()
             }
         }
     }

@@ -6,6 +6,7 @@ mod contention;
 mod heuristics;
 mod log_faults;
 mod old_disks;
+mod one_sync;
 mod overload;
 mod proxy;
 mod recovery;

@@ -22,7 +22,7 @@ use crate::{
     keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
     reads::read_stored_value,
     records::{
-        Decision, LogRecord, Outcome, get_payload_location, list_row_entries, list_writes, unpack_decisions,
+        Decision, LogRecord, get_payload_location, list_row_entries, list_writes, unpack_decisions,
         verify_value,
     },
 };
@@ -224,7 +224,7 @@ impl Verifier<'_> {
         };
         let mut apply_decision = |decision: &Decision| {
             let write = decision.prepare_sequence.and_then(|sequence| unapplied_writes.remove(&sequence));
-            if let Some((location, key)) = write.filter(|_| decision.outcome == Outcome::Committed) {
+            if let Some((location, key)) = write.filter(|_| decision.outcome.is_committed()) {
                 report_outdated(location, &key);
             }
         };

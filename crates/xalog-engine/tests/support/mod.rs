@@ -184,8 +184,20 @@ impl TestNode {
         call!(
             self,
             Rollback,
-            RollbackRequest { xid: to_xid(name), heuristic_reason: heuristic_reason.map(Into::into) }
+            RollbackRequest {
+                xid: to_xid(name),
+                heuristic_reason: heuristic_reason.map(Into::into),
+                ..Default::default()
+            }
         )
+    }
+
+    pub async fn send_rollback(&self, request: RollbackRequest) -> Result<RollbackResponse, Error> {
+        call!(self, Rollback, request)
+    }
+
+    pub async fn send_recover(&self, request: RecoverRequest) -> RecoverResponse {
+        call!(self, Recover, request).unwrap()
     }
 
     pub async fn forget(&self, name: &str) -> Result<ForgetResponse, Error> {
@@ -201,7 +213,7 @@ impl TestNode {
     }
 
     pub async fn recover(&self, page_size: u32, page_token: Vec<u8>) -> RecoverResponse {
-        call!(self, Recover, RecoverRequest { page_size, page_token }).unwrap()
+        call!(self, Recover, RecoverRequest { page_size, page_token, filter: None }).unwrap()
     }
 
     pub async fn get_store_info(&self, known_point: Option<HistoryPoint>) -> Result<HistoryPoint, Error> {

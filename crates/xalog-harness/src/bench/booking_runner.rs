@@ -11,19 +11,17 @@ use crate::workload::{Booking, BranchPlan, Workload};
 pub enum Mode {
     /// Send each branch and its prepare in one request
     OneShot,
-    /// Read for update, then write, then prepare, as a JTA application does
+    /// Read for update, then send the writes with the prepare
     Interactive,
 }
 
 pub struct FinishedBooking {
     pub delivery: Delivery,
-    /// When the last vote arrived.
-    pub prepared_time: Instant,
-    /// When the decision was durable. A rollback is not logged, so it has `prepared_time`.
+    /// When the last vote arrived, which is the commit point.
     pub decided_time: Instant,
 }
 
-/// The inner error is a wrong answer from a node; the booking is then rolled back.
+/// The inner error is a wrong answer from a node.
 type AttemptResult = anyhow::Result<FinishedBooking>;
 
 pub async fn run_booking(
@@ -43,41 +41,31 @@ async fn attempt_booking(
 ) -> Result<AttemptResult, TransactionError> {
     let plans = &booking.branches;
     let build_branch = |plan: &BranchPlan, operations| Branch { node_index: plan.node_index, operations };
-    let prepared = match mode {
-        Mode::OneShot => {
-            let branches =
-                plans.iter().map(|plan| build_branch(plan, plan.build_one_shot_operations(workload)));
-            let (prepared, results) = transaction.execute_and_prepare(branches.collect()).await?;
-            let verify_results =
-                |(plan, results): (&BranchPlan, Vec<_>)| plan.verify_one_shot_results(workload, &results);
-            if let Err(error) = plans.iter().zip(results).try_for_each(verify_results) {
-                return Ok(Err(error));
-            }
-            prepared
-        }
+    let mut last_branches = Vec::with_capacity(plans.len());
+    match mode {
+        Mode::OneShot => last_branches
+            .extend(plans.iter().map(|plan| build_branch(plan, plan.build_one_shot_operations(workload)))),
         Mode::Interactive => {
             let reads = plans.iter().map(|plan| build_branch(plan, plan.build_reads(workload)));
             let results = transaction.execute_branches(reads.collect()).await?;
-            let mut writes = Vec::with_capacity(plans.len());
             for (plan, results) in plans.iter().zip(results) {
                 match plan.build_writes(workload, results) {
                     Ok(operations) if operations.is_empty() => {}
-                    Ok(operations) => writes.push(build_branch(plan, operations)),
+                    Ok(operations) => last_branches.push(build_branch(plan, operations)),
                     Err(error) => return Ok(Err(error)),
                 }
             }
-            if !writes.is_empty() {
-                transaction.execute_branches(writes).await?;
-            }
-            transaction.prepare().await?
         }
-    };
-    let prepared_time = Instant::now();
-    let (decided_time, delivery) = if booking.is_rollback {
-        (prepared_time, prepared.rollback().await?)
+    }
+    let (decided_time, delivery, results) = if booking.is_rollback {
+        let (prepared, results) = transaction.execute_and_prepare(last_branches).await?;
+        (Instant::now(), prepared.rollback().await?, results)
     } else {
-        let decided = prepared.log_commit().await?;
-        (Instant::now(), decided.deliver().await?)
+        let (decided, results) = transaction.execute_and_decide(last_branches).await?;
+        (Instant::now(), decided.deliver().await?, results)
     };
-    Ok(Ok(FinishedBooking { delivery, prepared_time, decided_time }))
+    let mut unverified_results = plans.iter().zip(results).filter(|_| mode == Mode::OneShot);
+    let verification =
+        unverified_results.try_for_each(|(plan, results)| plan.verify_one_shot_results(workload, &results));
+    Ok(verification.map(|()| FinishedBooking { delivery, decided_time }))
 }

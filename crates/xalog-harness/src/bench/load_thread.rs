@@ -75,25 +75,27 @@ impl LoadThread {
                     key_queues: Some(self.key_queues.clone()),
                     delivery_timeout: DELIVERY_TIMEOUT,
                     retry_timeout: self.options.deadline,
-                syncs_inline: matches!(self.options.pace, Pace::Concurrency(count) if count <= self.thread_count),
                     ..Default::default()
                 };
                 let coordinator = Coordinator::open(&self.directory, &self.endpoints, options).await?;
                 let result = async {
                     resolve_transactions(&coordinator).await?;
                     let idle_workload = self.measures_hold_time().then(|| self.workload.clone());
-                let measure_idle = async || match &idle_workload {
-                    Some(workload) => measure_idle_hold_times(&coordinator, workload).await,
-                    None => Default::default(),
-                };
-                let hold_times_before = measure_idle().await;
-                let _ = ready.send(());
-                let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
-                // A node's background work can slow either measurement, which would lower the bound.
-                // Both take equally long, so the faster has more samples.
-                let idle_hold_times =
-                    std::cmp::max_by_key(hold_times_before, measure_idle().await, LatencyHistogram::get_count);
-                Ok(LoadStatistics { idle_hold_times, ..statistics })
+                    let measure_idle = async || match &idle_workload {
+                        Some(workload) => measure_idle_hold_times(&coordinator, workload).await,
+                        None => Default::default(),
+                    };
+                    let hold_times_before = measure_idle().await;
+                    let _ = ready.send(());
+                    let statistics = self.run_bookings(coordinator.clone(), start.await?).await?;
+                    // A node's background work can slow either measurement, which would lower the bound.
+                    // Both take equally long, so the faster has more samples.
+                    let idle_hold_times = std::cmp::max_by_key(
+                        hold_times_before,
+                        measure_idle().await,
+                        LatencyHistogram::get_count,
+                    );
+                    Ok(LoadStatistics { idle_hold_times, ..statistics })
                 }
                 .await;
                 coordinator.close().await;
@@ -240,16 +242,22 @@ impl LoadState {
         for branch in booking.branches.iter().filter(|_| is_committed) {
             statistics.ledgers[branch.node_index].record_committed_branch(branch);
         }
+        if is_measured && !(booking.is_rollback && result.is_ok()) {
+            let answer_time = match &result {
+                Ok(Ok(finished)) => finished.decided_time - self.control.get_start_time(),
+                _ => self.control.get_elapsed(),
+            };
+            statistics.commit_point_latency.record_latency(answer_time - intended_start);
+        }
         let (message, is_fatal) = match result {
-            Ok(Ok(FinishedBooking { delivery: Delivery::Complete, prepared_time, decided_time })) => {
+            Ok(Ok(FinishedBooking { delivery: Delivery::Complete, decided_time })) => {
                 if !is_committed {
                     return statistics.rolled_back_count += u64::from(is_measured);
                 }
                 let now = self.control.get_elapsed();
                 if is_measured {
-                    let [prepared, decided] =
-                        [prepared_time, decided_time].map(|time| time - self.control.get_start_time());
-                    statistics.record_stages([intended_start, actual_start, prepared, decided, now]);
+                    let decided = decided_time - self.control.get_start_time();
+                    statistics.record_stages([intended_start, actual_start, decided, decided, now]);
                 }
                 return self.record_commit(statistics, &booking, intended_start, now);
             }

@@ -20,6 +20,7 @@ use crate::{
 pub struct BenchReport {
     pub bookings_per_second: f64,
     pub latency_ms: LatencySummary,
+    pub commit_point_latency_ms: LatencySummary,
     pub retry_count: u64,
     pub failed_count: u64,
     pub audit_passed: bool,
@@ -168,6 +169,7 @@ impl BenchReport {
         Self {
             bookings_per_second: get_rate(total.committed_count),
             latency_ms: total.latency.summarize_latency(),
+            commit_point_latency_ms: statistics.commit_point_latency.summarize_latency(),
             retry_count: statistics.retry_count,
             failed_count: statistics.failed_count,
             audit_passed: audit.errors.is_empty(),
@@ -238,6 +240,7 @@ impl fmt::Display for BenchReport {
         for name in STAGE_NAMES {
             write_line(&format!("  {name}"), format_args!("{}", self.stage_latency_ms[name]))?;
         }
+        write_line("Commit point", format_args!("{}", self.commit_point_latency_ms))?;
         if let Some(latency) = self.cold_key_latency_ms {
             write_line("No hot key", format_args!("{latency}"))?;
         }

@@ -102,6 +102,7 @@ impl AddAssign for IntervalStatistics {
 pub struct LoadStatistics {
     pub intervals: Vec<IntervalStatistics>,
     pub committed_latency: LatencyHistogram,
+    pub commit_point_latency: LatencyHistogram,
     pub refusal_latency: LatencyHistogram,
     /// Of committed bookings, in the order of [`STAGE_NAMES`].
     pub stage_latencies: [LatencyHistogram; STAGE_NAMES.len()],
@@ -160,6 +161,7 @@ impl AddAssign for LoadStatistics {
     fn add_assign(&mut self, other: Self) {
         add_elements(&mut self.intervals, other.intervals);
         self.committed_latency += other.committed_latency;
+        self.commit_point_latency += other.commit_point_latency;
         self.refusal_latency += other.refusal_latency;
         self.stage_latencies
             .iter_mut()

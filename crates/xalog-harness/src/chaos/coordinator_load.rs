@@ -43,6 +43,8 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
         lock_timeout: Duration::from_millis(50),
         retry_timeout: Duration::from_millis(200),
         recovery_interval: Duration::from_millis(500),
+        // Shorter than most pauses and delays, so that resolvers race with live owners.
+        takeover_timeout: Some(Duration::from_millis(60)),
         // Small enough for the log to be compacted every few seconds.
         log_segment_size: 64 << 10,
         ..Default::default()
@@ -160,6 +162,11 @@ async fn run_transaction(
     }
     if interactive_round_count > 0 && generator.random.random_ratio(1, 30) {
         return transaction.rollback().await.map(|_| false);
+    }
+    if generator.random.random() {
+        let branches = if has_one_shot_round { create_branches(generator) } else { Vec::new() };
+        let (decided, _) = transaction.execute_and_decide(branches).await?;
+        return if generator.random.random() { decided.deliver().await.map(|_| true) } else { Ok(true) };
     }
     let prepared = match has_one_shot_round {
         true => transaction.execute_and_prepare(create_branches(generator)).await?.0,

@@ -111,8 +111,11 @@ impl DirectClient {
     }
 
     async fn list_branches(&mut self) -> Result<(), ClientError> {
-        let mut request =
-            RecoverRequest { page_size: self.generator.random.random_range(0..8), page_token: Vec::new() };
+        let mut request = RecoverRequest {
+            page_size: self.generator.random.random_range(0..8),
+            page_token: Vec::new(),
+            filter: None,
+        };
         loop {
             let page = self.client.recover(request.clone()).await?;
             if let Some(branch) = page.branches.choose(&mut self.generator.random) {
@@ -156,7 +159,11 @@ impl DirectClient {
     async fn race_requests(&mut self) -> Result<()> {
         let mut branch = self.create_branch();
         let operations = self.generator.create_writes();
-        let rollback = RollbackRequest { xid: Some(branch.get_xid().clone()), heuristic_reason: None };
+        let rollback = RollbackRequest {
+            xid: Some(branch.get_xid().clone()),
+            heuristic_reason: None,
+            ..Default::default()
+        };
         let send_rollback = async || drop(self.second_client.rollback(rollback.clone()).await);
         match self.generator.random.random_range(0..4) {
             0 => drop(tokio::join!(branch.execute_and_prepare(operations, Vec::new()), send_rollback())),
@@ -223,7 +230,7 @@ impl DirectClient {
         let xid = Some(branch.get_xid().clone());
         let request = match should_commit {
             true => Request::Commit(CommitRequest { xid, heuristic_reason }),
-            false => Request::Rollback(RollbackRequest { xid, heuristic_reason }),
+            false => Request::Rollback(RollbackRequest { xid, heuristic_reason, ..Default::default() }),
         };
         send_until_answered(|| self.client.send_request(request.clone())).await.map(drop)
     }

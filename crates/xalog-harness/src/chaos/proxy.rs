@@ -230,9 +230,11 @@ impl LinkState {
 
 fn create_contradiction(request: &Request) -> Option<Request> {
     match request {
-        Request::Commit(commit) => {
-            Some(Request::Rollback(RollbackRequest { xid: commit.xid.clone(), heuristic_reason: None }))
-        }
+        Request::Commit(commit) => Some(Request::Rollback(RollbackRequest {
+            xid: commit.xid.clone(),
+            heuristic_reason: None,
+            ..Default::default()
+        })),
         Request::Rollback(rollback) => {
             Some(Request::Commit(CommitRequest { xid: rollback.xid.clone(), heuristic_reason: None }))
         }

@@ -245,7 +245,11 @@ impl InDoubtSet {
 async fn send_decision(client: &Client, xid: &Xid, should_commit: bool, is_committed: bool) -> Result<()> {
     let request = match should_commit {
         true => Request::Commit(CommitRequest { xid: Some(xid.clone()), heuristic_reason: None }),
-        false => Request::Rollback(RollbackRequest { xid: Some(xid.clone()), heuristic_reason: None }),
+        false => Request::Rollback(RollbackRequest {
+            xid: Some(xid.clone()),
+            heuristic_reason: None,
+            ..Default::default()
+        }),
     };
     let outcome = if is_committed { BranchState::Committed } else { BranchState::RolledBack };
     let result = client.send_request(request).await;

@@ -1,3 +1,4 @@
+mod coordinated;
 mod corruption;
 mod counter_threads;
 mod full_disk;

@@ -1,6 +1,6 @@
 //! The quick, fixed set of schedules with mirrors and backups.
 
-use xalog_simulation::{Campaign, World};
+use xalog_simulation::{Campaign, Topology, World};
 
 #[test]
 fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
@@ -10,7 +10,7 @@ fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
         max_schedule_count: u64::MAX,
         max_violation_count: 1,
         is_traced: false,
-        is_mirrored: true,
+        topology: Topology::Mirrored,
     };
     let report = campaign.run_seeds(|_| ());
     if let Some((seed, error)) = report.violations.first() {

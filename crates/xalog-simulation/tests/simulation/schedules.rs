@@ -1,6 +1,6 @@
 //! The quick, fixed set of crash schedules.
 
-use xalog_simulation::{Campaign, DATA_DIRECTORY, World};
+use xalog_simulation::{Campaign, DATA_DIRECTORY, Topology, World};
 
 use crate::script::get_seed_count;
 
@@ -12,7 +12,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
         max_schedule_count: u64::MAX,
         max_violation_count: 1,
         is_traced: false,
-        is_mirrored: false,
+        topology: Topology::SingleNode,
     };
     let report = campaign.run_seeds(|_| ());
     if let Some((seed, error)) = report.violations.first() {

@@ -62,6 +62,7 @@ pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
     let request = RollbackRequest {
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),
+        ..Default::default()
     };
     let response = arguments.connection.create_client()?.rollback(request).await?;
     arguments.print_outcome(response.state(), response.heuristic, response.was_unknown)

@@ -1,10 +1,15 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use clap::Args;
 use serde_json::{Value, json};
 use xalog_coordinator::{
-    Coordinator, CoordinatorId, CoordinatorOptions, OpenError, RecoveryReport, StoreKey,
+    Coordinator, CoordinatorId, CoordinatorOptions, Decision, OpenError, RecoveryReport, StoreKey,
+    resolver::watch_nodes,
 };
+use xalog_proto::Xid;
 
 use crate::{
     arguments::{TlsArguments, parse_duration},
@@ -19,11 +24,17 @@ const MAX_UNRESOLVED_ROW_COUNT: usize = 20;
 ///
 /// Commits what the decision log or a participant says is committed, and rolls back the
 /// coordinator's other branches. Branches of other transaction managers are left alone.
+/// With --watch, keeps finishing the one-sync transactions that any coordinator has left in doubt.
 #[derive(Args)]
 pub struct Arguments {
     /// The coordinator's directory
     #[arg(long, env = "XALOG_COORDINATOR_DIRECTORY", value_name = "DIRECTORY")]
-    directory: PathBuf,
+    #[arg(required_unless_present = "watch")]
+    directory: Option<PathBuf>,
+    /// Run until killed, and resolve every one-sync transaction that is in doubt for 1.5 s on --endpoints
+    #[arg(long, requires = "endpoints")]
+    #[arg(conflicts_with_all = ["coordinator_id", "retire_store", "accept_data_loss", "repin_endpoints"])]
+    watch: bool,
     /// Every node that the coordinator has used, in any order [default: those in the log]
     #[arg(long, env = "XALOG_ENDPOINTS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
@@ -44,7 +55,7 @@ pub struct Arguments {
     /// Accept endpoints that serve other stores than the log has for them
     #[arg(long)]
     repin_endpoints: bool,
-    /// Print one JSON object
+    /// Print one JSON object; with --watch, one for each transaction
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -58,10 +69,30 @@ fn convert_open_error(error: OpenError) -> anyhow::Error {
     }
 }
 
-async fn choose_endpoints(arguments: &Arguments) -> anyhow::Result<Vec<String>> {
-    let directory = &arguments.directory;
-    let listed_endpoints: Vec<String> =
-        arguments.endpoints.iter().filter(|endpoint| !endpoint.trim().is_empty()).cloned().collect();
+fn list_endpoints(arguments: &Arguments) -> Vec<String> {
+    arguments.endpoints.iter().filter(|endpoint| !endpoint.trim().is_empty()).cloned().collect()
+}
+
+async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
+    let (endpoints, is_json) = (list_endpoints(arguments), arguments.json);
+    if endpoints.is_empty() {
+        return Err(
+            ExitStatus::InvalidArgument.with_message("--endpoints is empty; --watch needs every node")
+        );
+    }
+    let options = CoordinatorOptions { tls: arguments.tls.read_files()?, ..CoordinatorOptions::default() };
+    // A closed standard output is no reason to leave keys locked.
+    let print_decision = |xid: &Xid, decision: Decision| {
+        let _ = print_line(match is_json {
+            true => json!({ "xid": xid.to_string(), "decision": decision.to_string() }).to_string(),
+            false => format!("{decision} {xid}"),
+        });
+    };
+    match watch_nodes(&endpoints, &options, &print_decision).await.map_err(convert_open_error)? {}
+}
+
+async fn choose_endpoints(arguments: &Arguments, directory: &Path) -> anyhow::Result<Vec<String>> {
+    let listed_endpoints = list_endpoints(arguments);
     let logged_endpoints = Coordinator::list_logged_endpoints(directory, &arguments.retire_store).await;
     match logged_endpoints.map_err(convert_open_error)? {
         Some(logged_endpoints) if listed_endpoints.is_empty() => Ok(logged_endpoints),
@@ -152,17 +183,20 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
 
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let endpoints = choose_endpoints(&arguments).await?;
+    let Some(directory) = arguments.directory.as_ref().filter(|_| !arguments.watch) else {
+        return run_watcher(&arguments).await;
+    };
+    let endpoints = choose_endpoints(&arguments, directory).await?;
     let options = CoordinatorOptions {
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,
         retired_stores: arguments.retire_store,
         accepted_loss_stores: arguments.accept_data_loss,
         repin_endpoints: arguments.repin_endpoints,
+        takeover_timeout: None,
         ..CoordinatorOptions::default()
     };
-    let coordinator =
-        Coordinator::open(&arguments.directory, &endpoints, options).await.map_err(convert_open_error)?;
+    let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;
     coordinator.close().await;
     if arguments.json {

@@ -8,11 +8,13 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::{Pid, Signal, kill_process};
 use xalog_client::operation;
 use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions};
 use xalog_harness::process::spawn_dependent_child;
 
 const EVENT_PREFIX: &str = "event: ";
+const ROLLBACK_PREFIX: &str = "rollback: ";
 
 /// The points at which a booking reports and waits.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -26,6 +28,8 @@ pub enum Step {
 pub struct CoordinatorProcess {
     child: Child,
     lines: Lines<BufReader<ChildStdout>>,
+    /// Of the bookings whose rollback was reported before the latest event.
+    pub rolled_back_keys: Vec<String>,
 }
 
 impl CoordinatorProcess {
@@ -36,12 +40,23 @@ impl CoordinatorProcess {
         command.env("CHILD_DIRECTORY", directory).env("CHILD_ENDPOINTS", endpoints.join(","));
         command.envs(key.map(|key| ("CHILD_KEY", key))).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = spawn_dependent_child(command).unwrap();
-        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+        Self {
+            lines: BufReader::new(child.stdout.take().unwrap()).lines(),
+            child,
+            rolled_back_keys: Vec::new(),
+        }
     }
 
     /// Returns `None` once the process has ended.
     pub fn read_event(&mut self) -> Option<String> {
-        self.lines.find_map(|line| Some(line.unwrap().split_once(EVENT_PREFIX)?.1.to_owned()))
+        self.lines.by_ref().map(Result::unwrap).find_map(|line| {
+            self.rolled_back_keys.extend(line.split_once(ROLLBACK_PREFIX).map(|(_, key)| key.to_owned()));
+            Some(line.split_once(EVENT_PREFIX)?.1.to_owned())
+        })
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     /// Lets the booking run until `step`, and returns that step's details.
@@ -107,9 +122,10 @@ async fn run_bookings(coordinator: Coordinator) {
     loop {
         let transaction = coordinator.begin();
         let key = transaction.get_xid().to_string();
-        match transaction.execute_and_commit(build_branches(&coordinator, &key)).await {
+        match transaction.execute_and_decide(build_branches(&coordinator, &key)).await {
             Ok(_) => println!("{EVENT_PREFIX}{key}"),
-            Err(error) => assert!(error.is_rolled_back(), "{error}"),
+            Err(error) if error.is_rolled_back() => println!("{ROLLBACK_PREFIX}{key}"),
+            Err(error) => assert!(error.is_outcome_unknown(), "{error}"),
         }
         tokio::time::sleep(Duration::from_millis(1)).await;
     }

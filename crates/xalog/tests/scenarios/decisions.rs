@@ -158,7 +158,11 @@ async fn decisions_whose_replies_were_lost_keep_their_outcomes_through_cleaning(
     prepare_branch(&client, "x", vec![put("a", "1")]).await;
     prepare_branch(&client, "y", vec![put("b", "1")]).await;
     drop(client.commit(create_commit("x")));
-    drop(client.rollback(RollbackRequest { xid: Some(create_xid("y")), heuristic_reason: None }));
+    drop(client.rollback(RollbackRequest {
+        xid: Some(create_xid("y")),
+        heuristic_reason: None,
+        ..Default::default()
+    }));
     wait_until("both are decided", async || list_in_doubt(&client).await.is_empty()).await;
     run_churn(&node).await;
     try_put(&node.crash_and_restart(), "a", "newer").await.unwrap();
@@ -213,8 +217,10 @@ async fn recover_is_exact_while_commits_and_rollbacks_race() {
             let (undecided_before, decided_before) = (undecided.borrow().clone(), decided.borrow().clone());
             let (mut listed, mut page_token) = (BTreeSet::new(), Some(Vec::new()));
             while let Some(token) = page_token {
-                let page =
-                    clients[2].recover(RecoverRequest { page_size: 50, page_token: token }).await.unwrap();
+                let page = clients[2]
+                    .recover(RecoverRequest { page_size: 50, page_token: token, filter: None })
+                    .await
+                    .unwrap();
                 for branch in page.branches {
                     assert!(
                         listed.insert(String::from_utf8(branch.xid.unwrap().global_transaction_id).unwrap())

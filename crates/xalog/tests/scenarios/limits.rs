@@ -129,7 +129,8 @@ async fn a_node_at_its_prepared_limit_restarts_and_decides_with_less_memory_than
     commit_branches(&client, committed).await;
     let stub = ResourceManagerClient::new(node.connect_channel().await);
     let roll_back = async |name: &String| {
-        let request = RollbackRequest { xid: Some(create_xid(name)), heuristic_reason: None };
+        let request =
+            RollbackRequest { xid: Some(create_xid(name)), heuristic_reason: None, ..Default::default() };
         assert!(!stub.clone().rollback(request).await.unwrap().get_ref().was_unknown);
     };
     stream::iter(rolled_back).for_each_concurrent(100, roll_back).await;

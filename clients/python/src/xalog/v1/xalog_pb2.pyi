@@ -22,6 +22,12 @@ class Completion(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     COMPLETION_PREPARE: _ClassVar[Completion]
     COMPLETION_COMMIT: _ClassVar[Completion]
 
+class RollbackCondition(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ROLLBACK_CONDITION_UNSPECIFIED: _ClassVar[RollbackCondition]
+    ROLLBACK_CONDITION_UNLESS_VOTED: _ClassVar[RollbackCondition]
+    ROLLBACK_CONDITION_UNLESS_FENCED: _ClassVar[RollbackCondition]
+
 class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     ERROR_CODE_UNSPECIFIED: _ClassVar[ErrorCode]
@@ -47,6 +53,9 @@ BRANCH_STATE_READ_ONLY: BranchState
 COMPLETION_UNSPECIFIED: Completion
 COMPLETION_PREPARE: Completion
 COMPLETION_COMMIT: Completion
+ROLLBACK_CONDITION_UNSPECIFIED: RollbackCondition
+ROLLBACK_CONDITION_UNLESS_VOTED: RollbackCondition
+ROLLBACK_CONDITION_UNLESS_FENCED: RollbackCondition
 ERROR_CODE_UNSPECIFIED: ErrorCode
 ERROR_CODE_LOCK_CONFLICT: ErrorCode
 ERROR_CODE_OVERLOADED: ErrorCode
@@ -241,12 +250,16 @@ class CommitResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., heuristic: _Optional[bool] = ...) -> None: ...
 
 class RollbackRequest(_message.Message):
-    __slots__ = ("xid", "heuristic_reason")
+    __slots__ = ("xid", "heuristic_reason", "condition", "known_point")
     XID_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_REASON_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_POINT_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     heuristic_reason: str
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ...) -> None: ...
+    condition: RollbackCondition
+    known_point: HistoryPoint
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ...) -> None: ...
 
 class RollbackResponse(_message.Message):
     __slots__ = ("state", "was_unknown", "heuristic")
@@ -259,12 +272,24 @@ class RollbackResponse(_message.Message):
     def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ...) -> None: ...
 
 class RecoverRequest(_message.Message):
-    __slots__ = ("page_size", "page_token")
+    __slots__ = ("page_size", "page_token", "filter")
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
     page_size: int
     page_token: bytes
-    def __init__(self, page_size: _Optional[int] = ..., page_token: _Optional[bytes] = ...) -> None: ...
+    filter: BranchFilter
+    def __init__(self, page_size: _Optional[int] = ..., page_token: _Optional[bytes] = ..., filter: _Optional[_Union[BranchFilter, _Mapping]] = ...) -> None: ...
+
+class BranchFilter(_message.Message):
+    __slots__ = ("format_id", "coordinator_context_prefix", "min_age_ms")
+    FORMAT_ID_FIELD_NUMBER: _ClassVar[int]
+    COORDINATOR_CONTEXT_PREFIX_FIELD_NUMBER: _ClassVar[int]
+    MIN_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    format_id: int
+    coordinator_context_prefix: bytes
+    min_age_ms: int
+    def __init__(self, format_id: _Optional[int] = ..., coordinator_context_prefix: _Optional[bytes] = ..., min_age_ms: _Optional[int] = ...) -> None: ...
 
 class InDoubtBranch(_message.Message):
     __slots__ = ("xid", "prepare_time_unix_ms", "coordinator_context")

@@ -9,7 +9,7 @@ use std::{
 
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, ExecuteResponse, ReleaseOutcomesRequest, Request,
-    Response, Xid, operation::Kind,
+    Response, RollbackCondition, Xid, operation::Kind,
 };
 
 use super::{Report, ViolationKind};
@@ -237,6 +237,21 @@ impl<'h> Branch<'h> {
         self.outcome == Some(State::Committed)
     }
 
+    /// When the first rollback with `condition` was sent.
+    pub fn find_first_rollback(&self, condition: RollbackCondition) -> Time {
+        self.exchanges
+            .iter()
+            .find(|exchange| has_condition(exchange, condition))
+            .map_or(NEVER, |exchange| exchange.sent_at)
+    }
+
+    /// Whether a resolver was told of the branch's vote.
+    pub fn is_fenced(&self) -> bool {
+        self.observations.iter().any(|seen| {
+            seen.state == State::Prepared && has_condition(seen.exchange, RollbackCondition::UnlessVoted)
+        })
+    }
+
     fn is_indeterminate(&self) -> bool {
         self.outcome.is_none() && self.commit_requested_at != NEVER
     }
@@ -310,6 +325,16 @@ impl<'h> Branch<'h> {
         if let Some(decision) = find_first(Phase::Decided) {
             (self.outcome, self.decided_at) = (Some(decision.state), decision.exchange.received_at);
         }
+        // No conditional rollback may end a fenced branch, whenever it was sent.
+        if self.prepared_at != NEVER {
+            let owner_requested_at = if self.is_fenced() {
+                NEVER
+            } else {
+                self.find_first_rollback(RollbackCondition::UnlessFenced)
+            };
+            self.rollback_requested_at =
+                self.find_first_rollback(RollbackCondition::Unspecified).min(owner_requested_at);
+        }
     }
 
     fn find_completed_steps(&mut self, report: &mut Report) {
@@ -362,6 +387,10 @@ impl fmt::Display for Branch<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "branch {} on node {}", self.xid, self.node)
     }
+}
+
+pub fn has_condition(exchange: &Exchange, condition: RollbackCondition) -> bool {
+    matches!(&exchange.request, Request::Rollback(request) if request.condition() == condition)
 }
 
 fn get_reported_state(response: &Response) -> Option<State> {

@@ -1,10 +1,13 @@
 //! Promises 1 and 4: a branch's state only advances, and only as its clients request.
 
-use xalog_proto::{BranchState, ErrorCode, Request, Response};
+use xalog_proto::{
+    BranchState, ErrorCode, Request, Response,
+    RollbackCondition::{UnlessFenced, UnlessVoted},
+};
 
 use super::{
     Report, ViolationKind,
-    branches::{Branch, Branches, Observation, Phase, State, Step},
+    branches::{Branch, Branches, Observation, Phase, State, Step, has_condition},
     sessions::Fences,
 };
 use crate::history::{Exchange, History, NEVER, Time};
@@ -20,6 +23,7 @@ pub fn check_outcomes(history: &History, branches: &Branches, fences: &Fences, r
             check_prepared_branch(branch, report);
             let has_crossed_restart = find_stop(branch.prepared_at, branch.get_in_doubt_end()).is_some();
             report.add_count("branches prepared", 1);
+            report.add_count("votes fenced by a resolver", branch.is_fenced().into());
             report.add_count("branches in doubt across a restart", has_crossed_restart.into());
         }
     }
@@ -119,6 +123,10 @@ fn check_decision(branch: &Branch, exchange: &Exchange, fences: &Fences, report:
             }
             ErrorCode::OutcomeReleased => report.add_count("decisions refused after a release", 1),
             ErrorCode::InvalidState if fences.may_be_fenced(exchange) => {}
+            ErrorCode::InvalidState
+                if error.state() == BranchState::Prepared
+                    && (has_condition(exchange, UnlessVoted) || has_condition(exchange, UnlessFenced))
+                    && branch.find_first_rollback(UnlessVoted) < exchange.received_at => {}
             // `check_observation` reports an unknown XID.
             ErrorCode::Unavailable | ErrorCode::UnknownXid => {}
             code => report.add_violation(

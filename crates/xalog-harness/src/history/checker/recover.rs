@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use xalog_proto::{CommitRequest, Request, Response, RollbackRequest, Xid};
+use xalog_proto::{CommitRequest, RecoverRequest, Request, Response, RollbackRequest, Xid};
 
 use super::{
     Report, ViolationKind,
@@ -100,7 +100,7 @@ fn collect_listings(history: &History) -> Vec<Listing<'_>> {
     let mut complete = Vec::new();
     let mut by_page_token: HashMap<(u32, &[u8]), Vec<Listing>> = HashMap::new();
     for exchange in &history.exchanges {
-        let (Request::Recover(request), Some(Response::Recover(page))) =
+        let (Request::Recover(request @ RecoverRequest { filter: None, .. }), Some(Response::Recover(page))) =
             (&exchange.request, &exchange.response)
         else {
             continue;

@@ -53,7 +53,7 @@ fn create_commit(name: &str) -> Request {
 }
 
 fn create_rollback(name: &str) -> Request {
-    Request::Rollback(RollbackRequest { xid: create_xid(name), heuristic_reason: None })
+    Request::Rollback(RollbackRequest { xid: create_xid(name), heuristic_reason: None, ..Default::default() })
 }
 
 impl Script {
@@ -166,7 +166,7 @@ impl Script {
             next_page_token: tokens[1].into(),
             ..Default::default()
         };
-        let request = RecoverRequest { page_size: 0, page_token: tokens[0].into() };
+        let request = RecoverRequest { page_size: 0, page_token: tokens[0].into(), filter: None };
         self.call(Request::Recover(request), Response::Recover(page))
     }
 
@@ -460,6 +460,39 @@ fn stream_must_be_fenced_by_a_later_session_of_its_owner_and_by_nothing_else() {
     start_second_session("a", 2).commit("x").expect(&[FencedRequestExecuted]);
     start_second_session("a", 1).refuse(create_commit("x"), code, state).expect(&[WrongDecisionResponse]);
     start_second_session("b", 2).refuse(create_commit("x"), code, state).expect(&[WrongDecisionResponse]);
+}
+
+#[test]
+fn conditional_rollback_must_spare_a_vote_that_a_resolver_may_count() {
+    use xalog_proto::RollbackCondition::{self, UnlessFenced, UnlessVoted};
+    let create_request = |condition: RollbackCondition| {
+        Request::Rollback(RollbackRequest {
+            xid: create_xid("x"),
+            condition: condition.into(),
+            ..Default::default()
+        })
+    };
+    let (code, state) = (ErrorCode::InvalidState, BranchState::Prepared);
+    let create_response = || {
+        Response::Rollback(RollbackResponse { state: BranchState::RolledBack.into(), ..Default::default() })
+    };
+    let start_with_fenced_branch = || {
+        let mut script = start_with_prepared_branch();
+        script.refuse(create_request(UnlessVoted), code, state);
+        script
+    };
+    start_with_prepared_branch().call(create_request(UnlessFenced), create_response()).expect(&[]);
+    start_with_prepared_branch()
+        .call(create_request(UnlessVoted), create_response())
+        .expect(&[UnrequestedDecision]);
+    start_with_prepared_branch()
+        .refuse(create_request(UnlessFenced), code, state)
+        .expect(&[WrongDecisionResponse]);
+    start_with_fenced_branch().refuse(create_request(UnlessFenced), code, state).roll_back("x").expect(&[]);
+    start_with_fenced_branch()
+        .crash()
+        .call(create_request(UnlessFenced), create_response())
+        .expect(&[UnrequestedDecision]);
 }
 
 #[test]

@@ -1,0 +1,155 @@
+//! Connects [`crate::one_sync`] to a coordinator's streams and to its table of transactions.
+//!
+//! Once every vote has been requested, a marked transaction leaves the table only with proof of its
+//! outcome. Until then no participant's outcome is released, and no scan rolls a branch back.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use xalog_proto::{Request, Xid};
+
+use crate::{
+    Decision, StoreKey, TransactionError,
+    branches::{BranchSet, BranchStatus},
+    coordinator::Shared,
+    id::TransactionId,
+    inquiry::Evidence,
+    one_sync::{MarkedTransaction, ResponseResult, Transport, Voter, excludes_vote},
+    resolver::run_resolver,
+    table::{Entry, Participant, Phase, Progress},
+};
+
+const MIN_RESOLUTION_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_RESOLUTION_BACKOFF: Duration = Duration::from_millis(250);
+
+pub(crate) type Resolution = (TransactionId, MarkedTransaction);
+
+impl Transport for Shared {
+    fn list_stores(&self) -> Vec<StoreKey> {
+        self.stores
+            .stores
+            .read()
+            .values()
+            .filter(|store| store.is_connected())
+            .map(|store| store.key)
+            .collect()
+    }
+
+    fn send_request(&self, key: StoreKey, request: Request) -> Option<BoxFuture<'static, ResponseResult>> {
+        let store = self
+            .stores
+            .stores
+            .read()
+            .get(&key)
+            .filter(|store| store.is_connected() && !self.is_closed())?
+            .clone();
+        let id = request.get_xid().and_then(|xid| self.id.decode_xid(xid));
+        let stream = id.map_or(&store.get_streams()[0], |id| store.get_stream(id));
+        Some(stream.client.send_request(request).boxed())
+    }
+}
+
+impl Shared {
+    /// Returns the transaction's table entry. The caller holds the lock of its shard.
+    pub fn start_resolution(&self, id: TransactionId, transaction: MarkedTransaction) -> Entry {
+        let participants =
+            transaction.voters.iter().map(|voter| Participant::new(voter.store, false)).collect();
+        self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
+        // After `close`, the next epoch finds the branches.
+        let _ = self.resolution_sender.send((id, transaction));
+        Entry::new(Phase::Resolving, participants)
+    }
+
+    async fn resolve_transaction(&self, (id, transaction): Resolution) {
+        let mut backoff = MIN_RESOLUTION_BACKOFF;
+        while !self.record_resolution(id, transaction.find_decision(self).await) {
+            sleep(backoff).await;
+            backoff = (backoff * 2).min(MAX_RESOLUTION_BACKOFF);
+        }
+        self.stores.queued_count.fetch_sub(1, Ordering::SeqCst);
+    }
+
+    /// Returns whether `result` has a decision.
+    fn record_resolution(&self, id: TransactionId, result: Result<Decision, Vec<StoreKey>>) -> bool {
+        let mut shard = self.table.lock_shard(id);
+        let entry = shard.entries.get_mut(&id).expect("an entry stays until its resolution has ended");
+        match &result {
+            Ok(decision) => self.start_delivery(id, entry, *decision),
+            Err(missing_stores) => entry.participants.iter_mut().for_each(|participant| {
+                participant.progress = match missing_stores.contains(&participant.store) {
+                    true => Progress::Pending,
+                    false => Progress::Answered(Evidence::Inconclusive),
+                }
+            }),
+        }
+        result.is_ok()
+    }
+}
+
+/// Resolves this coordinator's marked transactions whose callers are gone or could not learn the outcome.
+pub(crate) async fn run_resolutions(shared: Arc<Shared>, mut receiver: mpsc::UnboundedReceiver<Resolution>) {
+    let resolutions = stream::poll_fn(|context| receiver.poll_recv(context));
+    resolutions.for_each_concurrent(None, |resolution| shared.resolve_transaction(resolution)).await;
+}
+
+pub(crate) async fn run_takeover(shared: Arc<Shared>, takeover_timeout: Duration) {
+    let report_decision = |xid: &Xid, decision: Decision| tracing::info!(%xid, %decision, "resolved another coordinator's transaction");
+    match run_resolver(&*shared, takeover_timeout, Some(shared.id), &report_decision).await {}
+}
+
+impl BranchSet {
+    pub fn list_voters(&self) -> impl ExactSizeIterator<Item = Voter> {
+        self.handles.iter().map(|handle| handle.voter)
+    }
+
+    fn describe_transaction(&self) -> MarkedTransaction {
+        MarkedTransaction {
+            xid: self.coordinator.get_id().encode_xid(self.id),
+            voters: self.list_voters().collect(),
+        }
+    }
+
+    /// Whether a resolver could find every vote.
+    pub fn may_be_committed(&self) -> bool {
+        self.is_marked && self.vote_request_count > 0 && self.vote_request_count == self.handles.len()
+    }
+
+    /// Rolls back unless that is too late, and leaves the rest to recovery.
+    pub fn abandon_votes(&self) {
+        let (shared, transaction) = (self.coordinator.get_shared(), self.describe_transaction());
+        if tokio::runtime::Handle::try_current().is_ok() {
+            drop(transaction.roll_back_as_owner(shared));
+        }
+        let mut shard = shared.table.lock_shard(self.id);
+        shard.entries.insert(self.id, shared.start_resolution(self.id, transaction));
+    }
+
+    /// Returns `error`, which promises a rollback, only if no process can commit the transaction.
+    pub async fn settle_failure(mut self: Box<Self>, error: TransactionError) -> TransactionError {
+        let is_vote_excluded =
+            matches!(&error, TransactionError::Node { source, .. } if excludes_vote(source));
+        if self.may_be_committed() && !is_vote_excluded {
+            let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
+            let shared = coordinator.get_shared();
+            let is_rolled_back = transaction.roll_back_as_owner(shared);
+            self.schedule.finish(shared);
+            let retry_timeout = if self.is_retried() { shared.options.retry_timeout } else { Duration::ZERO };
+            if timeout(shared.options.delivery_timeout.max(retry_timeout), is_rolled_back).await != Ok(true) {
+                let xid = &transaction.xid;
+                return TransactionError::OutcomeUnknown(format!(
+                    "no participant of {xid} has confirmed its rollback after: {error}"
+                ));
+            }
+            self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+        }
+        self.is_marked = false;
+        error
+    }
+}

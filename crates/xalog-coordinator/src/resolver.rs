@@ -1,0 +1,144 @@
+//! Finishes the marked transactions that their owners have left in doubt.
+//!
+//! Nothing here depends on the owner being dead, so there is no failure detector: a branch's age
+//! decides. A resolver releases no outcome, forgets no heuristic decision and writes no file.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use foldhash::HashSet;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{MissedTickBehavior, interval};
+use xalog_client::{Client, ClientError};
+use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
+
+use crate::{
+    CoordinatorId, CoordinatorOptions, Decision, FORMAT_ID, OpenError, StoreKey,
+    branches::create_unexpected_response_error,
+    id::MARKED_CONTEXT_VERSION,
+    one_sync::{MarkedTransaction, ResponseResult, Transport, call_store},
+    silence::send_probe,
+    store::build_client_options,
+};
+
+const SCANS_PER_TIMEOUT: u32 = 3;
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Lists the marked transactions that have been prepared on `store` for `min_age`.
+pub async fn list_marked_transactions(
+    transport: &dyn Transport,
+    store: StoreKey,
+    min_age: Duration,
+) -> Result<Vec<MarkedTransaction>, ClientError> {
+    let filter = Some(BranchFilter {
+        format_id: FORMAT_ID,
+        coordinator_context_prefix: vec![MARKED_CONTEXT_VERSION],
+        min_age_ms: min_age.as_millis().try_into().unwrap_or(u32::MAX),
+    });
+    let (mut transactions, mut page_token) = (Vec::new(), Vec::new());
+    loop {
+        let request = Request::Recover(RecoverRequest { page_size: 0, page_token, filter: filter.clone() });
+        let Response::Recover(page) = call_store(transport, store, request).await? else {
+            return Err(create_unexpected_response_error());
+        };
+        for branch in page.branches {
+            let transaction =
+                MarkedTransaction::from_branch(&branch.xid.unwrap_or_default(), &branch.coordinator_context);
+            transactions.extend(transaction);
+        }
+        page_token = page.next_page_token;
+        if page_token.is_empty() {
+            return Ok(transactions);
+        }
+    }
+}
+
+/// Resolves the transactions of every coordinator but `excluded_owner`, once a branch has been prepared
+/// for `takeover_timeout`. A store that does not answer delays only the transactions that use it.
+pub async fn run_resolver(
+    transport: &dyn Transport,
+    takeover_timeout: Duration,
+    excluded_owner: Option<CoordinatorId>,
+    report_decision: &(dyn Fn(&Xid, Decision) + Sync),
+) -> Infallible {
+    let mut ticks = interval((takeover_timeout / SCANS_PER_TIMEOUT).max(MIN_SCAN_INTERVAL));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut scans, mut scanned_stores, mut failed_stores) =
+        (FuturesUnordered::new(), BTreeSet::new(), BTreeSet::new());
+    let (mut resolutions, mut pending_xids) = (FuturesUnordered::new(), HashSet::<Xid>::default());
+    let scan_store =
+        |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout).await) };
+    let resolve_transaction = |transaction: MarkedTransaction| async move {
+        if let Ok(decision) = transaction.find_decision(transport).await {
+            transaction.send_decision(transport, decision).await;
+            report_decision(&transaction.xid, decision);
+        }
+        transaction.xid
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Some(xid) = resolutions.next() => {
+                pending_xids.remove(&xid);
+            }
+            _ = ticks.tick() => {
+                let idle_stores = transport.list_stores().into_iter().filter(|&store| scanned_stores.insert(store));
+                scans.extend(idle_stores.map(scan_store));
+            }
+            Some((store, result)) = scans.next() => {
+                scanned_stores.remove(&store);
+                match &result {
+                    Err(error) if failed_stores.insert(store) => tracing::warn!(%store, %error, "cannot scan for abandoned transactions"),
+                    Err(_) => {}
+                    Ok(_) => _ = failed_stores.remove(&store),
+                }
+                for transaction in result.unwrap_or_default() {
+                    let is_excluded = excluded_owner.is_some_and(|owner| owner.decode_xid(&transaction.xid).is_some());
+                    if !is_excluded && pending_xids.insert(transaction.xid.clone()) {
+                        resolutions.push(resolve_transaction(transaction));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Each client is pinned to the first store that has answered it.
+struct WatchedNodes(Vec<Client>);
+
+fn get_store_key(client: &Client) -> Option<StoreKey> {
+    Some(StoreKey::from_store_id(&client.get_history_point()?.store_id.try_into().ok()?))
+}
+
+impl Transport for WatchedNodes {
+    fn list_stores(&self) -> Vec<StoreKey> {
+        self.0.iter().filter_map(get_store_key).collect()
+    }
+
+    fn send_request(&self, store: StoreKey, request: Request) -> Option<BoxFuture<'static, ResponseResult>> {
+        Some(self.0.iter().find(|client| get_store_key(client) == Some(store))?.send_request(request).boxed())
+    }
+}
+
+/// Runs a resolver without a coordinator. Of `options`, it uses `takeover_timeout`, `request_timeout` and `tls`.
+pub async fn watch_nodes(
+    endpoints: &[String],
+    options: &CoordinatorOptions,
+    report_decision: &(dyn Fn(&Xid, Decision) + Sync),
+) -> Result<Infallible, OpenError> {
+    options.validate()?;
+    let takeover_timeout = options
+        .takeover_timeout
+        .ok_or_else(|| OpenError::InvalidArgument("takeover_timeout is unset".into()))?;
+    let mut clients = Vec::new();
+    for endpoint in endpoints {
+        let client = Client::new(endpoint, build_client_options(options));
+        clients.push(client.map_err(|error| OpenError::InvalidArgument(error.to_string()))?);
+    }
+    // After its first request, a client keeps reconnecting by itself.
+    for probe in clients.iter().map(send_probe) {
+        tokio::spawn(
+            probe.map(|result| result.inspect_err(|error| tracing::warn!(%error, "node is unavailable"))),
+        );
+    }
+    Ok(run_resolver(&WatchedNodes(clients), takeover_timeout, None, report_decision).await)
+}

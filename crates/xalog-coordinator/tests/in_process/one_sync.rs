@@ -1,0 +1,196 @@
+//! Marked transactions, which are committed once every vote is durable.
+
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use xalog_client::operation;
+use xalog_coordinator::*;
+use xalog_proto::{BranchState::*, Xid};
+
+use crate::{cluster::*, proxy::Flow};
+
+type Booking = JoinHandle<Result<Delivery, TransactionError>>;
+
+/// Returns once the booking has voted on both nodes, or with `Flow::RequestsHeld` on node 0 only. The
+/// owner has not received the vote of node 1.
+async fn start_stalled_booking(cluster: &Cluster, owner: &Coordinator, flow: Flow) -> (Xid, Booking) {
+    cluster.nodes[1].proxy.set_flow(flow);
+    let transaction = owner.begin();
+    let xid = transaction.get_xid();
+    let booking = tokio::spawn(async { Ok(transaction.execute_and_commit(build_puts(0..2, "k")).await?.0) });
+    cluster
+        .wait_for_states(&xid, &[Prepared, if flow == Flow::RequestsHeld { Unspecified } else { Prepared }])
+        .await;
+    (xid, booking)
+}
+
+async fn open_survivor(cluster: &Cluster) -> Coordinator {
+    let options =
+        CoordinatorOptions { takeover_timeout: Some(Duration::from_millis(10)), ..build_release_options() };
+    Coordinator::open(&cluster.get_path("survivor"), &cluster.get_endpoints(), options).await.unwrap()
+}
+
+/// On one thread, so that no commit is written between the caller's answer and `set_flow`.
+#[tokio::test]
+async fn reported_commit_that_no_node_has_received_survives_the_loss_of_the_decision_log() {
+    let cluster = Cluster::start(2).await;
+    let first = cluster.open_coordinator().await;
+    let (decided, _) = first.begin().execute_and_decide(build_puts(0..2, "k")).await.unwrap();
+    cluster.nodes.iter().for_each(|node| node.proxy.set_flow(Flow::RequestsHeld));
+    first.close().await;
+    std::fs::remove_dir_all(cluster.get_coordinator_directory()).unwrap();
+    assert_eq!(cluster.list_states(&decided.get_xid()).await, [Prepared; 2]);
+
+    let second = cluster
+        .open_with(CoordinatorOptions { coordinator_id: Some(first.get_id()), ..build_options() })
+        .await;
+    assert_eq!(second.recover(TIMEOUT).await.committed_branch_count, 2);
+    assert_eq!(cluster.list_presence("k").await, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_nobody_awaits_is_visible_and_then_released() {
+    let cluster = Cluster::start(2).await;
+    let coordinator = cluster.open_with(build_release_options()).await;
+    let xid = coordinator.begin().execute_and_decide(build_puts(0..2, "k")).await.unwrap().0.get_xid();
+    cluster.nodes[1].wait_for_release(&xid).await;
+    assert_eq!(cluster.list_presence("k").await, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_resolves_only_marked_transactions_and_the_owner_agrees() {
+    for (flow, expected_state) in [(Flow::ResponsesHeld, Committed), (Flow::RequestsHeld, RolledBack)] {
+        let cluster = Cluster::start(2).await;
+        let owner = cluster.open_coordinator().await;
+        let unmarked = prepare_puts(&owner, 0..2, "unmarked").await;
+        let (xid, booking) = start_stalled_booking(&cluster, &owner, flow).await;
+        let _survivor = open_survivor(&cluster).await;
+        cluster.wait_for_states(&xid, &[expected_state; 2]).await;
+        assert_eq!(cluster.list_states(&unmarked.get_xid()).await, [Prepared; 2]);
+
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+        let result = booking.await.unwrap().map_err(|error| error.is_retryable());
+        assert_eq!(result, if expected_state == Committed { Ok(Delivery::Complete) } else { Err(true) });
+        owner.begin().execute_and_commit(build_puts(0..2, "k")).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_that_lost_a_vote_reports_no_rollback_after_a_survivor_has_committed() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let (xid, booking) = start_stalled_booking(&cluster, &owner, Flow::ResponsesHeld).await;
+    let _survivor = open_survivor(&cluster).await;
+    cluster.wait_for_states(&xid, &[Committed; 2]).await;
+    cluster.nodes[1].proxy.set_flow(Flow::Closed);
+    assert!(booking.await.unwrap().unwrap_err().is_outcome_unknown());
+    let report = owner.recover(TIMEOUT).await;
+    assert!(report.is_complete() && report.conflicts.is_empty(), "{report:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_that_cannot_reach_a_participant_lets_the_owner_roll_back() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let (xid, booking) = start_stalled_booking(&cluster, &owner, Flow::ResponsesHeld).await;
+    let options = CoordinatorOptions { takeover_timeout: Some(Duration::from_millis(1)), ..build_options() };
+    let endpoints = cluster.get_endpoints();
+    tokio::time::timeout(3 * SHORT_WAIT, resolver::watch_nodes(&endpoints[..1], &options, &|_, _| ()))
+        .await
+        .unwrap_err();
+    cluster.nodes[1].proxy.set_target(None);
+    assert!(booking.await.unwrap().unwrap_err().is_rolled_back());
+    assert_eq!(cluster.list_states(&xid).await, [RolledBack, Prepared]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_only_vote_is_not_released_while_the_outcome_is_unknown() {
+    let mut cluster = Cluster::start(2).await;
+    let owner = cluster
+        .open_with(CoordinatorOptions { delivery_timeout: SHORT_WAIT, ..build_release_options() })
+        .await;
+    let mut transaction = owner.begin();
+    let xid = transaction.get_xid();
+    transaction.execute(0, vec![operation::get("k")]).await.unwrap();
+    transaction.execute_branches(build_puts([1], "k")).await.unwrap();
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let booking = tokio::spawn(transaction.commit());
+    cluster.wait_for_states(&xid, &[ReadOnly, Prepared]).await;
+    cluster.nodes[1].stop().await;
+    assert!(booking.await.unwrap().unwrap_err().is_outcome_unknown());
+    cluster.nodes[0].wait_for_release(&commit_puts(&owner, [0], "later").await).await;
+    assert_eq!(cluster.nodes[0].get_state(&xid).await, Some(ReadOnly));
+
+    cluster.nodes[1].start().await;
+    cluster.nodes[0].wait_for_release(&xid).await;
+    assert_eq!(cluster.list_presence("k").await, [false, true]);
+}
+
+/// Otherwise another transaction could write what this one has read, and read what it is about to write.
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_that_only_read_keeps_its_locks_while_the_last_writes_are_unanswered() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let mut transaction = owner.begin();
+    let xid = transaction.get_xid();
+    transaction.execute(0, vec![operation::get("k")]).await.unwrap();
+    cluster.nodes[1].proxy.set_flow(Flow::RequestsHeld);
+    let booking = tokio::spawn(transaction.execute_and_commit(build_puts([1], "k")));
+    cluster.wait_for_states(&xid, &[Prepared, Unspecified]).await;
+    cluster.nodes[1].proxy.set_flow(Flow::Open);
+    booking.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn store_that_may_have_lost_a_vote_is_no_evidence() {
+    for case in ["old", "restored", "retired"] {
+        let mut cluster = Cluster::start(2).await;
+        let first = cluster.open_coordinator().await;
+        let backup = cluster.back_up(&cluster.nodes[1].directory);
+        if case == "old" {
+            commit_puts(&first, [1], "after the backup").await;
+        }
+        let (xid, _booking) = start_stalled_booking(&cluster, &first, Flow::ResponsesHeld).await;
+        let client = cluster.nodes[1].create_client();
+        let store_id = client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
+        let store = StoreKey::from_store_id(&store_id.try_into().unwrap());
+        first.close().await;
+        cluster.nodes[1].stop().await;
+        // No client that remembers the lost records may reach the node, because it would mark the store stale.
+        cluster.nodes[1].move_to_new_endpoint().await;
+        std::fs::remove_dir_all(cluster.get_coordinator_directory()).unwrap();
+        backup.restore();
+        if case == "restored" {
+            xalog_mirror::accept_data_loss(&xalog_log::Environment::from_os(), &cluster.nodes[1].directory)
+                .unwrap();
+        }
+        cluster.nodes[1].start().await;
+
+        let retired_stores = Vec::from_iter((case == "retired").then_some(store));
+        let options =
+            CoordinatorOptions { coordinator_id: Some(first.get_id()), retired_stores, ..build_options() };
+        let second = cluster.open_without_waiting(options).await;
+        wait_until(async || {
+            let report = second.recover(3 * SHORT_WAIT).await;
+            report.unreachable.len() == usize::from(case == "retired")
+                && report.unresolved[0].pending_stores == [store]
+        })
+        .await;
+        assert_eq!(cluster.list_states(&xid).await, [Prepared, Unspecified], "{case}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_with_the_previous_format_id_is_recovered_and_released() {
+    let cluster = Cluster::start(1).await;
+    let first = cluster.open_coordinator().await;
+    let xid: Xid =
+        format!("2019650663:0x{}{:016x}{:016x}:", first.get_id(), 1_700_000_000u64 * 1_000_000_000, 7)
+            .parse()
+            .unwrap();
+    first.close().await;
+    cluster.nodes[0].prepare_put(&xid).await;
+    let second = cluster.open_with(build_release_options()).await;
+    assert_eq!(second.recover(TIMEOUT).await.rolled_back_branch_count, 1);
+    cluster.nodes[0].wait_for_release(&xid).await;
+}

@@ -1,0 +1,108 @@
+//! Conditional rollbacks, for transactions that are committed once every branch has voted yes.
+//!
+//! Their owner may roll a prepared branch back while another vote is missing, and a resolver commits
+//! if it finds every vote. The fence orders the two on each branch: a vote that a resolver has
+//! counted is never withdrawn. It is a row, so it survives whatever the vote survives.
+
+use xalog_index::Key;
+use xalog_proto::{BranchState, ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
+
+use crate::{
+    branch_id::BranchId,
+    branches::{BranchShard, Known},
+    engine::Node,
+    keys::HEURISTIC_SPACE,
+    records::{Access, LockedKey},
+    refusal::Refusal,
+    update::Update,
+};
+
+/// The second byte of a heuristic decision's key is its outcome.
+const FENCE_KEY_PREFIX: [u8; 2] = [HEURISTIC_SPACE, u8::MAX];
+
+fn to_fence_key(id: &BranchId) -> Key {
+    Key::from_parts(&[&FENCE_KEY_PREFIX, id.as_key()])
+}
+
+pub fn parse_fence_key(key: &[u8]) -> Option<BranchId> {
+    BranchId::from_key(key.strip_prefix(&FENCE_KEY_PREFIX)?)
+}
+
+/// Returns the write that the record of the branch's decision must contain.
+pub fn take_fence(shard: &mut BranchShard, id: &BranchId) -> Option<LockedKey> {
+    let delete_row = || LockedKey { key: to_fence_key(id), access: Access::Delete { replaced: None } };
+    shard.fenced_ids.remove(id).then(delete_row)
+}
+
+pub struct ConditionalRollback {
+    condition: RollbackCondition,
+    known_point: Option<HistoryPoint>,
+}
+
+impl ConditionalRollback {
+    /// Returns `None` for a request without a condition.
+    pub fn from_request(request: &RollbackRequest) -> Result<Option<Self>, Refusal> {
+        match RollbackCondition::try_from(request.condition) {
+            Ok(RollbackCondition::Unspecified) => Ok(None),
+            Ok(condition) => Ok(Some(Self { condition, known_point: request.known_point.clone() })),
+            Err(_) => {
+                Err(Refusal::from_invalid_argument(format!("condition {} is unknown", request.condition)))
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Succeeds if the request continues as a rollback without a condition.
+    pub fn check_rollback_condition(
+        &self,
+        shard: &mut BranchShard,
+        id: &BranchId,
+        known: &mut Known,
+        ConditionalRollback { condition, known_point }: ConditionalRollback,
+    ) -> Result<(), Refusal> {
+        let is_final = matches!(known, Known::Released) || known.get_state() == BranchState::Committed;
+        if !is_final && known_point.is_some_and(|point| self.may_lack_records_after(&point)) {
+            let message = format!(
+                "store {} is an old or restored copy, and may have lost the vote or \
+                 the outcome of branch {id}; an operator must decide the transaction's branches",
+                self.log.get_store_id()
+            );
+            return Err(Refusal::new(ErrorCode::StaleStore, message));
+        }
+        match known {
+            Known::Decided { outcome, is_heuristic, .. } => *is_heuristic |= outcome.is_heuristic(),
+            Known::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
+                self.fence_vote(shard, id)?
+            }
+            _ => {}
+        }
+        // The refusal reveals state, so it waits until the fence is durable.
+        if shard.fenced_ids.contains(id) {
+            Err(Refusal::from_state("roll back fenced", id, known))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn may_lack_records_after(&self, point: &HistoryPoint) -> bool {
+        let manifest = self.log.get_manifest();
+        point.incarnation < manifest.get_accepted_loss_bound()
+            || !manifest.contains_point(
+                point.incarnation,
+                point.synced_position,
+                self.log.get_durable_sequence(),
+            )
+    }
+
+    fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), Refusal> {
+        if !shard.fenced_ids.contains(id) {
+            self.space.check_write(&self.log, false)?;
+            let write =
+                LockedKey { key: to_fence_key(id), access: Access::Put { length: 0, replaced: None } };
+            self.log_update(shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });
+            shard.fenced_ids.insert(id.clone());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! A coordinator without its scheduling. It takes each step that can decide a transaction through
+//! `xalog_coordinator::one_sync`, and releases each outcome as early as the rules permit.
+
+use std::{cell::RefCell, time::Duration};
+
+use futures::future::{join_all, try_join_all};
+use tokio::time::{sleep, timeout};
+use xalog_client::ClientError;
+use xalog_coordinator::{
+    Decision, FORMAT_ID, StoreKey,
+    one_sync::{MarkedTransaction, encode_marked_context, excludes_vote},
+    resolver::list_marked_transactions,
+};
+use xalog_proto::{
+    Completion, ExecuteRequest, PrepareRequest, ReleaseOutcomesRequest, Request, Response, Xid,
+};
+
+use super::network::{Link, NODE_COUNT};
+use crate::requests::{build_decision, build_get, build_put};
+
+const CLIENT_COUNT: usize = 6;
+const CONTENDED_KEY_COUNT: usize = 12;
+const BRANCH_TIMEOUT_MS: u32 = 500;
+const LOCK_TIMEOUT_MS: u32 = 5;
+const ROLLBACK_TIMEOUT: Duration = Duration::from_millis(400);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+pub struct Booking {
+    /// Its global transaction ID is also the key that it writes on each of `written_stores`.
+    pub xid: Xid,
+    pub written_stores: Vec<StoreKey>,
+    /// What the application was told.
+    pub reported_decision: Option<Decision>,
+}
+
+pub struct Owner {
+    pub link: Link,
+    pub bookings: RefCell<Vec<Booking>>,
+    /// The commit records that are not known to be delivered.
+    pub decision_log: RefCell<Vec<MarkedTransaction>>,
+}
+
+impl Owner {
+    /// One process, until this future is dropped.
+    pub async fn run_process(&self) {
+        let run_client = async |_| loop {
+            sleep(self.link.cluster.choose_duration(RETRY_DELAY)).await;
+            self.run_booking().await;
+        };
+        let logged_commits = self.decision_log.borrow().clone();
+        tokio::join!(
+            join_all(
+                logged_commits
+                    .iter()
+                    .map(|transaction| self.finish_transaction(transaction, Decision::Commit))
+            ),
+            join_all(self.link.cluster.list_stores().into_iter().map(|store| self.recover_store(store))),
+            join_all((0..CLIENT_COUNT).map(run_client)),
+        );
+    }
+
+    /// It may also list a running booking, which stands for one of a predecessor that was only paused.
+    async fn recover_store(&self, store: StoreKey) {
+        for transaction in
+            list_marked_transactions(&self.link, store, Duration::ZERO).await.unwrap_or_default()
+        {
+            if let Ok(decision) = transaction.find_decision(&self.link).await {
+                self.link.cluster.count_event(&format!("the owner's recovery finds {decision}"));
+                self.finish_transaction(&transaction, decision).await;
+            }
+        }
+    }
+
+    async fn finish_transaction(&self, transaction: &MarkedTransaction, decision: Decision) {
+        let request = build_decision(transaction.xid.clone(), decision == Decision::Commit, None);
+        let deliver_decision = async |store| {
+            while self.link.call_store(store, request.clone()).await.is_err_and(|error| error.is_retryable())
+                && decision == Decision::Commit
+            {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        join_all(transaction.voters.iter().map(|voter| deliver_decision(voter.store))).await;
+        self.decision_log.borrow_mut().retain(|logged| logged.xid != transaction.xid);
+        self.release_outcomes(transaction);
+    }
+
+    fn release_outcomes(&self, transaction: &MarkedTransaction) {
+        let start_id = transaction.xid.global_transaction_id.clone();
+        let request =
+            ReleaseOutcomesRequest { format_id: FORMAT_ID, end_id: [&start_id[..], &[0]].concat(), start_id };
+        for voter in &transaction.voters {
+            drop(self.link.call_store(voter.store, Request::ReleaseOutcomes(request.clone())));
+        }
+    }
+
+    /// Returns `None` if the booking ends before it has requested a vote, or its outcome is unknown.
+    async fn run_booking(&self) -> Option<()> {
+        let cluster = &self.link.cluster;
+        let node_indexes = (cluster.choose_index(NODE_COUNT)..).take(1 + cluster.choose_index(NODE_COUNT));
+        let voters =
+            node_indexes.map(|index| cluster.create_voter(index % NODE_COUNT)).collect::<Option<Vec<_>>>()?;
+        let written_stores: Vec<_> =
+            voters.iter().map(|voter| voter.store).filter(|_| cluster.choose_index(4) > 0).collect();
+        let booking_index = self.bookings.borrow().len();
+        let xid = Xid {
+            format_id: FORMAT_ID,
+            global_transaction_id: format!("{booking_index:06}").into(),
+            branch_qualifier: Vec::new(),
+        };
+        let transaction = MarkedTransaction { xid: xid.clone(), voters };
+        self.bookings.borrow_mut().push(Booking {
+            xid,
+            written_stores: written_stores.clone(),
+            reported_decision: None,
+        });
+
+        let requests = self.build_vote_requests(&transaction, &written_stores).await.ok()?;
+        let report_decision = |decision, event| {
+            cluster.count_event(event);
+            self.bookings.borrow_mut()[booking_index].reported_decision = Some(decision);
+        };
+        match self.call_voters(&transaction, requests).await {
+            Ok(_) => {
+                report_decision(Decision::Commit, "the owner has every vote");
+                self.decision_log.borrow_mut().push(transaction.clone());
+                self.finish_transaction(&transaction, Decision::Commit).await;
+            }
+            Err(error) if excludes_vote(&error) => {
+                report_decision(Decision::Rollback, "a refusal excludes a vote");
+                self.finish_transaction(&transaction, Decision::Rollback).await;
+            }
+            Err(_) if timeout(ROLLBACK_TIMEOUT, transaction.roll_back_as_owner(&self.link)).await.ok()? => {
+                report_decision(Decision::Rollback, "the owner's rollback succeeds");
+                self.release_outcomes(&transaction);
+            }
+            Err(_) => cluster.count_event("the owner's rollback is too late"),
+        }
+        Some(())
+    }
+
+    async fn call_voters(
+        &self,
+        transaction: &MarkedTransaction,
+        requests: Vec<Request>,
+    ) -> Result<Vec<Response>, ClientError> {
+        let calls = transaction.voters.iter().zip(requests);
+        try_join_all(calls.map(|(voter, request)| self.link.call_store(voter.store, request))).await
+    }
+
+    /// One for each voter. An interactive booking runs its operations first, so that a branch can vote read-only.
+    async fn build_vote_requests(
+        &self,
+        transaction: &MarkedTransaction,
+        written_stores: &[StoreKey],
+    ) -> Result<Vec<Request>, ClientError> {
+        let (cluster, MarkedTransaction { xid, voters }) = (&self.link.cluster, transaction);
+        let context = encode_marked_context(voters.iter().copied());
+        let completion = [Completion::Prepare, Completion::Unspecified][cluster.choose_index(2)];
+        let build_execute = |store| {
+            let key = [cluster.choose_index(CONTENDED_KEY_COUNT) as u8];
+            let mut operations = vec![build_get(&key, written_stores.contains(&store))];
+            operations
+                .extend(written_stores.contains(&store).then(|| build_put(&xid.global_transaction_id, b"")));
+            Request::Execute(ExecuteRequest {
+                xid: Some(xid.clone()),
+                operations,
+                completion: completion.into(),
+                lock_timeout_ms: Some(LOCK_TIMEOUT_MS),
+                branch_timeout_ms: Some(BRANCH_TIMEOUT_MS),
+                remaining_time_ms: Some(BRANCH_TIMEOUT_MS),
+                coordinator_context: context.clone(),
+                ..Default::default()
+            })
+        };
+        let requests = voters.iter().map(|voter| build_execute(voter.store)).collect();
+        if completion == Completion::Prepare {
+            return Ok(requests);
+        }
+        let build_prepare = |response| {
+            let Response::Execute(response) = response else {
+                panic!("Execute got the response {response:?}")
+            };
+            Request::Prepare(PrepareRequest {
+                xid: Some(xid.clone()),
+                branch_token: response.branch_token,
+                coordinator_context: context.clone(),
+            })
+        };
+        Ok(self.call_voters(transaction, requests).await?.into_iter().map(build_prepare).collect())
+    }
+}

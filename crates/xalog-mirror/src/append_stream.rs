@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES};
 
 use crate::{
-    error::{MirrorError, Result, fail},
+    error::{Result, fail},
     protocol::{Call, CallSender, Link, Reply, Request, Response},
 };
 
@@ -102,15 +102,11 @@ impl AppendStream {
     /// Returns the tip that the peer has synced. Cancelling it loses no reply.
     pub async fn receive_tip(&mut self) -> Result<LogTip> {
         let Some(reply) = self.replies.next().await else { fail!(Unreachable, "the stream has ended") };
-        match (reply, self.sender.lock().pending_calls.pop_front()) {
-            (Ok((Response::Tip(tip), _)), Some(call)) => {
+        match (reply?.0, self.sender.lock().pending_calls.pop_front()) {
+            (Response::Tip(tip), Some(call)) => {
                 self.confirmed_round = call.round;
                 Ok(tip)
             }
-            (Err(MirrorError::Refused(reason)), Some(PendingCall { data_length: 0, .. })) => {
-                fail!(Refused, "{reason}; does the mirror run an earlier version than the node?")
-            }
-            (Err(error), _) => Err(error),
             _ => fail!(Refused, "the response does not match the request"),
         }
     }

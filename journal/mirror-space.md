@@ -1,0 +1,42 @@
+# A mirror's space
+
+## Problem
+
+A snapshot stages every file that a mirror lacks before it frees one. The node frees as it goes, so a mirror of equal size could need almost two copies. Both cases were reproduced on 512 MiB ext4 volumes, behind a proxy that passes at most 55 MB/s (`scenarios/mirror_volume.rs`):
+
+| Case | Before | Now |
+|---|---|---|
+| 70% full, a fifth of the rows deleted, `xalog clean` | The mirror filled, refused batches and never recovered, in 2 of 2 runs | It follows. The slowest commit meanwhile took 121, 77 and 178 ms, with an optimized build on a shared machine whose load average was about 100 |
+| 50% full, and all rows overwritten while one of two mirrors is down | `No space left on device` in a loop | It catches up, across a power loss |
+
+The first attempt at the first case did not fail: one `xalog clean` stopped before half of the store was rewritten, as the node's own volume filled, and the mirror had room for that much. The test repeats the command.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Install pass by pass, and free each pass's victims | Later passes absorb earlier outputs, and tombstones are dropped in the order of the passes. The node would have to keep removed outputs and that order, across restarts. |
+| The node keeps removed files until every mirror has removed them | Its full-volume rules would then cover the mirrors, but a slow link would make it refuse writes, and a full node must break pins. |
+| Always delete the old files first | With one mirror, either commits stop for a whole copy, or the node's disk is the only one. |
+| **A budget for the cleaner, and a discard only where the store does not depend on the copy** | The only mirror stays complete at every moment. |
+
+The cleaner may be an eighth of the mirror's free space ahead, and always one pass. Batches take up to half. The rest covers two passes in progress and new head segments, which are each at most a sixteenth of the node's free space. Recycled files and old index tables are deleted when needed, since both can be recomputed.
+
+The cost: the link limits the cleaner, and so in the end the write rate. The cleaner does nothing after a start until the first snapshot, and stops while the only mirror is down.
+
+## Discarding
+
+The mirror creates `log/incomplete`, and is from then on treated as damaged, which every rule already handles. The request carries a token from the listing that found no room, so a late duplicate deletes nothing.
+
+Two wrong guesses, both found by the simulation:
+
+- The first rule let a mirror discard if another had confirmed as much at any time. That other mirror had just been rolled back, unnoticed, so the only complete one was discarded. The other must now answer a new epoch round.
+- A copy without a tip cannot identify its last head segment. A snapshot that barely fitted then did not fit, and each further discard deleted another segment. The estimate now includes that segment.
+
+The simulation counts a discard as the one loss that a redundant store tolerates. It fails if the only mirror is asked to discard, and verifies the remaining mirror afterwards.
+
+## What remains
+
+If another process fills the only mirror's volume, or that volume is smaller than the node's, requests wait until an operator frees space. Discarding there would leave one copy. The shares above are an estimate and no proof: a branch of 65 MiB extends its segment beyond the sixteenth.

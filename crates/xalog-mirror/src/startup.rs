@@ -40,6 +40,10 @@ pub struct AwaitedMirror {
     pub is_drop_safe: bool,
 }
 
+fn find_best_tip(statuses: &Statuses) -> Option<LogTip> {
+    statuses.values().filter_map(|status| status.tip).max()
+}
+
 pub struct Startup<'a> {
     pub node: &'a MirroredNode,
     pub replica: Arc<Replica>,
@@ -72,12 +76,18 @@ impl Startup<'_> {
     }
 
     /// A drop that the state file records yields to a flag. On an old disk it also yields to a new
-    /// mirror at the same address.
-    fn is_dropped(&self, address: &String, base: &Membership) -> bool {
+    /// mirror at the same address. `best_tip` is the latest that a mirror has reported.
+    fn is_dropped(&self, address: &String, base: &Membership, best_tip: Option<LogTip>) -> bool {
+        // Such a drop needed no --accept-split-brain-risk, because the directory looked like the latest node's.
+        let is_drop_outdated = self.state.role == Role::Node
+            && self.replica.get_log().is_some()
+            && !self.state.list_remaining_addresses().is_empty()
+            && self.replaces_node(base, best_tip);
         let find_id = |membership: &Membership| {
             membership.members.iter().find(|member| member.address == *address).map(|member| member.id)
         };
         let is_recorded = self.state.dropped_addresses.contains(address)
+            && !is_drop_outdated
             && !self.node.configured_addresses.contains(address)
             && find_id(&self.state.membership).is_none_or(|id| find_id(base) == Some(id));
         is_recorded || self.node.get_dropped_addresses().contains(address)
@@ -103,8 +113,12 @@ impl Startup<'_> {
             };
             let members =
                 base.members.iter().filter(|member| !has_moved(member)).map(|member| &member.address);
-            let mut required: Vec<&String> =
-                configured.iter().chain(members).filter(|address| !self.is_dropped(address, &base)).collect();
+            let best_tip = answers.iter().filter_map(|(_, status)| status.tip).max();
+            let mut required: Vec<&String> = configured
+                .iter()
+                .chain(members)
+                .filter(|address| !self.is_dropped(address, &base, best_tip))
+                .collect();
             required.sort_unstable();
             required.dedup();
             let unasked: Vec<&String> =
@@ -155,11 +169,11 @@ impl Startup<'_> {
     }
 
     /// Whether this directory is visibly not the one that the store's latest node has used.
-    fn replaces_node(&self, base: &Membership, statuses: &Statuses) -> bool {
+    fn replaces_node(&self, base: &Membership, best_tip: Option<LogTip>) -> bool {
         // The writer sends a batch only after it has synced the one before. So a mirror is at most one
         // batch ahead of the disk of the latest node, and never an epoch.
         let own_tip = self.replica.get_tip();
-        let is_old = statuses.values().filter_map(|status| status.tip).any(|tip| {
+        let is_old = best_tip.is_some_and(|tip| {
             own_tip.is_none_or(|own| {
                 tip > own && (tip.incarnation != own.incarnation || tip.last_batch > own.next_batch)
             })
@@ -171,7 +185,8 @@ impl Startup<'_> {
 
     /// Returns `None` if this node replaces another.
     fn survey_promises(&self, base: &Membership, statuses: &Statuses) -> Option<PromiseSurvey> {
-        let (log, own_tip) = self.replica.get_log().filter(|_| !self.replaces_node(base, statuses))?;
+        let (log, own_tip) =
+            self.replica.get_log().filter(|_| !self.replaces_node(base, find_best_tip(statuses)))?;
         Some(PromiseSurvey::new(&log, own_tip, base, statuses))
     }
 
@@ -235,7 +250,7 @@ impl Startup<'_> {
             }
         }
         check_histories(&self.replica, &self.state.membership, base, statuses)?;
-        if self.replaces_node(base, statuses) {
+        if self.replaces_node(base, find_best_tip(statuses)) {
             let was_this_copy = |address: &str| {
                 base.members.iter().any(|member| member.address == address && member.id == self.state.id)
             };
@@ -320,7 +335,7 @@ impl Startup<'_> {
         let keeps_member = statuses.values().any(|status| base.contains_id(status.id));
         let is_leaving = |member: &&Member| {
             keeps_member
-                && self.is_dropped(&member.address, &base)
+                && !statuses.contains_key(&member.address)
                 && statuses.values().all(|status| status.id != member.id)
         };
         let mut members: Vec<Member> = base.members.iter().filter(is_leaving).cloned().collect();
@@ -344,7 +359,7 @@ impl Startup<'_> {
 
     /// Copies from the mirror with the most recent log, or from an equal one if that fails.
     async fn adopt_best_copy(&self, statuses: &Statuses, epoch: u64) -> Result<()> {
-        let best_tip = statuses.values().filter_map(|status| status.tip).max();
+        let best_tip = find_best_tip(statuses);
         let mut result = Ok(());
         for (address, _) in statuses.iter().filter(|(_, status)| status.tip == best_tip) {
             let Some(tip) = best_tip.filter(|tip| Some(*tip) > self.replica.get_tip()) else { break };

@@ -266,6 +266,7 @@ impl Deployment {
 
     pub fn empty_mirror(&mut self, index: usize) {
         self.stop_mirror(index);
+        self.mirror_change_count += 1;
         (self.mirrors[index].disk, self.is_redundant) = (self.create_disk(), false);
     }
 

@@ -391,3 +391,23 @@ async fn a_replaced_node_does_not_take_over_a_mirror_that_its_successor_has_not_
     assert!(timeout(SHORT_TIMEOUT, client.wait_until_ready(LONG_TIMEOUT)).await.is_err());
     assert!(node.run_command(&["mirrors"]).assert_success().contains("its copy is incomplete"));
 }
+
+#[tokio::test]
+async fn a_drop_from_a_stopped_node_needs_the_decision_once_its_disk_proves_old() {
+    let (mut node, mut spares) = start_cluster(2, 2);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    node.process.kill().unwrap();
+    spares[0].serve_arguments = std::mem::take(&mut node.process.serve_arguments);
+    spares[0].start().unwrap();
+    let successor_client = connect(&spares[0]);
+    successor_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    node.process.mirrors[1].kill().unwrap();
+    fill_store(&successor_client).await;
+
+    let arguments = ["drop-mirror", &node.process.mirrors[1].get_endpoint()];
+    run_on_directory(&arguments, &node.process.data_directory).assert_success();
+    node.crash_and_restart();
+    wait_for_states(&node, &["awaited"]).await;
+    node.run_command(&arguments).assert_failure(4, RISK_FLAG);
+    check_store(&successor_client).await;
+}

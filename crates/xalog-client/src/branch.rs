@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use xalog_proto::*;
 
-use crate::{Client, ClientError};
+use crate::{Attempt, Client, ClientError};
 
 /// One XA branch on one node. Carries the branch token from each request to the next.
 ///
@@ -15,6 +15,7 @@ pub struct Branch {
     is_rollback_only: bool,
     lock_timeout_ms: Option<u32>,
     branch_timeout_ms: Option<u32>,
+    attempt: Option<Attempt>,
 }
 
 fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
@@ -31,6 +32,7 @@ impl Branch {
             is_rollback_only: false,
             lock_timeout_ms: None,
             branch_timeout_ms: None,
+            attempt: None,
         }
     }
 
@@ -40,6 +42,11 @@ impl Branch {
 
     pub fn with_branch_timeout(self, timeout: Duration) -> Self {
         Self { branch_timeout_ms: convert_to_milliseconds(timeout), ..self }
+    }
+
+    /// See [`crate::run_with_retries`].
+    pub fn with_attempt(self, attempt: Attempt) -> Self {
+        Self { attempt: Some(attempt), ..self }
     }
 
     pub fn get_xid(&self) -> &Xid {
@@ -109,7 +116,7 @@ impl Branch {
         self.check_not_rollback_only()?;
         // Set before the await, so that it also holds when the caller drops this future.
         self.is_rollback_only = true;
-        let request = ExecuteRequest {
+        let mut request = ExecuteRequest {
             xid: Some(self.xid.clone()),
             branch_token: self.branch_token.clone(),
             operations,
@@ -119,6 +126,7 @@ impl Branch {
             coordinator_context,
             ..ExecuteRequest::default()
         };
+        self.attempt.inspect(|attempt| attempt.annotate_request(&mut request));
         let response = self.client.execute(request).await?;
         self.is_rollback_only = false;
         self.branch_token = response.branch_token;

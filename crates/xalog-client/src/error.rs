@@ -1,4 +1,4 @@
-use std::{error::Error as _, sync::Arc};
+use std::{error::Error as _, sync::Arc, time::Duration};
 
 use xalog_proto::ErrorCode;
 
@@ -32,6 +32,12 @@ impl ClientError {
     /// Whether the request may have taken effect although it failed.
     pub fn is_outcome_unknown(&self) -> bool {
         matches!(self, Self::Unanswered { .. }) || self.get_code() == Some(ErrorCode::Unavailable)
+    }
+
+    /// How long the node advises to wait before the next attempt.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        let delay_us = self.get_node_error()?.retry_after_us;
+        (delay_us > 0).then(|| Duration::from_micros(delay_us.into()))
     }
 
     pub fn get_code(&self) -> Option<ErrorCode> {

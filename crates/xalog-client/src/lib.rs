@@ -23,6 +23,7 @@ mod pending_map;
 mod request_table;
 mod response_codec;
 mod response_set;
+mod retry;
 mod send_pacer;
 mod send_queue;
 
@@ -32,4 +33,5 @@ pub use client::{Client, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
 pub use options::{ClientOptions, HandshakeHook, TlsOptions};
 pub use response_set::ResponseSet;
+pub use retry::{Attempt, run_with_retries};
 pub use xalog_proto as proto;

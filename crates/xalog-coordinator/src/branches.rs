@@ -3,7 +3,7 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
-use xalog_client::{ClientError, ResponseSet};
+use xalog_client::{Attempt, ClientError, ResponseSet};
 use xalog_prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
@@ -50,6 +50,8 @@ pub(crate) struct ExecuteOptions {
     pub is_contended: bool,
     /// That of the first attempt, so that a retry keeps its age in the key queues.
     pub priority: u64,
+    /// Set by `run_with_retries`.
+    pub attempt: Option<Attempt>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -233,6 +235,7 @@ impl BranchSet {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
+        let key_uses = if crate::retry::has_switch("XALOG_NOQUEUE") { Default::default() } else { key_uses };
         if self.wait_for_windows((priority, self.id)).await? {
             self.check_participants()?;
         }
@@ -275,6 +278,9 @@ impl BranchSet {
         match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
+            None if options.attempt.is_some() => {
+                (options.is_contended || participant_count == 1, shared.options.lock_timeout)
+            }
             None if options.is_contended || participant_count == 1 => (true, shared.options.lock_timeout),
             None => (false, shared.load_control.get_parallel_lock_timeout(&shared.options)),
         }
@@ -294,9 +300,14 @@ impl BranchSet {
             |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
                 let mut operations =
                     result_index.map_or(Vec::new(), |index| std::mem::take(&mut branches[index].operations));
-                let key_order =
-                    if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
-                let request = ExecuteRequest {
+                let key_order = if is_ordered
+                    || (options.attempt.is_some() && !crate::retry::has_switch("XALOG_NOSORT"))
+                {
+                    KeyOrder::sort_operations(&mut operations)
+                } else {
+                    KeyOrder::default()
+                };
+                let mut request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
                     operations,
@@ -310,6 +321,9 @@ impl BranchSet {
                     },
                     ..ExecuteRequest::default()
                 };
+                if let (Some(attempt), None) = (options.attempt, options.lock_policy) {
+                    attempt.annotate_request(&mut request);
+                }
                 this.handles[handle_index].status = BranchStatus::Open;
                 this.send_request(handle_index, &Request::Execute(request));
                 PendingRequest { handle_index, result_index, key_order }
@@ -399,7 +413,9 @@ impl BranchSet {
                     if let ClientError::Node(error) = &mut source {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
-                        if error.state() == BranchState::RolledBack {
+                        if error.state() == BranchState::RolledBack
+                            || error.code() == xalog_proto::ErrorCode::LockConflict
+                        {
                             handle.status = BranchStatus::Finished;
                         }
                     }

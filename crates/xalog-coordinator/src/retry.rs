@@ -2,13 +2,19 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
+use xalog_client::{Attempt, ClientError};
 use xalog_proto::ErrorCode;
 
 use crate::{Coordinator, Transaction, TransactionError, silence::SilencePolicy};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(1);
-const MAX_BACKOFF: Duration = Duration::from_millis(100);
+pub(crate) fn has_switch(name: &str) -> bool {
+    static NAMES: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| {
+        std::env::vars().map(|(name, _)| name).filter(|name| name.starts_with("XALOG_")).collect()
+    });
+    NAMES.iter().any(|other| other == name)
+}
+
 /// A retry waits this long for a node that is down or silent, because the next attempt may choose another.
 const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(1);
 
@@ -28,37 +34,50 @@ impl Coordinator {
         mut attempt: impl FnMut(Transaction) -> F,
     ) -> Retried<T> {
         let options = &self.get_shared().options;
-        let start_time = Instant::now();
-        let (mut retry_count, mut backoff, mut is_contended) = (0, MIN_BACKOFF, false);
-        let (mut priority, mut conflict_period) = (None, None);
+        let mut schedule = Attempt::new(options.retry_timeout);
+        let (mut priority, mut conflict_period, mut is_contended) = (None, None, false);
         let mut silence_policy = SilencePolicy::Abort;
         loop {
             let mut transaction = Transaction::begin(self, silence_policy);
             transaction.options.is_contended = is_contended;
+            transaction.options.attempt = Some(schedule).filter(|_| !has_switch("XALOG_LEGACY"));
             transaction.set_retried_conflict_period(conflict_period.take());
             transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
+            let retry_count = schedule.get_retry_count();
             let error = match attempt(transaction).await {
-                Err(error) if error.is_retryable() && start_time.elapsed() < options.retry_timeout => error,
+                Err(error) if error.is_retryable() => error,
                 result => return Retried { result, retry_count },
             };
-            retry_count += 1;
             if matches!(error, TransactionError::Unavailable { .. }) {
                 silence_policy = SilencePolicy::Avoid;
             }
-            let is_node_conflict = matches!(&error, TransactionError::Node { source, .. } if source.get_code() == Some(ErrorCode::LockConflict));
-            if is_node_conflict && !is_contended {
-                is_contended = true;
+            let node_error =
+                if let TransactionError::Node { source, .. } = &error { Some(source) } else { None };
+            let advice =
+                node_error.and_then(ClientError::get_retry_delay).filter(|_| !has_switch("XALOG_LEGACY"));
+            let Some(delay) = schedule.schedule_retry(advice) else {
+                return Retried { result: Err(error), retry_count };
+            };
+            let is_node_conflict =
+                node_error.and_then(ClientError::get_code) == Some(ErrorCode::LockConflict);
+            if is_node_conflict
+                && retry_count == 0
+                && (has_switch("XALOG_LEGACY") || has_switch("XALOG_LIMIT"))
+            {
                 conflict_period = Some(self.get_shared().load_control.get_period());
-            } else if !Box::pin(self.wait_for_failed_node(&error, start_time)).await {
-                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-                backoff = (backoff * 2).min(MAX_BACKOFF);
+            }
+            if is_node_conflict && !is_contended && has_switch("XALOG_LEGACY") {
+                is_contended = true;
+            } else if !Box::pin(self.wait_for_failed_node(&error, schedule.get_remaining_time())).await {
+                is_contended |= is_node_conflict && has_switch("XALOG_ORDERED");
+                sleep(delay).await;
             }
         }
     }
 
     /// Returns `false` at once unless `error` names a node that is down or silent. An outage accumulates
     /// transactions, and polling for its end would take the CPU from those on other nodes.
-    async fn wait_for_failed_node(&self, error: &TransactionError, start_time: Instant) -> bool {
+    async fn wait_for_failed_node(&self, error: &TransactionError, remaining_time: Duration) -> bool {
         let shared = self.get_shared();
         let (TransactionError::Node { node_index, .. } | TransactionError::Unavailable { node_index, .. }) =
             error
@@ -72,7 +91,6 @@ impl Coordinator {
         if store.is_available() {
             return false;
         }
-        let remaining_time = shared.options.retry_timeout.saturating_sub(start_time.elapsed());
         let _ =
             timeout(MAX_OUTAGE_WAIT.mul_f64(rand::random_range(0.5..1.0)).min(remaining_time), signal).await;
         true

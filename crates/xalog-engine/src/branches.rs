@@ -52,6 +52,8 @@ pub struct PreparedBranch {
     /// Unknown after a restart.
     #[serde(skip)]
     pub client: Option<Arc<str>>,
+    #[serde(skip)]
+    pub start_time: Option<Instant>,
     /// One for each increment of `vote`, once its locks are held.
     #[serde(skip)]
     pub counters: SmallVec<[SharedCounter; 2]>,
@@ -66,6 +68,7 @@ impl PreparedBranch {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length(),
             client: None,
+            start_time: None,
             counters: SmallVec::new(),
         }
     }

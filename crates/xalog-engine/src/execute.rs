@@ -17,6 +17,7 @@ use crate::{
     admission::MemoryCharge,
     branch_id::BranchId,
     branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
+    contention::WaitTerms,
     engine::{Node, Reply},
     escrow::SharedCounter,
     operations::{Runner, stores_values},
@@ -65,6 +66,7 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
+        let wait_terms = WaitTerms::for_execute(&request);
         self.prefetch_operations(Some(&id), &request.operations);
         let read_priority = self.admit_execute(&request, client).await?;
         let branch = if request.branch_token.is_empty() {
@@ -83,7 +85,7 @@ impl Node {
         };
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
-        let mut runner = Runner::new(self, &id, &branch.workspace, request.lock_timeout_ms, read_priority);
+        let mut runner = Runner::new(self, &id, &branch.workspace, wait_terms, read_priority);
         let mut results = runner.run_operations(request.operations).await;
         if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
             results = Box::pin(self.admit_large_record(&branch)).await.and(results);
@@ -111,7 +113,20 @@ impl Node {
             let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
             Ok(Reply::new(response, durable_at))
         });
-        reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
+        reply.map_err(|refusal| {
+            // Sibling branches keep their locks until this refusal arrives. It reports no state, so it needs no
+            // sync: if a crash loses the rollback, a duplicate of the request can at most prepare.
+            let is_conflict = refusal.error.code() == ErrorCode::LockConflict;
+            if is_conflict
+                && wait_terms.is_retried()
+                && completion != Completion::Commit
+                && !crate::contention::TUNING.sync
+            {
+                self.finish_active(shard, &branch, Outcome::RolledBack);
+                return refusal;
+            }
+            self.fail_branch(shard, &branch, refusal)
+        })
     }
 
     fn start_branch(
@@ -246,6 +261,7 @@ impl Node {
             payload_offset: record.get_payload_offset(),
             record_length: record.get_length() as u32,
             client: Some(branch.client.clone()),
+            start_time: Some(branch.start_time),
             counters,
         };
         self.state.apply_prepare(shard, prepared);
@@ -326,7 +342,7 @@ impl Node {
             self,
             &owner,
             &workspace,
-            request.lock_timeout_ms,
+            WaitTerms::for_read(request.lock_timeout_ms),
             ReadPriority::for_new_work(client),
         );
         let results = runner.run_operations(request.operations).await?;

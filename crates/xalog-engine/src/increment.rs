@@ -111,7 +111,9 @@ impl Runner<'_> {
             };
             let Some(release) = release else { return Err(self.refuse_lock_conflict(key, LockMode::Escrow)) };
             self.node.counters.add_escrow_wait();
-            self.wait_until_lock_deadline(release).await;
+            if self.wait_for_holders(key, release).await.is_none() {
+                return Err(self.refuse_lock_conflict(key, LockMode::Escrow));
+            }
         }
     }
 

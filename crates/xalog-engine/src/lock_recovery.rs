@@ -13,7 +13,7 @@ use crate::{
     counter_recovery::HeldCounters,
     error::StoreError,
     keys::describe_key,
-    locks::{Acquisition, LockTable},
+    locks::{Acquisition, LockTable, WaitLimit},
     records::Vote,
     recovery::RecoveredState,
 };
@@ -33,7 +33,10 @@ impl RestoredLocks {
         let has_ranges = vote.ranges.iter().all(|range| range.start < range.end && acquire_range(range));
         let has_keys = vote.keys.iter().all(|locked| {
             let mode = locked.access.get_lock_mode();
-            matches!(locks.acquire_key(&locked.key, &vote.id, mode, false), Acquisition::Granted(_))
+            matches!(
+                locks.acquire_key(&locked.key, &vote.id, mode, WaitLimit::NO_WAIT),
+                Acquisition::Granted(_)
+            )
         });
         if !(has_keys && has_ranges && admission.add_prepared(vote, 0, usize::MAX).is_ok()) {
             return Err(StoreError::IndexDamaged(format!(

@@ -1,25 +1,25 @@
 //! Runs the operations of one request under strict two-phase locking.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 use xalog_index::{Entry, Generation, Key, MAX_PREFETCHED_KEY_COUNT};
 use xalog_proto::{Add, Check, ErrorCode, Get, Operation, OperationResult, operation::Kind};
 
 use crate::{
     admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
     branch_id::BranchId,
+    contention::WaitTerms,
     engine::Node,
     keys::{describe_key, to_row_key},
-    locks::{Acquisition, LockMode, STALLED_HOLD_TIME},
+    locks::LockMode,
     reads::ReadPriority,
     records::ReplacedValue,
     refusal::Refusal,
     workspace::Workspace,
 };
 
-const DEFAULT_LOCK_TIMEOUT_MS: u32 = 1000;
 /// A long request lets other tasks run after this many operations.
 const YIELD_INTERVAL: usize = 256;
 
@@ -49,9 +49,8 @@ pub struct Runner<'a> {
     pub node: &'a Arc<Node>,
     pub owner: &'a BranchId,
     workspace: &'a Mutex<Workspace>,
-    lock_timeout: Duration,
-    /// Set at the first wait: the timeout covers all waits of the request together.
-    lock_deadline: Option<Instant>,
+    pub wait_terms: WaitTerms,
+    pub lock_deadline: Option<Instant>,
     /// The newest record whose effect the results reveal.
     pub durable_at: u64,
     pub response_bytes: usize,
@@ -65,15 +64,14 @@ impl<'a> Runner<'a> {
         node: &'a Arc<Node>,
         owner: &'a BranchId,
         workspace: &'a Mutex<Workspace>,
-        lock_timeout_ms: Option<u32>,
+        wait_terms: WaitTerms,
         read_priority: ReadPriority,
     ) -> Self {
-        let lock_timeout = Duration::from_millis(lock_timeout_ms.unwrap_or(DEFAULT_LOCK_TIMEOUT_MS).into());
         Self {
             node,
             owner,
             workspace,
-            lock_timeout,
+            wait_terms,
             lock_deadline: None,
             durable_at: 0,
             response_bytes: 0,
@@ -317,75 +315,12 @@ impl<'a> Runner<'a> {
                 None => self.charge_lock(&mut workspace, user_key.len())?,
             }
             workspace.keys.entry(key.clone()).or_default().mode = mode;
-            self.node.locks.acquire_key(&key, self.owner, mode, self.may_wait())
+            self.node.locks.acquire_key(&key, self.owner, mode, self.get_wait_limit())
         };
         self.wait_for_lock(&key, mode, acquisition).await?;
         if had_escrow {
             self.convert_increments(&key)?;
         }
         Ok(key)
-    }
-
-    /// Starts the lock timeout, unless an earlier wait of this request has, and returns its deadline.
-    pub fn start_lock_timeout(&mut self) -> Instant {
-        *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.lock_timeout)
-    }
-
-    pub fn may_wait(&self) -> bool {
-        !self.lock_timeout.is_zero() && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
-    }
-
-    pub async fn wait_for_lock(
-        &mut self,
-        key: &Key,
-        mode: LockMode,
-        acquisition: Acquisition,
-    ) -> Result<(), Refusal> {
-        let fence = match acquisition {
-            Acquisition::Granted(fence) => Some(fence),
-            Acquisition::Refused => None,
-            Acquisition::Queued(_) if !self.may_wait() => None,
-            Acquisition::Queued(mut grant) => {
-                self.node.counters.add_lock_wait();
-                let locks = &self.node.locks;
-                let wait = async {
-                    if mode != LockMode::Escrow {
-                        return grant.await;
-                    }
-                    loop {
-                        match timeout(STALLED_HOLD_TIME, &mut grant).await {
-                            Ok(result) => return result,
-                            Err(_) => locks.grant_stalled_escrow(key),
-                        }
-                    }
-                };
-                Box::pin(self.wait_until_lock_deadline(wait)).await.and_then(Result::ok)
-            }
-        };
-        let Some(fence) = fence else {
-            drop(self.lock_workspace()?);
-            return Err(self.refuse_lock_conflict(key, mode));
-        };
-        self.durable_at = self.durable_at.max(fence);
-        Ok(())
-    }
-
-    /// Returns `None` if the request's lock timeout ends first.
-    pub async fn wait_until_lock_deadline<T>(&mut self, future: impl Future<Output = T>) -> Option<T> {
-        timeout_at(self.start_lock_timeout(), future).await.ok()
-    }
-
-    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
-        self.node.counters.add_lock_conflict();
-        let blocker = self.node.locks.find_blocker(key, self.owner, mode);
-        let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
-        let message = format!(
-            "key {} is locked by {holder}; lock_timeout_ms is {}",
-            describe_key(key),
-            self.lock_timeout.as_millis()
-        );
-        let mut refusal = Refusal::new(ErrorCode::LockConflict, message);
-        refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
-        refusal
     }
 }

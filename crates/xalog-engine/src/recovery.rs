@@ -202,6 +202,7 @@ fn assemble_node(
         log,
         state,
         locks,
+        contention: Default::default(),
         admission,
         admission_queue: AdmissionQueue::new(options.limits.get_admission_queue_bytes()),
         space: DiskSpace::new(reserve),

@@ -74,7 +74,8 @@ impl Runner<'_> {
                     }
                     Err(key) if !self.may_wait() => (key, Acquisition::Refused),
                     Err(key) => {
-                        let acquisition = locks.acquire_key(&key, self.owner, LockMode::Shared, true);
+                        let acquisition =
+                            locks.acquire_key(&key, self.owner, LockMode::Shared, self.get_wait_limit());
                         workspace.range_wait_key = Some(key.clone());
                         self.start_lock_timeout();
                         (key, acquisition)

@@ -72,6 +72,9 @@ impl Node {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
                 if decision.outcome.is_committed() {
+                    branch
+                        .start_time
+                        .inspect(|start_time| self.contention.record_commit(*start_time, sequence));
                     shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
                 }
                 self.release_prepared_locks(&branch, decision.outcome, sequence);

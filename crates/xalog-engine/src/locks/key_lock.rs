@@ -5,22 +5,21 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
-use super::{Fence, Grant, LockMode, STALLED_HOLD_TIME};
+use super::{Fence, Grant, LockMode, STALLED_HOLD_TIME, wait_queue::WaitQueue};
 use crate::{branch_id::BranchId, escrow::SharedCounter};
 
-pub struct Waiter {
-    pub owner: BranchId,
-    pub mode: LockMode,
-    /// The owner already has a weaker lock on the key, so it waits at the front.
-    pub is_upgrade: bool,
-    pub grant: oneshot::Sender<Fence>,
+#[derive(Clone, Copy)]
+pub struct Hold {
+    pub grant_time: Instant,
+    /// As in [`super::WaitLimit`].
+    pub retry_start_time: Option<Instant>,
 }
 
 struct Holder {
     owner: BranchId,
     /// Counts the grants of this lock.
     grant_number: u64,
-    grant_time: Instant,
+    hold: Hold,
 }
 
 /// What only a key that several requests use needs. A sole holder costs no allocation.
@@ -42,7 +41,7 @@ pub struct KeyLock {
     sharing: Option<Box<Sharing>>,
     /// Dropped with the last escrow lock, because other writers do not update it.
     pub counter: Option<SharedCounter>,
-    pub waiters: VecDeque<Waiter>,
+    pub waiters: WaitQueue,
 }
 
 impl KeyLock {
@@ -54,7 +53,7 @@ impl KeyLock {
             grant_count: 0,
             sharing: None,
             counter: None,
-            waiters: VecDeque::new(),
+            waiters: WaitQueue::default(),
         }
     }
 
@@ -78,7 +77,11 @@ impl KeyLock {
             && self
                 .oldest_holder
                 .as_ref()
-                .is_some_and(|holder| holder.grant_time.elapsed() >= STALLED_HOLD_TIME)
+                .is_some_and(|holder| holder.hold.grant_time.elapsed() >= STALLED_HOLD_TIME)
+    }
+
+    pub fn get_oldest_hold(&self) -> Option<Hold> {
+        self.oldest_holder.as_ref().map(|holder| holder.hold)
     }
 
     /// Oldest first.
@@ -101,14 +104,17 @@ impl KeyLock {
     }
 
     /// `mode` is compatible with every other holder's.
-    pub fn add_holder(&mut self, owner: &BranchId, mode: LockMode) {
+    pub fn add_holder(&mut self, owner: &BranchId, mode: LockMode, retry_start_time: Option<Instant>) {
         if self.has_holder(owner) {
             self.mode = self.mode.combine_with(mode);
             self.counter.take_if(|_| self.mode != LockMode::Escrow);
             return;
         }
-        let holder =
-            Holder { owner: owner.clone(), grant_number: self.grant_count, grant_time: Instant::now() };
+        let holder = Holder {
+            owner: owner.clone(),
+            grant_number: self.grant_count,
+            hold: Hold { grant_time: Instant::now(), retry_start_time },
+        };
         self.grant_count += 1;
         if self.oldest_holder.is_none() {
             (self.oldest_holder, self.mode) = (Some(holder), mode);

@@ -15,6 +15,7 @@ mod range_table;
 mod ranges;
 #[cfg(test)]
 mod tests;
+mod wait_queue;
 
 use std::{
     sync::atomic::{AtomicU64, Ordering},
@@ -27,10 +28,12 @@ use tokio::sync::oneshot;
 use xalog_index::Key;
 use xalog_log::prefetch::prefetch_for_write;
 
+pub use self::wait_queue::WaitLimit;
 use self::{
     bucket::{Bucket, Fences, KeyHash},
-    key_lock::{KeyLock, Waiter},
+    key_lock::{Hold, KeyLock},
     range_table::{KeyView, RangeTable},
+    wait_queue::Waiter,
 };
 use crate::{branch_id::BranchId, escrow::SharedCounter, keys::KeyRange};
 
@@ -143,7 +146,7 @@ impl LockTable {
     }
 
     /// Whatever the result, the owner must later call [`Self::release_key`].
-    pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, may_wait: bool) -> Acquisition {
+    pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, limit: WaitLimit) -> Acquisition {
         let hash = KeyHash::from_key(key);
         let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
         let lock = locks.find_or_insert_lock(hash, key);
@@ -153,17 +156,29 @@ impl LockTable {
                 || is_holder(ranges, lock, owner)
                 || (mode == LockMode::Escrow && lock.has_stalled_escrow());
             let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode) {
-                lock.add_holder(owner, mode);
+                lock.add_holder(owner, mode, limit.retry_start_time);
                 Acquisition::Granted(self.get_fence(fences, mode))
             } else {
                 let is_upgrade = is_holder(ranges, lock, owner);
                 // Two upgrades of one key wait for each other.
-                if !may_wait || (is_upgrade && lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade)) {
+                let may_queue = limit.max_group_count > 0
+                    && match is_upgrade {
+                        true => !lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade),
+                        false => lock.waiters.make_room(mode, limit),
+                    };
+                if !may_queue {
                     return Acquisition::Refused;
                 }
-                let (grant, receiver) = oneshot::channel();
-                let index = if is_upgrade { 0 } else { lock.waiters.len() };
-                lock.waiters.insert(index, Waiter { owner: owner.clone(), mode, is_upgrade, grant });
+                let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
+                lock.waiters.add_waiter(Waiter {
+                    owner: owner.clone(),
+                    mode,
+                    is_upgrade,
+                    retry_start_time,
+                    grant,
+                });
+                // It may have replaced the only waiters that it conflicted with.
+                self.grant_waiters(ranges, fences, lock);
                 Acquisition::Queued(receiver)
             };
             if !had_writer && lock.has_writer() {
@@ -174,7 +189,7 @@ impl LockTable {
     }
 
     fn grant_waiter(&self, fences: &Fences, lock: &mut KeyLock, waiter: Waiter) {
-        lock.add_holder(&waiter.owner, waiter.mode);
+        lock.add_holder(&waiter.owner, waiter.mode, waiter.retry_start_time);
         // A waiter that timed out is about to release the key.
         let _ = waiter.grant.send(self.get_fence(fences, waiter.mode));
     }
@@ -186,7 +201,7 @@ impl LockTable {
             .front()
             .is_some_and(|waiter| is_compatible(ranges, lock, &waiter.owner, waiter.mode))
         {
-            let waiter = lock.waiters.pop_front().expect("the queue has a front");
+            let waiter = lock.waiters.remove_waiter(0);
             self.grant_waiter(fences, lock, waiter);
         }
         if !lock.has_writer() {
@@ -200,15 +215,19 @@ impl LockTable {
         let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
         let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_escrow()) else { return };
         self.ranges.visit_key(key, true, |ranges| {
-            for waiter in std::mem::take(&mut lock.waiters) {
-                if waiter.mode == LockMode::Escrow && is_compatible(ranges, lock, &waiter.owner, waiter.mode)
-                {
+            for index in (0..lock.waiters.len()).rev() {
+                let Waiter { owner, mode, .. } = &lock.waiters[index];
+                if *mode == LockMode::Escrow && is_compatible(ranges, lock, owner, *mode) {
+                    let waiter = lock.waiters.remove_waiter(index);
                     self.grant_waiter(fences, lock, waiter);
-                } else {
-                    lock.waiters.push_back(waiter);
                 }
             }
         });
+    }
+
+    pub fn get_oldest_hold(&self, key: &Key) -> Option<Hold> {
+        let hash = KeyHash::from_key(key);
+        self.lock_bucket(hash).locks.find_lock(hash, key)?.get_oldest_hold()
     }
 
     /// The caller has an escrow lock on `key`.
@@ -244,7 +263,7 @@ impl LockTable {
             if let Some(index) =
                 lock.waiters.iter().take(searched_count).position(|waiter| waiter.owner == *owner)
             {
-                lock.waiters.remove(index);
+                lock.waiters.remove_waiter(index);
             }
             self.ranges.visit_key(key, true, |ranges| self.grant_waiters(ranges, fences, lock));
         }

@@ -45,7 +45,12 @@ impl Request {
         may_wait: bool,
     ) -> Acquisition {
         if !self.is_range {
-            return locks.acquire_key(&self.get_range().start, owner, self.mode, may_wait);
+            return locks.acquire_key(
+                &self.get_range().start,
+                owner,
+                self.mode,
+                if may_wait { WaitLimit::UNLIMITED } else { WaitLimit::NO_WAIT },
+            );
         }
         let has_key_lock =
             |key: &Key| held.iter().any(|lock| !lock.is_range && lock.get_range().start == *key);
@@ -115,11 +120,12 @@ fn range_lock_blocks_and_then_wakes_a_writer_after_the_order_has_lapsed() {
     let (range, other_key) = (KeyRange::from_user_keys(b"a", b"c"), crate::keys::to_row_key(b"z"));
     locks.try_acquire_range(&range, &scanner, |_| false).unwrap();
     for _ in 0..100 {
-        locks.acquire_key(&other_key, &writer, LockMode::Exclusive, false);
+        locks.acquire_key(&other_key, &writer, LockMode::Exclusive, WaitLimit::NO_WAIT);
         locks.release_key(&other_key, &writer, 0);
     }
     assert!(!locks.ranges.has_order());
-    let Acquisition::Queued(mut grant) = locks.acquire_key(&range.start, &writer, LockMode::Exclusive, true)
+    let Acquisition::Queued(mut grant) =
+        locks.acquire_key(&range.start, &writer, LockMode::Exclusive, WaitLimit::UNLIMITED)
     else {
         panic!("the writer does not wait")
     };
@@ -165,10 +171,15 @@ fn writer_is_granted_when_the_last_of_200_000_readers_releases() {
     let (locks, key) = (LockTable::default(), Key::from(&b"tariff"[..]));
     let readers: Vec<_> = (1..=200_000).map(BranchId::from_read_number).collect();
     for reader in &readers {
-        assert!(matches!(locks.acquire_key(&key, reader, LockMode::Shared, false), Acquisition::Granted(_)));
+        assert!(matches!(
+            locks.acquire_key(&key, reader, LockMode::Shared, WaitLimit::NO_WAIT),
+            Acquisition::Granted(_)
+        ));
     }
     let writer = BranchId::from_read_number(0);
-    let Acquisition::Queued(mut grant) = locks.acquire_key(&key, &writer, LockMode::Exclusive, true) else {
+    let Acquisition::Queued(mut grant) =
+        locks.acquire_key(&key, &writer, LockMode::Exclusive, WaitLimit::UNLIMITED)
+    else {
         panic!("the writer does not wait")
     };
     for (reader, sequence) in readers.iter().rev().zip(1..) {
@@ -184,8 +195,8 @@ fn reader_is_named_as_a_blocker_only_where_a_writer_is_involved() {
     let [writer, reader, refused] = [b"w", b"r", b"x"].map(|name| BranchId::from_parts(1, name, &[]));
     let is_blocker =
         |expected: Option<&BranchId>, mode| locks.find_blocker(&key, &refused, mode).as_ref() == expected;
-    locks.acquire_key(&key, &writer, LockMode::Exclusive, false);
-    locks.acquire_key(&key, &reader, LockMode::Shared, true);
+    locks.acquire_key(&key, &writer, LockMode::Exclusive, WaitLimit::NO_WAIT);
+    locks.acquire_key(&key, &reader, LockMode::Shared, WaitLimit::UNLIMITED);
     assert!(is_blocker(Some(&writer), LockMode::Shared));
 
     // The writer finishes between a request's timeout and the search for its blocker.
@@ -193,6 +204,6 @@ fn reader_is_named_as_a_blocker_only_where_a_writer_is_involved() {
     assert!(is_blocker(None, LockMode::Shared));
     assert!(is_blocker(Some(&reader), LockMode::Exclusive));
 
-    locks.acquire_key(&key, &writer, LockMode::Exclusive, true);
+    locks.acquire_key(&key, &writer, LockMode::Exclusive, WaitLimit::UNLIMITED);
     assert!(is_blocker(Some(&reader), LockMode::Shared));
 }

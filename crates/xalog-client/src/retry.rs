@@ -1,0 +1,69 @@
+//! Retries with a deadline, at the times that the nodes advise.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use xalog_proto::ExecuteRequest;
+
+use crate::ClientError;
+
+/// For errors without advice.
+const MIN_BACKOFF: Duration = Duration::from_millis(1);
+const MAX_BACKOFF: Duration = Duration::from_millis(100);
+
+/// One attempt at work that is retried until a deadline.
+#[derive(Clone, Copy, Debug)]
+pub struct Attempt {
+    start_time: Instant,
+    timeout: Duration,
+    retry_count: u32,
+}
+
+impl Attempt {
+    /// The first attempt. No other starts later than `timeout` from now.
+    pub fn new(timeout: Duration) -> Self {
+        Self { start_time: Instant::now(), timeout, retry_count: 0 }
+    }
+
+    pub fn get_retry_count(&self) -> u32 {
+        self.retry_count
+    }
+
+    pub fn get_remaining_time(&self) -> Duration {
+        self.timeout.saturating_sub(self.start_time.elapsed())
+    }
+
+    /// Tells the node the work's age and its remaining time, and thereby that it may refuse instead of queueing.
+    pub fn annotate_request(&self, request: &mut ExecuteRequest) {
+        let age = self.start_time.elapsed();
+        let convert = |duration: Duration| duration.as_millis().try_into().unwrap_or(u32::MAX);
+        request.transaction_age_ms = convert(age);
+        request.remaining_time_ms = Some(convert(self.timeout.saturating_sub(age)));
+    }
+
+    /// Becomes the next attempt and returns the delay before it, or `None` if that ends after the deadline.
+    pub fn schedule_retry(&mut self, advised_delay: Option<Duration>) -> Option<Duration> {
+        let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << self.retry_count.min(16)));
+        let delay = advised_delay.unwrap_or_else(|| backoff.mul_f64(rand::random_range(0.5..1.0)));
+        (delay < self.get_remaining_time()).then(|| self.retry_count += 1).map(|()| delay)
+    }
+}
+
+/// Calls `run_attempt` until it succeeds, fails for good, or could not start again within `timeout`.
+///
+/// Each call must use a new XID, pass its argument to [`crate::Branch::with_attempt`], and roll back its other
+/// branches before it returns an error. An error whose outcome is unknown is returned, not retried.
+pub async fn run_with_retries<T, F: Future<Output = Result<T, ClientError>>>(
+    timeout: Duration,
+    mut run_attempt: impl FnMut(Attempt) -> F,
+) -> Result<T, ClientError> {
+    let mut attempt = Attempt::new(timeout);
+    loop {
+        match run_attempt(attempt).await {
+            Err(error) if error.is_retryable() && !error.is_outcome_unknown() => {
+                sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
+            }
+            result => return result,
+        }
+    }
+}

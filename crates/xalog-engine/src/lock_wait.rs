@@ -1,0 +1,98 @@
+//! A request's waits for locks, and its refusal when one fails.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout, timeout_at};
+use xalog_index::Key;
+use xalog_proto::ErrorCode;
+
+use crate::{
+    keys::describe_key,
+    locks::{Acquisition, Fence, Grant, LockMode, STALLED_HOLD_TIME, WaitLimit},
+    operations::Runner,
+    refusal::Refusal,
+};
+
+impl Runner<'_> {
+    /// The timeout starts at the first wait, and covers all waits of the request together.
+    pub fn start_lock_timeout(&mut self) -> Instant {
+        *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.wait_terms.lock_timeout)
+    }
+
+    pub fn may_wait(&self) -> bool {
+        !self.wait_terms.lock_timeout.is_zero()
+            && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
+    }
+
+    pub fn get_wait_limit(&self) -> WaitLimit {
+        if self.may_wait() {
+            self.node.contention.get_wait_limit(&self.wait_terms)
+        } else {
+            WaitLimit::NO_WAIT
+        }
+    }
+
+    pub async fn wait_for_lock(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+        acquisition: Acquisition,
+    ) -> Result<(), Refusal> {
+        let fence = match acquisition {
+            Acquisition::Granted(fence) => Some(fence),
+            Acquisition::Queued(grant) if self.may_wait() => {
+                Box::pin(self.wait_for_grant(key, mode, grant)).await
+            }
+            Acquisition::Queued(_) | Acquisition::Refused => None,
+        };
+        let Some(fence) = fence else {
+            drop(self.lock_workspace()?);
+            return Err(self.refuse_lock_conflict(key, mode));
+        };
+        self.durable_at = self.durable_at.max(fence);
+        Ok(())
+    }
+
+    async fn wait_for_grant(&mut self, key: &Key, mode: LockMode, mut grant: Grant) -> Option<Fence> {
+        self.node.counters.add_lock_wait();
+        let locks = &self.node.locks;
+        let wait = async {
+            if mode != LockMode::Escrow {
+                return grant.await;
+            }
+            loop {
+                match timeout(STALLED_HOLD_TIME, &mut grant).await {
+                    Ok(result) => return result,
+                    Err(_) => locks.grant_stalled_escrow(key),
+                }
+            }
+        };
+        self.wait_for_holders(key, wait).await?.ok()
+    }
+
+    /// `future` waits for the holders of `key`. Returns `None` at a timeout.
+    pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
+        let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
+        let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_terms, holder_start_time);
+        timeout_at(self.start_lock_timeout().min(Instant::now() + wait_timeout), future).await.ok()
+    }
+
+    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
+        let node = self.node;
+        node.counters.add_lock_conflict();
+        let blocker = node.locks.find_blocker(key, self.owner, mode);
+        let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
+        let message = format!(
+            "key {} is locked by {holder}; lock_timeout_ms is {}",
+            describe_key(key),
+            self.wait_terms.lock_timeout.as_millis()
+        );
+        let hold_age =
+            node.locks.get_oldest_hold(key).map_or(Duration::ZERO, |hold| hold.grant_time.elapsed());
+        let delay = node.contention.schedule_retry(key, mode, &self.wait_terms, hold_age);
+        let mut refusal = Refusal::new(ErrorCode::LockConflict, message);
+        refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
+        refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
+        refusal
+    }
+}

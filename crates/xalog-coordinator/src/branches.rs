@@ -46,8 +46,6 @@ pub(crate) struct ExecuteOptions {
     /// `None` is the default policy.
     pub lock_policy: Option<LockPolicy>,
     pub branch_timeout: Option<Duration>,
-    /// An earlier attempt met a lock conflict on a node, so the default policy is the ordered one.
-    pub is_contended: bool,
     /// That of the first attempt, so that a retry keeps its age in the key queues.
     pub priority: u64,
     /// Set by `run_with_retries`.
@@ -132,8 +130,7 @@ impl BranchSet {
         self.handles[handle_index].get_store(&self.coordinator)
     }
 
-    /// Whether `run_with_retries` runs the transaction. Only then may scheduling risk a lock conflict
-    /// on a node with another transaction of the same key queues.
+    /// Whether `run_with_retries` runs the transaction.
     pub fn is_retried(&self) -> bool {
         self.silence_policy != SilencePolicy::Ignore
     }
@@ -230,16 +227,15 @@ impl BranchSet {
         &mut self,
         branches: &[Branch],
         handle_indexes: &[usize],
-        priority: u64,
+        options: ExecuteOptions,
     ) -> Result<(), TransactionError> {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
         let key_uses = shared.key_queues.list_key_uses(branches, stores);
-        let key_uses = if crate::retry::has_switch("XALOG_NOQUEUE") { Default::default() } else { key_uses };
-        if self.wait_for_windows((priority, self.id)).await? {
+        if self.wait_for_windows((options.priority, self.id)).await? {
             self.check_participants()?;
         }
-        self.schedule.wait_for_turn(shared, key_uses, (priority, self.id), self.is_retried()).await
+        self.schedule.wait_for_keys(shared, key_uses, options).await
     }
 
     fn build_context(&self) -> Vec<u8> {
@@ -266,7 +262,7 @@ impl BranchSet {
             {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
             }
-            self.wait_for_turn(&branches, &handle_indexes, options.priority).await?;
+            self.wait_for_turn(&branches, &handle_indexes, options).await?;
         }
         let policy = self.choose_lock_policy(options, self.handles.len());
         self.send_branches(branches, &handle_indexes, completion, !is_first_call, policy, options).await
@@ -278,11 +274,11 @@ impl BranchSet {
         match options.lock_policy {
             Some(LockPolicy::Ordered { lock_timeout }) => (true, lock_timeout),
             Some(LockPolicy::Parallel { lock_timeout }) => (false, lock_timeout),
-            None if options.attempt.is_some() => {
-                (options.is_contended || participant_count == 1, shared.options.lock_timeout)
+            // The nodes end the waits of an attempt that is retried.
+            None if options.attempt.is_some() || participant_count == 1 => {
+                (participant_count == 1, shared.options.lock_timeout)
             }
-            None if options.is_contended || participant_count == 1 => (true, shared.options.lock_timeout),
-            None => (false, shared.load_control.get_parallel_lock_timeout(&shared.options)),
+            None => (false, shared.options.parallel_lock_timeout),
         }
     }
 
@@ -300,13 +296,8 @@ impl BranchSet {
             |this: &mut Self, handle_index: usize, result_index: Option<usize>, completion| {
                 let mut operations =
                     result_index.map_or(Vec::new(), |index| std::mem::take(&mut branches[index].operations));
-                let key_order = if is_ordered
-                    || (options.attempt.is_some() && !crate::retry::has_switch("XALOG_NOSORT"))
-                {
-                    KeyOrder::sort_operations(&mut operations)
-                } else {
-                    KeyOrder::default()
-                };
+                let key_order =
+                    if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
                 let mut request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
@@ -413,15 +404,11 @@ impl BranchSet {
                     if let ClientError::Node(error) = &mut source {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
-                        if error.state() == BranchState::RolledBack
-                            || error.code() == xalog_proto::ErrorCode::LockConflict
-                        {
+                        if error.state() == BranchState::RolledBack {
                             handle.status = BranchStatus::Finished;
                         }
                     }
-                    let error = TransactionError::Node { node_index: handle.node_index, source };
-                    *self.schedule.has_retryable_failure.get_mut() = error.is_retryable();
-                    return Err(error);
+                    return Err(TransactionError::Node { node_index: handle.node_index, source });
                 }
             }
         }

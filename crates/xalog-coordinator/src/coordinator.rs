@@ -19,7 +19,6 @@ use crate::{
     decision_log::{LoggedState, Record, open_log, replay_log},
     id::choose_epoch,
     key_queue::KeyQueues,
-    load_control::{LoadControl, run_load_control},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     marked::{Resolution, run_resolutions, run_takeover},
     node::{Node, run_node},
@@ -38,7 +37,6 @@ pub(crate) struct Shared {
     pub durable: Watermark,
     pub table: TransactionTable,
     pub key_queues: Arc<KeyQueues>,
-    pub load_control: LoadControl,
     pub nodes: Vec<Node>,
     pub stores: StoreSet,
     pub findings: Findings,
@@ -195,7 +193,6 @@ impl Coordinator {
         let shared = Arc::new(Shared {
             id,
             key_queues: options.key_queues.clone().unwrap_or_default(),
-            load_control: LoadControl::default(),
             options,
             durable: Watermark::new(log.get_durable_sequence()),
             log,
@@ -210,7 +207,6 @@ impl Coordinator {
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
-        tasks.spawn(run_load_control(shared.clone()));
         tasks.spawn(run_stream_checks(shared.clone()));
         tasks.spawn(relay_durable_sequence(shared.clone()));
         tasks.spawn(run_resolutions(shared.clone(), resolution_receiver));

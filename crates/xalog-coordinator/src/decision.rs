@@ -1,6 +1,6 @@
 //! Phase two: logs a decision and delivers it.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::sync::atomic::Ordering;
 
 use tokio::{
     sync::oneshot,
@@ -156,19 +156,10 @@ impl PreparedTransaction {
         }
         if branch_set.handles.iter().all(|handle| handle.status == BranchStatus::Finished) {
             branch_set.is_marked = false;
-            return Ok(CommitDelivery {
-                branch_set,
-                is_undelivered: false,
-                is_sent: false,
-                sync_latency: Duration::ZERO,
-            }
-            .into());
+            return Ok(CommitDelivery { branch_set, is_undelivered: false, is_sent: false }.into());
         }
         branch_set.keeps_entry = true;
-        branch_set.schedule.release_keys_to_writers(branch_set.coordinator.get_shared());
-        let start_time = Instant::now();
-        let mut decided =
-            CommitDelivery { branch_set, is_undelivered: true, is_sent: false, sync_latency: Duration::ZERO };
+        let mut decided = CommitDelivery { branch_set, is_undelivered: true, is_sent: false };
         if decided.branch_set.is_marked {
             decided.send_commits();
             decided.append_commit();
@@ -187,7 +178,6 @@ impl PreparedTransaction {
             shared.has_log_failed.store(true, Ordering::Release);
             return Err(TransactionError::OutcomeUnknown(format!("the decision log has stopped: {error}")));
         }
-        decided.sync_latency = start_time.elapsed();
         Ok(decided.into())
     }
 }
@@ -229,8 +219,6 @@ struct CommitDelivery {
     /// This value, not recovery, is responsible for delivery.
     is_undelivered: bool,
     is_sent: bool,
-    /// How long the commit record took to become durable.
-    sync_latency: Duration,
 }
 
 impl Drop for CommitDelivery {
@@ -322,7 +310,6 @@ impl CommitDelivery {
             self.is_undelivered = false;
             let shared = self.branch_set.coordinator.get_shared();
             shared.table.lock_shard(id).finish_transaction(id);
-            shared.load_control.record_commit_latency(self.sync_latency + start_time.elapsed());
             return Ok(Delivery::Complete);
         }
         // Resending, and everything heuristic, is recovery's job.

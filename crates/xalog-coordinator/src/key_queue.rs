@@ -10,10 +10,7 @@
 use std::{
     fmt,
     hash::BuildHasher,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -36,7 +33,6 @@ const MAX_OPERATION_COUNT: usize = 4096;
 const MAX_YIELDING_WAIT_COUNT: u32 = 16;
 /// Or this long after the end of its first wait. With long holds, it would time out before that count.
 const MAX_YIELDING_TIME: Duration = Duration::from_millis(250);
-const WAITER_COUNTER_COUNT: usize = 1024;
 
 /// A hash of (store, key) whose lowest bit is set for shared access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,7 +61,6 @@ type FreedKeys = SmallVec<[u64; 4]>;
 struct Waiter {
     priority: u64,
     key_use: KeyUse,
-    is_retried: bool,
     claims: Arc<Mutex<Claims>>,
 }
 
@@ -74,15 +69,12 @@ pub struct KeyQueues {
     start_time: Instant,
     hasher: RandomState,
     shards: ShardTable,
-    /// Each sums the waiters of many keys. They stay in the CPU's cache, which the shards do not.
-    waiter_counts: [AtomicU32; WAITER_COUNTER_COUNT],
 }
 
 /// The progress of a transaction that had to wait. Its mutex is taken before a shard's.
 pub(crate) struct Claims {
     key_uses: KeyUses,
     priority: u64,
-    is_retried: bool,
     /// The transaction holds this many of `key_uses`, from the first on.
     claimed_count: usize,
     awaited_key_id: u64,
@@ -106,6 +98,7 @@ pub(crate) enum KeyClaims {
 pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
     Some(match operation.kind.as_ref()? {
         Kind::Get(get) if get.read_committed => return None,
+        Kind::Scan(scan) if scan.read_committed => return None,
         Kind::Increment(_) => return None,
         Kind::Get(get) => (&get.key[..], !get.for_update),
         Kind::Put(put) => (&put.key[..], false),
@@ -119,12 +112,7 @@ pub(crate) fn get_locked_key(operation: &Operation) -> Option<(&[u8], bool)> {
 
 impl Default for KeyQueues {
     fn default() -> Self {
-        Self {
-            start_time: Instant::now(),
-            hasher: RandomState::default(),
-            shards: ShardTable::default(),
-            waiter_counts: [const { AtomicU32::new(0) }; WAITER_COUNTER_COUNT],
-        }
+        Self { start_time: Instant::now(), hasher: RandomState::default(), shards: ShardTable::default() }
     }
 }
 
@@ -138,10 +126,6 @@ impl KeyQueues {
     /// The current time as a priority. Lower is older, and goes first.
     pub(crate) fn create_priority(&self) -> u64 {
         self.start_time.elapsed().as_nanos() as u64
-    }
-
-    fn get_waiter_count(&self, key_id: u64) -> &AtomicU32 {
-        &self.waiter_counts[key_id as usize % WAITER_COUNTER_COUNT]
     }
 
     /// `stores` has the store of each branch.
@@ -173,13 +157,8 @@ impl KeyQueues {
     }
 
     /// Claims keys in order up to the first that is taken or has an older waiter, and adds `claims`
-    /// to that key's queue, with its `is_retried`. Returns the number claimed.
-    fn claim_prefix(
-        &self,
-        key_uses: &[KeyUse],
-        priority: u64,
-        claims: Option<(&Arc<Mutex<Claims>>, bool)>,
-    ) -> usize {
+    /// to that key's queue. Returns the number claimed.
+    fn claim_prefix(&self, key_uses: &[KeyUse], priority: u64, claims: Option<&Arc<Mutex<Claims>>>) -> usize {
         let claim_key = |&&key_use: &&KeyUse| {
             let mut shard = self.shards.lock_shard(key_use.get_key_id());
             let state = shard.find_or_insert_key(key_use.get_key_id());
@@ -188,11 +167,10 @@ impl KeyQueues {
             if is_granted {
                 state.holder_count += 1;
                 state.is_shared = key_use.is_shared();
-            } else if let Some((claims, is_retried)) = claims {
-                self.get_waiter_count(key_use.get_key_id()).fetch_add(1, Relaxed);
+            } else if let Some(claims) = claims {
                 let waiters = state.get_or_create_waiters();
                 let index = waiters.partition_point(|waiter| waiter.priority < priority);
-                waiters.insert(index, Waiter { priority, key_use, is_retried, claims: claims.clone() });
+                waiters.insert(index, Waiter { priority, key_use, claims: claims.clone() });
             }
             is_granted
         };
@@ -216,8 +194,7 @@ impl KeyQueues {
         let claims = &mut *shared_claims.lock();
         let Some(completion) = claims.completion.take() else { return };
         let remaining = &claims.key_uses[claims.claimed_count..];
-        claims.claimed_count +=
-            self.claim_prefix(remaining, claims.priority, Some((shared_claims, claims.is_retried)));
+        claims.claimed_count += self.claim_prefix(remaining, claims.priority, Some(shared_claims));
         let Some(awaited) = claims.key_uses.get(claims.claimed_count) else {
             // If the receiver is gone, its owner is about to release the keys.
             let _ = completion.send(());
@@ -241,7 +218,7 @@ impl KeyQueues {
             state.get_first_waiter().is_some_and(|waiter| state.is_compatible(waiter.key_use));
         let waiter = state.get_or_create_waiters().pop_front_if(|_| is_compatible);
         shard.remove_key_if_unused(key_id);
-        waiter.inspect(|_| _ = self.get_waiter_count(key_id).fetch_sub(1, Relaxed))
+        waiter
     }
 
     fn serve_waiters(&self, mut freed_keys: FreedKeys) {
@@ -257,7 +234,6 @@ impl KeyQueues {
         &self,
         key_uses: KeyUses,
         priority: u64,
-        is_retried: bool,
     ) -> (KeyClaims, Option<oneshot::Receiver<()>>) {
         let claimed_count = self.claim_prefix(&key_uses, priority, None);
         if claimed_count == key_uses.len() {
@@ -268,7 +244,6 @@ impl KeyQueues {
         let claims = Claims {
             key_uses,
             priority,
-            is_retried,
             claimed_count,
             awaited_key_id: 0,
             wait_count: 0,
@@ -281,27 +256,8 @@ impl KeyQueues {
         (KeyClaims::Queued(claims), Some(receiver))
     }
 
-    pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
-        self.release_selected_keys(key_claims, |key_use| key_use.is_shared());
-    }
-
-    /// Releases the keys whose first waiter is a writer that is retried: it may time out on the node.
-    pub(crate) fn release_keys_to_writers(&self, key_claims: &mut KeyClaims) {
-        self.release_selected_keys(key_claims, |key_use| {
-            let key_id = key_use.get_key_id();
-            if self.get_waiter_count(key_id).load(Relaxed) == 0 {
-                return false;
-            }
-            let mut shard = self.shards.lock_shard(key_id);
-            shard
-                .find_key(key_id)
-                .and_then(|state| state.get_first_waiter())
-                .is_some_and(|waiter| waiter.is_retried && !waiter.key_use.is_shared())
-        });
-    }
-
     /// For a transaction that is not waiting.
-    fn release_selected_keys(&self, key_claims: &mut KeyClaims, is_selected: impl Fn(&KeyUse) -> bool) {
+    pub(crate) fn release_shared_keys(&self, key_claims: &mut KeyClaims) {
         if let KeyClaims::Queued(claims) = key_claims {
             let key_uses = std::mem::take(&mut claims.lock().key_uses);
             *key_claims = KeyClaims::Immediate(key_uses);
@@ -309,7 +265,7 @@ impl KeyQueues {
         let KeyClaims::Immediate(key_uses) = key_claims else { return };
         let mut selected = KeyUses::new();
         key_uses.retain(|key_use| {
-            let is_selected = is_selected(key_use);
+            let is_selected = key_use.is_shared();
             selected.extend(is_selected.then_some(*key_use));
             !is_selected
         });
@@ -347,7 +303,6 @@ impl KeyQueues {
         let mut candidates = waiters.range(start..).take_while(|waiter| waiter.priority == claims.priority);
         if let Some(offset) = candidates.position(|waiter| Arc::ptr_eq(&waiter.claims, shared_claims)) {
             waiters.remove(start + offset);
-            self.get_waiter_count(claims.awaited_key_id).fetch_sub(1, Relaxed);
         }
     }
 }

@@ -27,7 +27,6 @@ mod id;
 mod inquiry;
 mod key_order;
 mod key_queue;
-mod load_control;
 mod maintenance;
 mod marked;
 mod node;

@@ -22,8 +22,7 @@ pub struct CoordinatorOptions {
     pub release_interval: Option<Duration>,
     /// The default policy's lock timeout where waiting cannot cause a deadlock across nodes.
     pub lock_timeout: Duration,
-    /// The default policy's least lock timeout where it can. While commits are slow, it grows to three
-    /// times their latency, but not beyond 100 ms or `lock_timeout`.
+    /// The default policy's lock timeout where it can, outside `run_with_retries`.
     pub parallel_lock_timeout: Duration,
     /// A transaction waits in the coordinator while one of its nodes has more queued requests than it serves
     /// in this time. It must exceed the network's round trip by 30 ms, or it limits the throughput.
@@ -64,7 +63,7 @@ impl Default for CoordinatorOptions {
             takeover_timeout: Some(Duration::from_millis(1500)),
             release_interval: Some(Duration::from_millis(200)),
             lock_timeout: Duration::from_secs(1),
-            parallel_lock_timeout: Duration::from_millis(5),
+            parallel_lock_timeout: Duration::from_millis(100),
             max_queue_delay: Duration::from_millis(100),
             retry_timeout: Duration::from_secs(10),
             log_segment_size: 16 << 20,

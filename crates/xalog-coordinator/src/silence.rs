@@ -116,7 +116,6 @@ impl BranchSet {
 
     fn refuse_silent_node(&self, handle_index: Option<usize>) -> Result<(), TransactionError> {
         let Some(handle_index) = handle_index else { return Ok(()) };
-        self.schedule.has_retryable_failure.store(true, Relaxed);
         let reason = format!("it has sent no response for {:?}", MAX_CHECK_COUNT * CHECK_INTERVAL);
         Err(TransactionError::Unavailable { node_index: self.handles[handle_index].node_index, reason })
     }

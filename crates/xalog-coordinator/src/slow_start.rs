@@ -159,7 +159,7 @@ impl BranchSet {
         // One window only: waiting for a second would leave the first one's permit unused.
         let _permit = self.get_store(stages[0][0]).slow_start.enter_window().await;
         // The other keys are not claimed: a claim would delay their writers just as a lock does.
-        self.wait_for_turn(&first_branches, &stages[0], options.priority).await?;
+        self.wait_for_turn(&first_branches, &stages[0], options).await?;
         let first_policy = self.choose_lock_policy(options, first_branches.len());
         let (is_ordered, lock_timeout) = self.choose_lock_policy(options, self.handles.len());
         let second_policy = (is_ordered, lock_timeout.min(MAX_SECOND_STAGE_LOCK_TIMEOUT));

@@ -71,12 +71,6 @@ impl Transaction {
         self.options.branch_timeout = Some(branch_timeout);
     }
 
-    pub(crate) fn set_retried_conflict_period(&mut self, period: Option<usize>) {
-        if let Some(branch_set) = &mut self.branch_set {
-            branch_set.schedule.retried_conflict_period = period;
-        }
-    }
-
     fn take_branch_set(&mut self) -> Result<Box<BranchSet>, TransactionError> {
         let branch_set = self.branch_set.take().ok_or_else(|| {
             let xid = self.get_xid();

@@ -23,7 +23,10 @@ use tokio::{
 };
 use xalog_client::{Client, StreamProgress};
 
-use crate::{TransactionError, branches::BranchSet, load_control::Ticket, silence::send_probe};
+use crate::{TransactionError, branches::BranchSet, id::TransactionId, silence::send_probe};
+
+/// Identifies a transaction in a queue. The oldest goes first.
+type Ticket = (u64, TransactionId);
 
 #[cfg(test)]
 mod tests;

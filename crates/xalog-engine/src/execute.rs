@@ -113,20 +113,7 @@ impl Node {
             let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
             Ok(Reply::new(response, durable_at))
         });
-        reply.map_err(|refusal| {
-            // Sibling branches keep their locks until this refusal arrives. It reports no state, so it needs no
-            // sync: if a crash loses the rollback, a duplicate of the request can at most prepare.
-            let is_conflict = refusal.error.code() == ErrorCode::LockConflict;
-            if is_conflict
-                && wait_terms.is_retried()
-                && completion != Completion::Commit
-                && !crate::contention::TUNING.sync
-            {
-                self.finish_active(shard, &branch, Outcome::RolledBack);
-                return refusal;
-            }
-            self.fail_branch(shard, &branch, refusal)
-        })
+        reply.map_err(|refusal| self.fail_branch(shard, &branch, refusal))
     }
 
     fn start_branch(

@@ -82,8 +82,10 @@ impl Runner<'_> {
         node.counters.add_lock_conflict();
         let blocker = node.locks.find_blocker(key, self.owner, mode);
         let holder = blocker.as_ref().map_or("another request".into(), |blocker| format!("branch {blocker}"));
+        let reason =
+            if self.may_wait() { "its queue is full or the wait was too long, although " } else { "" };
         let message = format!(
-            "key {} is locked by {holder}; lock_timeout_ms is {}",
+            "key {} is locked by {holder}; {reason}lock_timeout_ms is {}",
             describe_key(key),
             self.wait_terms.lock_timeout.as_millis()
         );

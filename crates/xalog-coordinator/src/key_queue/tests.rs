@@ -12,7 +12,7 @@ impl Claimant {
         let writes = written_ids.iter().map(|&id| KeyUse::new(id, false));
         let mut key_uses: KeyUses = writes.chain(read_ids.iter().map(|&id| KeyUse::new(id, true))).collect();
         key_uses.sort_unstable();
-        let (claims, completion) = queues.claim_keys(key_uses, priority, true);
+        let (claims, completion) = queues.claim_keys(key_uses, priority);
         Self(claims, completion)
     }
 
@@ -59,19 +59,6 @@ fn writer_that_gives_up_admits_the_readers_behind_it() {
     assert!(!reader.has_keys());
     queues.release_keys(&mut writer.0);
     assert!(reader.has_keys());
-}
-
-#[test]
-fn only_keys_that_a_writer_awaits_first_are_released_to_writers() {
-    let queues = KeyQueues::default();
-    let mut holder = Claimant::start(&queues, 0, &[1, 2, 3], &[]);
-    let mut writer = Claimant::start(&queues, 1, &[1], &[]);
-    let mut reader = Claimant::start(&queues, 2, &[], &[2]);
-    queues.release_keys_to_writers(&mut holder.0);
-    let mut late_writer = Claimant::start(&queues, 3, &[3], &[]);
-    assert!(writer.has_keys() && !reader.has_keys() && !late_writer.has_keys());
-    queues.release_keys(&mut holder.0);
-    assert!(reader.has_keys() && late_writer.has_keys());
 }
 
 #[test]
@@ -132,5 +119,4 @@ fn claims_exclude_each_other_and_cancelled_waits_leak_nothing() {
     };
     std::thread::scope(|scope| (0..12).for_each(|seed| drop(scope.spawn(move || run_transactions(seed)))));
     assert!(queues.shards.is_empty());
-    assert!(queues.waiter_counts.iter().all(|count| count.load(Relaxed) == 0));
 }

@@ -4,7 +4,7 @@ use std::{
 };
 
 use futures::{
-    FutureExt, TryFutureExt,
+    TryFutureExt,
     future::{join_all, try_join_all},
 };
 use xalog_client::operation;
@@ -17,6 +17,22 @@ const BOOKING_COUNT: i64 = 25;
 const WORKER_COUNT: usize = 8;
 
 /// Workers add to two keys on each of three nodes, and list both in different orders.
+async fn run_booking(
+    mut transaction: Transaction,
+    worker: usize,
+    round: i64,
+) -> Result<Delivery, TransactionError> {
+    let mut operations = vec![operation::add("hot", 1, None), operation::add("warm", 1, None)];
+    operations.rotate_left(worker / 2 % 2);
+    let branches =
+        (0..3).map(|index| Branch { node_index: (index + worker) % 3, operations: operations.clone() });
+    if round % 2 == 0 {
+        return Ok(transaction.execute_and_commit(branches.collect()).await?.0);
+    }
+    transaction.execute_branches(branches.collect()).await?;
+    transaction.commit().await
+}
+
 /// Returns the count of retries that no silent node caused.
 async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<LockPolicy>) -> u32 {
     let workers = (0..WORKER_COUNT).map(|worker| {
@@ -26,18 +42,7 @@ async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<L
             for round in 0..BOOKING_COUNT {
                 let run_attempt = |mut transaction: Transaction| async move {
                     policy.into_iter().for_each(|policy| transaction.set_lock_policy(policy));
-                    let mut operations =
-                        vec![operation::add("hot", 1, None), operation::add("warm", 1, None)];
-                    operations.rotate_left(worker / 2 % 2);
-                    let branches = (0..3).map(|index| Branch {
-                        node_index: (index + worker) % 3,
-                        operations: operations.clone(),
-                    });
-                    if round % 2 == 0 {
-                        return Ok(transaction.execute_and_commit(branches.collect()).await?.0);
-                    }
-                    transaction.execute_branches(branches.collect()).await?;
-                    transaction.commit().await
+                    run_booking(transaction, worker, round).await
                 };
                 let count_silence =
                     |error: &TransactionError| _ = silence_count.fetch_add(is_silence(error).into(), Relaxed);
@@ -73,24 +78,10 @@ async fn open_two_coordinators(cluster: &Cluster) -> [Coordinator; 2] {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn transactions_of_one_coordinator_never_deadlock() {
-    let cluster = Cluster::start(3).await;
-    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
-    assert_eq!(run_conflicting_bookings(&[cluster.open_with(options).await], None).await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn ordered_transactions_of_two_coordinators_never_deadlock() {
     let cluster = Cluster::start(3).await;
     let policy = Some(LockPolicy::Ordered { lock_timeout: TIMEOUT });
     assert_eq!(run_conflicting_bookings(&open_two_coordinators(&cluster).await, policy).await, 0);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn default_policy_retries_a_conflict_between_coordinators_at_most_once() {
-    let cluster = Cluster::start(3).await;
-    let retry_count = run_conflicting_bookings(&open_two_coordinators(&cluster).await, None).await;
-    assert!(retry_count <= BOOKING_COUNT as u32 * WORKER_COUNT as u32);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -169,23 +160,6 @@ async fn one_shot_read_only_branch_keeps_its_locks_until_its_siblings_have_their
     assert_eq!(cluster.list_states(&xid).await, [ReadOnly, Committed]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn next_writer_of_a_key_prepares_its_other_branches_before_the_commit_is_sent() {
-    let cluster = Cluster::start(2).await;
-    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
-    let coordinator = cluster.open_with(options).await;
-    let prepared = prepare_puts(&coordinator, [1], "k").await;
-    let next = begin_retried(&coordinator).await;
-    let xid = next.get_xid();
-    let mut commit = Box::pin(next.execute_and_commit(build_puts(0..2, "k")));
-    assert!(commit.as_mut().now_or_never().is_none());
-    let commit = tokio::spawn(commit);
-    let decided = prepared.log_commit().await.unwrap();
-    cluster.wait_for_states(&xid, &[Prepared, Active]).await;
-    decided.deliver().await.unwrap();
-    assert_eq!(commit.await.unwrap().unwrap().0, Delivery::Complete);
-}
-
 /// Under an admission limit, the transactions that stay open below would have to wait for each other.
 #[tokio::test(flavor = "multi_thread")]
 async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys() {
@@ -231,4 +205,24 @@ async fn writer_that_nobody_retries_stays_in_the_key_queue_until_a_slow_commit_i
     };
     let commit_next = coordinator.begin().execute_and_commit(build_puts(0..2, "k"));
     tokio::join!(biased; commit_next, commit_holder).0.unwrap();
+}
+
+/// Without retries and with these timeouts, a deadlock would fail a transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_of_one_coordinator_never_deadlock() {
+    let cluster = Cluster::start(3).await;
+    let options = CoordinatorOptions { parallel_lock_timeout: TIMEOUT, ..build_long_timeout_options() };
+    let coordinator = cluster.open_with(options).await;
+    let run_worker = async |worker| {
+        for round in 0..BOOKING_COUNT {
+            run_booking(coordinator.begin(), worker, round).await.unwrap();
+        }
+    };
+    join_all((0..WORKER_COUNT).map(run_worker)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_end_the_deadlocks_of_two_coordinators_before_their_lock_timeout() {
+    let cluster = Cluster::start(3).await;
+    run_conflicting_bookings(&open_two_coordinators(&cluster).await, None).await;
 }

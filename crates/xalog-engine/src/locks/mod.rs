@@ -160,25 +160,11 @@ impl LockTable {
                 Acquisition::Granted(self.get_fence(fences, mode))
             } else {
                 let is_upgrade = is_holder(ranges, lock, owner);
-                // Two upgrades of one key wait for each other.
-                let may_queue = limit.max_group_count > 0
-                    && match is_upgrade {
-                        true => !lock.waiters.front().is_some_and(|waiter| waiter.is_upgrade),
-                        false => lock.waiters.make_room(mode, limit),
-                    };
-                if !may_queue {
+                let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
+                let waiter = Waiter { owner: owner.clone(), mode, is_upgrade, retry_start_time, grant };
+                if !lock.waiters.try_add_waiter(waiter, limit.max_exclusive_count) {
                     return Acquisition::Refused;
                 }
-                let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
-                lock.waiters.add_waiter(Waiter {
-                    owner: owner.clone(),
-                    mode,
-                    is_upgrade,
-                    retry_start_time,
-                    grant,
-                });
-                // It may have replaced the only waiters that it conflicted with.
-                self.grant_waiters(ranges, fences, lock);
                 Acquisition::Queued(receiver)
             };
             if !had_writer && lock.has_writer() {
@@ -273,7 +259,7 @@ impl LockTable {
     }
 
     /// Takes a shared lock on a range that is not empty, or returns a key that prevents it.
-    /// `has_key_lock` tells whether `owner` has been granted a key lock, in either mode.
+    /// `has_key_lock` tells whether `owner` has been granted a key lock. It has no escrow lock in `range`.
     pub fn try_acquire_range(
         &self,
         range: &KeyRange,

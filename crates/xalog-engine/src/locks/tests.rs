@@ -87,6 +87,12 @@ fn grants_and_fences_match_a_list_of_locks() {
         if step % 50 == 0 {
             locks.ranges.split_at(&request.get_range().start);
         }
+        // A scan first makes its branch's escrow locks in the range exclusive.
+        if request.is_range
+            && held[index].iter().any(|lock| lock.mode == LockMode::Escrow && lock.conflicts_with(&request))
+        {
+            continue;
+        }
         sweep_count += usize::from(request.is_range && !locks.ranges.has_order());
         let has_conflict = held.iter().enumerate().any(|(other_index, other_locks)| {
             other_index != index && other_locks.iter().any(|other| other.conflicts_with(&request))

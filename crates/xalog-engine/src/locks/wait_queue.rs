@@ -7,22 +7,21 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{Fence, LockMode};
 use crate::branch_id::BranchId;
 
-/// Bounds the work of one request. A longer run of waiters keeps its turn.
-const MAX_EVICTION_COUNT: usize = 64;
+/// Bounds the work of one request. A waiter further back is not replaced.
+const MAX_SEARCH_LENGTH: usize = 64;
 
 /// On what terms a request waits; see [`crate::contention`].
 #[derive(Clone, Copy)]
 pub struct WaitLimit {
-    /// The most groups that may be waiting, the request's included. A group is one exclusive waiter, or all
-    /// waiters of another mode.
-    pub max_group_count: usize,
-    /// The start of the first attempt, if the caller retries. It may then replace younger waiters that retry.
+    /// The most exclusive requests that may be waiting, this one included. With 0, no request waits.
+    pub max_exclusive_count: usize,
+    /// The start of the first attempt, if the caller retries. It may then replace a younger waiter that retries.
     pub retry_start_time: Option<Instant>,
 }
 
 impl WaitLimit {
-    pub const NO_WAIT: Self = Self { max_group_count: 0, retry_start_time: None };
-    pub const UNLIMITED: Self = Self { max_group_count: usize::MAX, retry_start_time: None };
+    pub const NO_WAIT: Self = Self { max_exclusive_count: 0, retry_start_time: None };
+    pub const UNLIMITED: Self = Self { max_exclusive_count: usize::MAX, retry_start_time: None };
 }
 
 pub struct Waiter {
@@ -38,8 +37,7 @@ pub struct Waiter {
 #[derive(Default)]
 pub struct WaitQueue {
     waiters: VecDeque<Waiter>,
-    /// Indexed by [`LockMode`].
-    mode_counts: [u32; 3],
+    exclusive_count: usize,
 }
 
 impl Deref for WaitQueue {
@@ -51,47 +49,40 @@ impl Deref for WaitQueue {
 }
 
 impl WaitQueue {
-    pub fn add_waiter(&mut self, waiter: Waiter) {
-        self.mode_counts[waiter.mode as usize] += 1;
+    fn add_waiter(&mut self, waiter: Waiter) {
+        self.exclusive_count += usize::from(waiter.mode == LockMode::Exclusive);
         if waiter.is_upgrade { self.waiters.push_front(waiter) } else { self.waiters.push_back(waiter) }
     }
 
     pub fn remove_waiter(&mut self, index: usize) -> Waiter {
         let waiter = self.waiters.remove(index).expect("index is in the queue");
-        self.mode_counts[waiter.mode as usize] -= 1;
+        self.exclusive_count -= usize::from(waiter.mode == LockMode::Exclusive);
         waiter
     }
 
-    /// Returns whether a request for `mode` may queue. Waiters that it replaces see their grants closed.
-    pub fn make_room(&mut self, mode: LockMode, limit: WaitLimit) -> bool {
-        let mut counts = self.mode_counts;
-        counts[mode as usize] += 1;
-        let is_younger = |waiter: &&Waiter| {
-            !waiter.is_upgrade
-                && limit.retry_start_time.is_some()
-                && waiter.retry_start_time > limit.retry_start_time
-        };
-        let mut candidates = self
-            .waiters
-            .iter()
-            .rev()
-            .take(MAX_EVICTION_COUNT * crate::contention::TUNING.evict)
-            .take_while(is_younger);
-        let count_groups =
-            |[shared, escrow, exclusive]: [u32; 3]| (shared.min(1) + escrow.min(1) + exclusive) as usize;
-        let readers = crate::contention::TUNING.readers;
-        if readers == 1 && mode == LockMode::Shared && count_groups(counts) > limit.max_group_count {
+    /// Returns whether `waiter` was queued. A waiter that it replaces sees its grant closed.
+    pub fn try_add_waiter(&mut self, waiter: Waiter, max_exclusive_count: usize) -> bool {
+        // Two upgrades of one key wait for each other.
+        let is_deadlock = waiter.is_upgrade && self.waiters.front().is_some_and(|front| front.is_upgrade);
+        if max_exclusive_count == 0 || is_deadlock {
             return false;
         }
-        let count_groups =
-            |counts: [u32; 3]| if readers == 2 { counts[2] as usize } else { count_groups(counts) };
-        let mut kept_count = self.waiters.len();
-        while count_groups(counts) > limit.max_group_count {
-            let Some(waiter) = candidates.next() else { return false };
-            counts[waiter.mode as usize] -= 1;
-            kept_count -= 1;
+        let is_exclusive = waiter.mode == LockMode::Exclusive;
+        if waiter.is_upgrade || self.exclusive_count + usize::from(is_exclusive) <= max_exclusive_count {
+            self.add_waiter(waiter);
+            return true;
         }
-        (kept_count..self.waiters.len()).rev().for_each(|index| drop(self.remove_waiter(index)));
-        true
+        let Some(start_time) = waiter.retry_start_time.filter(|_| is_exclusive) else { return false };
+        let is_replaceable = |other: &&mut Waiter| {
+            other.mode == LockMode::Exclusive
+                && !other.is_upgrade
+                && other.retry_start_time > Some(start_time)
+        };
+        self.waiters
+            .iter_mut()
+            .take(MAX_SEARCH_LENGTH)
+            .find(is_replaceable)
+            .map(|other| *other = waiter)
+            .is_some()
     }
 }

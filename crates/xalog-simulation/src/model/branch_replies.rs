@@ -203,13 +203,6 @@ impl Model {
                 Request::Execute(request),
             ) => {
                 self.check_failed_operation(call, index, request, error)?;
-                // Such a refusal reveals nothing, so it waits for no sync.
-                let may_omit_state = error.code() == ErrorCode::LockConflict
-                    && request.remaining_time_ms.is_some()
-                    && request.completion() != Completion::Commit;
-                if may_omit_state && reported_phase == Phase::Unknown {
-                    return Ok(());
-                }
                 reported_phase == Phase::ROLLED_BACK
             }
             (ErrorCode::DuplicateXid, _) => is_start && reported_phase != Phase::Unknown,

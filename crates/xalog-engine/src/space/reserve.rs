@@ -168,15 +168,26 @@ impl ReserveFile {
         self.path.parent().expect("a file path has a parent")
     }
 
-    /// Takes all free space up to the target length.
+    pub fn refill(&self) -> io::Result<()> {
+        self.reclaim_space(|| Ok(()))
+    }
+
+    /// Runs `operation` and takes the space that it frees. The lock comes first, so that the space is not
+    /// free during a wait for it.
+    pub fn reclaim_space(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        if self.get_missing_bytes() == 0 {
+            return operation();
+        }
+        let _guard = self.change_lock.lock();
+        operation()?;
+        self.allocate_free_space()
+    }
+
+    /// Takes all free space up to the target length. The caller holds `change_lock`.
     ///
     /// It tries even if no free space is reported. ext4 reports freed blocks only after a journal
     /// commit, and XFS frees a removed file in the background; an allocation that lacks space forces both.
-    pub fn refill(&self) -> io::Result<()> {
-        if self.get_missing_bytes() == 0 {
-            return Ok(());
-        }
-        let _guard = self.change_lock.lock();
+    fn allocate_free_space(&self) -> io::Result<()> {
         // A failure takes long enough for another process to write, so the part that surely fits goes first.
         let mut step = match self.measure_free_bytes()?.saturating_sub(4 * METADATA_BYTES) {
             0 => self.get_missing_bytes(),
@@ -221,15 +232,14 @@ impl ReserveFile {
         if !is_refused(&result) {
             return result;
         }
-        let (guard, mut metadata_bytes) = (self.change_lock.lock(), METADATA_BYTES);
+        let (_guard, mut metadata_bytes) = (self.change_lock.lock(), METADATA_BYTES);
         while is_refused(&result) && self.get_length() > 0 {
             self.shrink_by(get_missing_bytes()? + metadata_bytes)?;
             // XFS needs about 200 KiB to create a file. Doubling bounds the number of attempts.
             metadata_bytes *= 2;
             result = operation();
         }
-        drop(guard);
-        self.refill()?;
+        self.allocate_free_space()?;
         result
     }
 

@@ -3,7 +3,10 @@
 use std::{any::Any, io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use xalog_log::file_system::{File, FileSystem, ReadMode};
+use xalog_log::{
+    file_system::{File, FileSystem, ReadMode},
+    is_storage_full,
+};
 
 use super::reserve::{Reserve, ReserveFile};
 
@@ -36,13 +39,11 @@ impl FileSystem for ReservedFileSystem {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.file_system.remove_file(path)?;
-        self.reserve.find_file(path).refill()
+        self.reserve.find_file(path).reclaim_space(|| self.file_system.remove_file(path))
     }
 
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()> {
-        self.file_system.truncate_file(path, length)?;
-        self.reserve.find_file(path).refill()
+        self.reserve.find_file(path).reclaim_space(|| self.file_system.truncate_file(path, length))
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -113,7 +114,15 @@ impl File for ReservedFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.extend_to(offset + bytes.len() as u64, || self.file.write_at(bytes, offset))
+        let (end_offset, write) = (offset + bytes.len() as u64, || self.file.write_at(bytes, offset));
+        match write() {
+            // An allocation takes the reserve's space at once. A write would leave it free while it copies.
+            Err(error) if is_storage_full(&error) => {
+                self.allocate(end_offset)?;
+                self.extend_to(end_offset, write)
+            }
+            result => result,
+        }
     }
 
     /// Never repeated: after a failure, the pages may count as clean.

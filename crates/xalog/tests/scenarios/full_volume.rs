@@ -9,7 +9,7 @@ use std::{
     process::Command,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, future::join_all, stream};
@@ -28,6 +28,7 @@ use crate::{fixture::*, support::*};
 
 const VOLUME_SIZE: usize = 1024 * MIB;
 const IN_DOUBT_COUNT: usize = 6000;
+const MAX_THROTTLED_DURATION: Duration = Duration::from_secs(10);
 
 /// Branch `n` inserts the rows `load/n/*`.
 struct Load {
@@ -199,9 +200,17 @@ impl Setup {
     /// Nothing but time passes between freeing the space and this.
     async fn check_recovery(&mut self) {
         let client = self.node.create_client();
+        let mut throttle_start_time = None;
         wait_until("new values are accepted", async || {
+            let start_time = Instant::now();
             match try_put(&client, "new", vec![1; 8 * MIB]).await {
                 Ok(()) => true,
+                // The cleaner is still removing the deleted rows.
+                Err(error) if error.get_code() == Some(ErrorCode::Overloaded) => {
+                    let throttled_duration = throttle_start_time.get_or_insert(start_time).elapsed();
+                    assert!(throttled_duration < MAX_THROTTLED_DURATION, "{error}");
+                    false
+                }
                 result => !assert_refused(result, ErrorCode::StorageFull).retryable,
             }
         })

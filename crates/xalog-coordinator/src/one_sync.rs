@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use futures::{
-    FutureExt, StreamExt, TryFutureExt,
-    future::{BoxFuture, join_all, try_join_all},
+    FutureExt, StreamExt,
+    future::{BoxFuture, join_all},
     stream::FuturesUnordered,
 };
 use tokio::time::sleep;
@@ -76,13 +76,13 @@ fn extract_proof(result: &ResponseResult) -> Option<Proof> {
     }
 }
 
-/// Whether this failure of a request for a vote shows that the branch will never vote. After a refusal
-/// that reports no state, such as a lock conflict, a copy of the request can still prepare.
+/// Whether this failure of a request for a vote shows that the branch never votes. After a refusal that
+/// reports no state, such as a lock conflict, a copy of the request can still prepare.
 pub fn excludes_vote(error: &ClientError) -> bool {
-    match error {
-        ClientError::Node(refusal) => refusal.state() == BranchState::RolledBack && !refusal.heuristic,
-        error => matches!(error, ClientError::NotSent { .. }),
-    }
+    let Some(refusal) = error.get_node_error() else { return matches!(error, ClientError::NotSent { .. }) };
+    // A copy may have voted, and an operator may have rolled it back and forgotten that.
+    let is_earlier_outcome = matches!(refusal.code(), ErrorCode::DuplicateXid | ErrorCode::AlreadyDecided);
+    refusal.state() == BranchState::RolledBack && !is_earlier_outcome
 }
 
 #[derive(Clone, Debug)]
@@ -143,16 +143,19 @@ impl MarkedTransaction {
         let mut probes = Vec::new();
         for voter in &self.voters {
             let request = Request::GetBranch(GetBranchRequest { xid: Some(self.xid.clone()) });
-            probes.push(call_store(transport, voter.store, request).map(check_prepared).shared());
+            probes.push(call_store(transport, voter.store, request).map(extract_state).shared());
         }
-        let are_all_reachable = try_join_all(probes.clone()).map_ok(drop).boxed().shared();
+        let may_have_voted = |state| {
+            std::future::ready(!matches!(state, None | Some(BranchState::Unspecified | BranchState::Active)))
+        };
+        let may_commit = FuturesUnordered::from_iter(probes.clone()).all(may_have_voted).boxed().shared();
         let mut answers = FuturesUnordered::new();
-        for (&voter, is_prepared) in self.voters.iter().zip(probes) {
-            let are_all_reachable = are_all_reachable.clone();
+        for (&voter, state) in self.voters.iter().zip(probes) {
+            let may_commit = may_commit.clone();
             answers.push(async move {
                 // A fence would keep a live owner from rolling back for as long as a sibling is unreachable.
-                if is_prepared.await.map_err(|()| Some(voter.store))? {
-                    are_all_reachable.await.map_err(|()| None)?;
+                if state.await.ok_or(Some(voter.store))? == BranchState::Prepared && !may_commit.await {
+                    return Err(None);
                 }
                 let result = self.send_rollback(transport, voter, RollbackCondition::UnlessVoted).await;
                 extract_proof(&result).ok_or(Some(voter.store))
@@ -190,11 +193,29 @@ impl MarkedTransaction {
     }
 }
 
-/// Fails if `GetBranch` got no answer.
-fn check_prepared(result: ResponseResult) -> Result<bool, ()> {
+/// Returns `None` if `GetBranch` got no answer.
+fn extract_state(result: ResponseResult) -> Option<BranchState> {
     match result {
-        Ok(Response::GetBranch(branch)) => Ok(branch.state() == BranchState::Prepared),
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => Ok(false),
-        _ => Err(()),
+        Ok(Response::GetBranch(branch)) => Some(branch.state()),
+        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => Some(BranchState::Unspecified),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_durable_rollback_by_the_request_itself_excludes_a_vote() {
+        for (code, state, expected) in [
+            (ErrorCode::ConditionFailed, BranchState::RolledBack, true),
+            (ErrorCode::LockConflict, BranchState::Unspecified, false),
+            (ErrorCode::DuplicateXid, BranchState::RolledBack, false),
+            (ErrorCode::AlreadyDecided, BranchState::RolledBack, false),
+        ] {
+            let refusal = xalog_proto::Error { code: code.into(), state: state.into(), ..Default::default() };
+            assert_eq!(excludes_vote(&ClientError::Node(refusal.into())), expected, "{code:?}");
+        }
     }
 }

@@ -75,6 +75,13 @@ impl Node {
             Known::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
                 self.fence_vote(shard, id)?
             }
+            // Its request ends in a vote or a failure even if the owner is dead. Rolling it back would keep
+            // a live owner from ever committing a slow branch.
+            Known::Active(branch)
+                if condition == RollbackCondition::UnlessVoted && branch.workspace.lock().token.is_none() =>
+            {
+                return Err(Refusal::from_state("resolve", id, known));
+            }
             _ => {}
         }
         // The refusal reveals state, so it waits until the fence is durable.

@@ -22,6 +22,7 @@ use xalog_mirror::{
     grpc::GrpcTransport,
     protocol::{Link, Request, Transport},
 };
+use xalog_proto::{RollbackCondition, RollbackRequest};
 
 /// For what must not happen. A slow machine only makes the test weaker.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -73,6 +74,16 @@ async fn fill_store(client: &Client) {
     prepare_branch(client, "in-doubt", vec![operation::put("locked", "pending")]).await;
     prepare_branch(client, "decided", vec![operation::put("other", "value")]).await;
     client.commit(create_commit("decided")).await.unwrap();
+}
+
+/// The first call, with `UnlessVoted`, fences the branch.
+async fn assert_fenced(client: &Client, condition: RollbackCondition) {
+    let request = RollbackRequest {
+        xid: Some(create_xid("in-doubt")),
+        condition: condition.into(),
+        ..Default::default()
+    };
+    assert_refused(client.rollback(request).await, xalog_proto::ErrorCode::InvalidState);
 }
 
 async fn check_store(client: &Client) {
@@ -224,6 +235,7 @@ async fn a_mirror_is_added_to_a_running_node_and_later_promoted_without_a_rebuil
     node.run_command(&["add-mirror", &mirror.get_endpoint()]).assert_success();
     node.run_command(&["drop-mirror", &old_address]).assert_success();
     try_put(&client, "last", "value").await.unwrap();
+    assert_fenced(&client, RollbackCondition::UnlessVoted).await;
     empty_directory(&mut node.process);
 
     let directory = mirror.data_directory.clone();
@@ -235,6 +247,7 @@ async fn a_mirror_is_added_to_a_running_node_and_later_promoted_without_a_rebuil
     let client = node.crash_and_restart();
     check_store(&client).await;
     assert!(try_get(&client, "last").await.unwrap().is_some());
+    assert_fenced(&client, RollbackCondition::UnlessFenced).await;
     assert!(node.process.read_log_tail().lines().last().unwrap().contains("was_rebuilt=false"));
 }
 

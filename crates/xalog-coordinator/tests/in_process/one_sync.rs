@@ -76,6 +76,22 @@ async fn survivor_resolves_only_marked_transactions_and_the_owner_agrees() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn survivor_lets_a_slow_branch_finish() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let lock_holder = prepare_puts(&owner, [1], "k").await;
+    let mut transaction = owner.begin();
+    transaction.set_lock_policy(LockPolicy::Parallel { lock_timeout: TIMEOUT });
+    let xid = transaction.get_xid();
+    let booking = tokio::spawn(transaction.execute_and_commit(build_puts(0..2, "k")));
+    cluster.wait_for_states(&xid, &[Prepared, Active]).await;
+    let _survivor = open_survivor(&cluster).await;
+    tokio::time::sleep(3 * SHORT_WAIT).await;
+    lock_holder.rollback().await.unwrap();
+    booking.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn owner_that_lost_a_vote_reports_no_rollback_after_a_survivor_has_committed() {
     let cluster = Cluster::start(2).await;
     let owner = cluster.open_coordinator().await;

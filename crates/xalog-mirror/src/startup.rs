@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xalog_engine::{RecoveryProgress, mirroring::STALE_PROPERTY};
+use xalog_engine::{RecoveryProgress, StoreError, mirroring::STALE_PROPERTY};
 use xalog_log::{Incarnation, LogError, LogTip, MIN_SEGMENT_SIZE, StoreId};
 
 use crate::{
@@ -53,7 +53,7 @@ pub struct Startup<'a> {
 
 impl Startup<'_> {
     /// Retries while a mirror is unreachable or incomplete. The operator may drop it meanwhile.
-    pub async fn reach_agreement(self) -> Result<Agreement> {
+    pub async fn reach_agreement(mut self) -> Result<Agreement> {
         let mut next_warning_time = Instant::now() + RETRY_DELAY * 5;
         loop {
             match self.attempt_startup().await {
@@ -76,13 +76,13 @@ impl Startup<'_> {
     }
 
     /// A drop that the state file records yields to a flag. On an old disk it also yields to a new
-    /// mirror at the same address. `best_tip` is the latest that a mirror has reported.
-    fn is_dropped(&self, address: &String, base: &Membership, best_tip: Option<LogTip>) -> bool {
+    /// mirror at the same address.
+    fn is_dropped(&self, address: &String, base: &Membership, replaces_node: bool) -> bool {
         // Such a drop needed no --accept-split-brain-risk, because the directory looked like the latest node's.
         let is_drop_outdated = self.state.role == Role::Node
             && self.replica.get_log().is_some()
             && !self.state.list_remaining_addresses().is_empty()
-            && self.replaces_node(base, best_tip);
+            && replaces_node;
         let find_id = |membership: &Membership| {
             membership.members.iter().find(|member| member.address == *address).map(|member| member.id)
         };
@@ -90,7 +90,10 @@ impl Startup<'_> {
             && !is_drop_outdated
             && !self.node.configured_addresses.contains(address)
             && find_id(&self.state.membership).is_none_or(|id| find_id(base) == Some(id));
-        is_recorded || self.node.get_dropped_addresses().contains(address)
+        // A successor may have started, or added this mirror, since the operator dropped it from this process.
+        let needs_decision =
+            replaces_node && base.contains_address(address) && !self.node.accepts_split_brain_risk();
+        is_recorded || (self.node.get_dropped_addresses().contains(address) && !needs_decision)
     }
 
     /// Asks the configured mirrors, and the members of the latest membership that anyone has.
@@ -113,11 +116,11 @@ impl Startup<'_> {
             };
             let members =
                 base.members.iter().filter(|member| !has_moved(member)).map(|member| &member.address);
-            let best_tip = answers.iter().filter_map(|(_, status)| status.tip).max();
+            let replaces_node = self.replaces_node(&base, answers.iter().map(|(_, status)| *status));
             let mut required: Vec<&String> = configured
                 .iter()
                 .chain(members)
-                .filter(|address| !self.is_dropped(address, &base, best_tip))
+                .filter(|address| !self.is_dropped(address, &base, replaces_node))
                 .collect();
             required.sort_unstable();
             required.dedup();
@@ -169,15 +172,27 @@ impl Startup<'_> {
     }
 
     /// Whether this directory is visibly not the one that the store's latest node has used.
-    fn replaces_node(&self, base: &Membership, best_tip: Option<LogTip>) -> bool {
+    fn replaces_node<'s>(
+        &self,
+        base: &Membership,
+        mut statuses: impl Iterator<Item = &'s ReplicaStatus>,
+    ) -> bool {
         // The writer sends a batch only after it has synced the one before. So a mirror is at most one
         // batch ahead of the disk of the latest node, and never an epoch.
         let own_tip = self.replica.get_tip();
-        let is_old = best_tip.is_some_and(|tip| {
+        let is_later_tip = |tip: LogTip| {
             own_tip.is_none_or(|own| {
                 tip > own && (tip.incarnation != own.incarnation || tip.last_batch > own.next_batch)
             })
-        });
+        };
+        // A successor serves once one mirror has its first batch, so the others may have only its promise.
+        let has_foreign_promise = |status: &ReplicaStatus| {
+            base.contains_id(status.id)
+                && status.promised_epoch > own_tip.map_or(0, |own| own.incarnation)
+                && !self.state.own_epochs.contains(&status.promised_epoch)
+        };
+        let is_old =
+            statuses.any(|status| status.tip.is_some_and(is_later_tip) || has_foreign_promise(status));
         // A node stores each membership before it sends it.
         let has_old_membership = base.version > self.state.membership.version;
         is_old || has_old_membership || self.state.role != Role::Node || self.replica.get_log().is_none()
@@ -186,7 +201,7 @@ impl Startup<'_> {
     /// Returns `None` if this node replaces another.
     fn survey_promises(&self, base: &Membership, statuses: &Statuses) -> Option<PromiseSurvey> {
         let (log, own_tip) =
-            self.replica.get_log().filter(|_| !self.replaces_node(base, find_best_tip(statuses)))?;
+            self.replica.get_log().filter(|_| !self.replaces_node(base, statuses.values()))?;
         Some(PromiseSurvey::new(&log, own_tip, base, statuses))
     }
 
@@ -250,7 +265,7 @@ impl Startup<'_> {
             }
         }
         check_histories(&self.replica, &self.state.membership, base, statuses)?;
-        if self.replaces_node(base, find_best_tip(statuses)) {
+        if self.replaces_node(base, statuses.values()) {
             let was_this_copy = |address: &str| {
                 base.members.iter().any(|member| member.address == address && member.id == self.state.id)
             };
@@ -279,7 +294,7 @@ impl Startup<'_> {
         self.await_mirrors(base, statuses, reasons.collect())
     }
 
-    async fn attempt_startup(&self) -> Result<Agreement> {
+    async fn attempt_startup(&mut self) -> Result<Agreement> {
         let (base, mut statuses) = self.collect_statuses().await?;
         self.check_completeness(&base, &statuses)?;
         self.check_promises(&base, &statuses)?;
@@ -291,6 +306,13 @@ impl Startup<'_> {
         let floor = promises.chain([own_floor, base.version.0, self.state.promised_epoch]).max().unwrap_or(0);
         let environment = &self.replica.files.environment;
         let epoch = Incarnation::generate_id(floor, environment.scheduler.generate_random());
+        // Fencing overwrites a successor's promise, so an old disk stores its epoch only after it has caught up.
+        let mut own_epochs = self.state.own_epochs.clone();
+        own_epochs.retain(|own| statuses.values().any(|status| status.promised_epoch == *own));
+        own_epochs.push(epoch);
+        if !base.members.is_empty() && !self.replaces_node(&base, statuses.values()) {
+            self.store_state(ReplicaState { own_epochs: own_epochs.clone(), ..self.state.clone() }).await?;
+        }
 
         // The membership changes only once this directory is complete. Otherwise a second attempt
         // would take a new, empty mirror for a member that has lost its records.
@@ -322,11 +344,24 @@ impl Startup<'_> {
         }
         self.adopt_best_copy(&statuses, epoch).await?;
 
-        let state = self.plan_state(base, &statuses, epoch);
-        if state != self.state {
-            self.node.write_state(state.clone()).await?;
-        }
+        let state = ReplicaState { own_epochs, ..self.plan_state(base, &statuses, epoch) };
+        self.store_state(state.clone()).await?;
         Ok(Agreement { epoch, state, statuses })
+    }
+
+    /// A full volume may lose a change of `own_epochs` alone. The next start then at worst takes its disk for old.
+    async fn store_state(&mut self, state: ReplicaState) -> Result<()> {
+        if state == self.state {
+            return Ok(());
+        }
+        let is_optional =
+            state == ReplicaState { own_epochs: state.own_epochs.clone(), ..self.state.clone() };
+        match self.node.write_state(state.clone()).await {
+            Err(MirrorError::Store(StoreError::Log(error))) if is_optional && error.is_storage_full() => {}
+            result => result?,
+        }
+        self.state = state;
+        Ok(())
     }
 
     fn plan_state(&self, base: Membership, statuses: &Statuses, epoch: u64) -> ReplicaState {

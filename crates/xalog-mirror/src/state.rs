@@ -75,6 +75,10 @@ pub struct ReplicaState {
     /// they follow the other fields, and release 0.1.0 wrote none.
     #[serde(skip)]
     pub former_members: Vec<Member>,
+    /// Of a node: the epochs that it chose while it had every acknowledged record, and that a mirror may
+    /// still hold as its promise. In the file they follow `former_members`.
+    #[serde(skip)]
+    pub own_epochs: Vec<u64>,
 }
 
 fn get_path(data_directory: &Path) -> PathBuf {
@@ -92,6 +96,7 @@ impl ReplicaState {
             is_admitted: false,
             dropped_addresses: Vec::new(),
             former_members: Vec::new(),
+            own_epochs: Vec::new(),
         }
     }
 
@@ -120,7 +125,8 @@ impl ReplicaState {
         };
         let (mut state, remainder) = metadata_file::decode_prefix::<Self>(&bytes, &path)?;
         if !remainder.is_empty() {
-            (state.former_members, _) = metadata_file::decode_fields(&bytes[remainder], &path)?;
+            ((state.former_members, state.own_epochs), _) =
+                metadata_file::decode_fields(&bytes[remainder], &path)?;
         }
         Ok(Some(state))
     }
@@ -129,7 +135,7 @@ impl ReplicaState {
         let (file_system, log_directory) =
             (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
         file_system.create_directory(&log_directory).with_path("create", &log_directory)?;
-        let bytes = metadata_file::encode(&(self, &self.former_members));
+        let bytes = metadata_file::encode(&(self, &self.former_members, &self.own_epochs));
         metadata_file::replace(file_system, &get_path(data_directory), &bytes)
     }
 }
@@ -148,6 +154,7 @@ mod tests {
         let mut state = old_state.clone();
         state.record_former_members(&[Member { address: "mirror:7430".into(), id: 7 }]);
         assert_ne!(state, old_state);
+        state.own_epochs.push(1 << 32);
         state.write(&environment, directory).unwrap();
         assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(state));
         disk.write_file(get_path(directory), &metadata_file::encode(&old_state));

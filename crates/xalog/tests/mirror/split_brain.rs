@@ -411,3 +411,85 @@ async fn a_drop_from_a_stopped_node_needs_the_decision_once_its_disk_proves_old(
     node.run_command(&arguments).assert_failure(4, RISK_FLAG);
     check_store(&successor_client).await;
 }
+
+/// Restarts the node, or replaces it and writes. Then the first mirror loses its disk, the second has the
+/// new epoch's promise but none of its batches, and the first node starts with its log from before that epoch.
+async fn start_with_promise_only(has_successor: bool) -> TestNode {
+    let (mut node, mut spares) = start_cluster(2, 2);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    node.process.kill().unwrap();
+    node.process.mirrors[1].kill().unwrap();
+    let directories = [node.process.data_directory.clone(), node.process.mirrors[1].data_directory.clone()];
+    directories.iter().for_each(|directory| copy_directory(directory, &directory.with_extension("old")));
+    node.process.mirrors[1].start().unwrap();
+
+    spares[0].serve_arguments = node.process.serve_arguments.clone();
+    let latest_node = if has_successor { &mut spares[0] } else { &mut node.process };
+    latest_node.start().unwrap();
+    connect(latest_node).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    if has_successor {
+        fill_store(&connect(latest_node)).await;
+    }
+    latest_node.kill().unwrap();
+
+    empty_directory(&mut node.process.mirrors[0]);
+    node.process.mirrors[1].kill().unwrap();
+    for directory in directories {
+        let old_directory = directory.with_extension("old");
+        fs::copy(directory.join("log/replica"), old_directory.join("log/replica")).unwrap();
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(old_directory, directory).unwrap();
+    }
+    node.process.mirrors.iter_mut().for_each(|mirror| mirror.start().unwrap());
+    node.crash_and_restart();
+    node
+}
+
+#[tokio::test]
+async fn a_replaced_node_recognizes_its_successor_by_a_promise_alone() {
+    let node = start_with_promise_only(true).await;
+    let is_waiting = async || {
+        let listing = node.run_command(&["mirrors"]).assert_success();
+        assert!(!listing.contains("counting"), "the node serves without its successor's records: {listing}");
+        listing.contains("its copy is incomplete")
+    };
+    wait_until("the node waits for the emptied mirror", is_waiting).await;
+    node.run_command(&["drop-mirror", &node.process.mirrors[0].get_endpoint()]).assert_failure(4, RISK_FLAG);
+}
+
+#[tokio::test]
+async fn a_node_recognizes_the_promise_of_its_own_interrupted_start() {
+    wait_for_states(&start_with_promise_only(false).await, &["counting", "counting"]).await;
+}
+
+#[tokio::test]
+async fn a_drop_from_a_starting_node_needs_the_decision_once_a_successor_has_started() {
+    let (mut node, mut spares) = start_cluster(2, 2);
+    wait_for_states(&node, &["counting", "counting"]).await;
+    node.process.kill().unwrap();
+    node.process.mirrors[1].kill().unwrap();
+    spares[0].serve_arguments = node.process.serve_arguments.clone();
+    // A third mirror, which is stopped, keeps the node from finishing its start.
+    node.process.serve_arguments.extend(build_mirror_arguments(&spares[0].mirrors[0]));
+    node.crash_and_restart();
+    wait_for_states(&node, &["awaited", "awaited"]).await;
+    let arguments = ["drop-mirror", &node.process.mirrors[1].get_endpoint()];
+    node.run_command(&arguments).assert_success();
+    wait_for_states(&node, &["awaited"]).await;
+
+    node.process.mirrors[1].start().unwrap();
+    spares[0].start().unwrap();
+    let successor_client = connect(&spares[0]);
+    successor_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    fill_store(&successor_client).await;
+    node.process.mirrors[1].kill().unwrap();
+    spares[0].mirrors[0].start().unwrap();
+    let is_waiting = async || {
+        let listing = node.run_command(&["mirrors"]).assert_success();
+        assert!(!listing.contains("counting"), "the node serves without fencing a member: {listing}");
+        listing.lines().any(|line| line.contains(arguments[1]) && line.contains("awaited"))
+    };
+    wait_until("the node waits for the dropped mirror", is_waiting).await;
+    node.run_command(&arguments).assert_failure(4, RISK_FLAG);
+    check_store(&successor_client).await;
+}

@@ -96,6 +96,21 @@ async fn a_waiting_branch_starts_when_the_log_has_synced_although_no_other_reque
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pipeline_within_the_documented_bound_is_slowed_and_not_refused() {
+    let node = TestNode::create(EngineOptions::default());
+    let hold = stall_log(&node).await;
+    let start_time = Instant::now();
+    let writes = futures::stream::iter(0..100).for_each_concurrent(31, async |index| {
+        send_write(&node, "client", index, 1 << 20).await.unwrap();
+        assert!(start_time.elapsed() >= Duration::from_millis(1500));
+    });
+    tokio::join!(writes, async {
+        sleep(Duration::from_millis(1500)).await;
+        drop(hold);
+    });
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_queue_refuses_at_once_and_keeps_room_for_another_client() {
     // Half of the queue's 64 MiB, with 4 KiB of overhead for each request.
     for (request_count, value_length, expected_counts) in [(5000, 1, 4096..=4096), (100, 1 << 20, 31..=32)] {

@@ -30,7 +30,9 @@ impl Request {
     }
 
     fn conflicts_with(&self, other: &Self) -> bool {
-        self.start < other.end && other.start < self.end && !self.mode.is_compatible_with(other.mode)
+        self.start < other.end
+            && other.start < self.end
+            && (self.mode != other.mode || self.mode == LockMode::Exclusive)
     }
 
     fn get_range(&self) -> KeyRange {

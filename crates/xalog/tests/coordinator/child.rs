@@ -14,6 +14,7 @@ use xalog_coordinator::{Branch, Coordinator, CoordinatorOptions};
 use xalog_harness::process::spawn_dependent_child;
 
 const EVENT_PREFIX: &str = "event: ";
+const UNKNOWN_PREFIX: &str = "coordinator unknown outcome: ";
 const ROLLBACK_PREFIX: &str = "rollback: ";
 
 /// The points at which a booking reports and waits.
@@ -30,6 +31,7 @@ pub struct CoordinatorProcess {
     lines: Lines<BufReader<ChildStdout>>,
     /// Of the bookings whose rollback was reported before the latest event.
     pub rolled_back_keys: Vec<String>,
+    pub unknown_outcome_errors: Vec<String>,
 }
 
 impl CoordinatorProcess {
@@ -44,6 +46,7 @@ impl CoordinatorProcess {
             lines: BufReader::new(child.stdout.take().unwrap()).lines(),
             child,
             rolled_back_keys: Vec::new(),
+            unknown_outcome_errors: Vec::new(),
         }
     }
 
@@ -51,6 +54,8 @@ impl CoordinatorProcess {
     pub fn read_event(&mut self) -> Option<String> {
         self.lines.by_ref().map(Result::unwrap).find_map(|line| {
             self.rolled_back_keys.extend(line.split_once(ROLLBACK_PREFIX).map(|(_, key)| key.to_owned()));
+            self.unknown_outcome_errors
+                .extend(line.split_once(UNKNOWN_PREFIX).map(|(_, error)| error.to_owned()));
             Some(line.split_once(EVENT_PREFIX)?.1.to_owned())
         })
     }
@@ -125,7 +130,8 @@ async fn run_bookings(coordinator: Coordinator) {
         match transaction.execute_and_decide(build_branches(&coordinator, &key)).await {
             Ok(_) => println!("{EVENT_PREFIX}{key}"),
             Err(error) if error.is_rolled_back() => println!("{ROLLBACK_PREFIX}{key}"),
-            Err(error) => assert!(error.is_outcome_unknown(), "{error}"),
+            Err(error) if error.is_outcome_unknown() => println!("{UNKNOWN_PREFIX}{error}"),
+            Err(error) => panic!("{error}"),
         }
         tokio::time::sleep(Duration::from_millis(1)).await;
     }

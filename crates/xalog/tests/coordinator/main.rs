@@ -243,7 +243,7 @@ fn resolve_reports_a_contrary_heuristic_decision_until_it_is_forgotten() {
 #[test]
 fn no_booking_is_lost_or_split_when_processes_are_killed_under_load() {
     let mut setup = Setup::start();
-    let mut acknowledged_keys = BTreeSet::new();
+    let (mut acknowledged_keys, mut rolled_back_keys) = (BTreeSet::new(), BTreeSet::new());
     for round in 0..6 {
         let mut coordinator = setup.start_coordinator(None);
         for phase in 0..2 {
@@ -253,9 +253,13 @@ fn no_booking_is_lost_or_split_when_processes_are_killed_under_load() {
         acknowledged_keys.extend((0..round * 100).map(|_| coordinator.read_event().unwrap()));
         coordinator.kill();
         acknowledged_keys.extend(std::iter::from_fn(|| coordinator.read_event()));
+        // The other nodes can always make a rollback durable.
+        assert_eq!(coordinator.unknown_outcome_errors.first(), None);
+        rolled_back_keys.extend(coordinator.rolled_back_keys.drain(..));
     }
     setup.resolve(0, &[]);
     let key_sets = setup.list_keys();
     assert!(key_sets.iter().all(|keys| *keys == key_sets[0]));
     assert!(key_sets[0].is_superset(&acknowledged_keys));
+    assert!(key_sets[0].is_disjoint(&rolled_back_keys));
 }

@@ -95,10 +95,12 @@ async fn thousands_of_pipelined_large_writes_succeed_or_are_refused_without_effe
         let responses: Vec<_> = responses.map(Result::unwrap).collect().await;
         assert_eq!(responses.len(), WRITE_COUNT);
         let client = node.create_client();
+        let mut refused_indexes = Vec::new();
         for MultiplexResponse { request_id, response, .. } in responses {
             let expected_state = match response.unwrap() {
                 Response::Execute(_) => BranchState::Committed,
                 Response::Error(error) if error.code() == ErrorCode::Overloaded && request_id >= 32 => {
+                    refused_indexes.push(request_id as usize);
                     BranchState::Unspecified
                 }
                 response => panic!("{response:?}"),
@@ -106,6 +108,19 @@ async fn thousands_of_pipelined_large_writes_succeed_or_are_refused_without_effe
             let request = GetBranchRequest { xid: Some(create_xid(&request_id.to_string())) };
             assert_eq!(client.get_branch(request).await.unwrap().state(), expected_state);
         }
+        // Every write must pass through the capped node. Half of the documented 32 MiB never fills the queue.
+        let resend_write = async |index: usize| {
+            let is_committed = async || {
+                let result = client.execute(create_write(&index.to_string(), index % 200, MIB)).await;
+                result.is_ok() || {
+                    let refusal = assert_refused(result, ErrorCode::Overloaded);
+                    assert!(!refusal.message.contains("queue is full"), "{refusal:?}");
+                    false
+                }
+            };
+            wait_until("a refused write has committed", is_committed).await;
+        };
+        stream::iter(refused_indexes).for_each_concurrent(16, resend_write).await;
     })
     .await;
 }

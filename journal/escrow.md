@@ -29,6 +29,8 @@ So each earlier bound is shifted by the later deltas.
 - The prepare is appended under the counter's mutex. Otherwise a one-phase commit could come between the prepare's copy of the value and its append. A
   replay tracks only counters that have a prepared holder, so it would miss that commit.
 - Tracking every counter write of the tail would spare that mutex, but would lengthen every restart of a store with many counters.
+- Commits must fit on a full volume. We expected to enlarge the reserve, but it already holds two checkpoints, which list every key of every prepared branch. A test
+  fills a volume with prepared increments and commits them all. One commit record is limited to 512 KiB.
 - A rebuild takes the value from the finished index, and reads it only if it is newer than the prepare's copy.
 
 ## Readers

@@ -65,6 +65,10 @@ impl Runner<'_> {
         let mut awaited_ranges = RangeSet::default();
         loop {
             let plan = self.plan_scan(query).await?;
+            // Only a lock lets later scans skip a gap. Without one, draining a queue would be quadratic.
+            if !plan.new_gaps.is_empty() {
+                return self.plan_locked_scan(query).await;
+            }
             let Some(range) = awaited_ranges.find_missing_range(&query.get_covered_range(&plan)) else {
                 return Ok(plan);
             };

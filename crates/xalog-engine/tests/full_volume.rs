@@ -180,3 +180,25 @@ fn deletes_free_a_volume_whose_reserve_has_no_room_for_a_merge() {
         build_runtime().block_on(check_recovery_through_deletes(seed, value_length, competitor));
     }
 }
+
+/// Their commits take as much log as their prepares did, and add index entries.
+#[tokio::test(start_paused = true)]
+async fn branches_that_filled_the_volume_with_increments_all_commit() {
+    let node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
+    node.disk.set_capacity(24 << 20);
+    let (mut names, mut refusal_count) = (Vec::new(), 0);
+    while refusal_count < 3 {
+        let name = format!("{}/{refusal_count}", names.len());
+        let increments = (0..50).map(|index| increment(&format!("{name}/{index:-<400}"), 1)).collect();
+        match node.start(&name, increments, Prepare).await {
+            Ok(_) => (refusal_count, ()) = (0, names.push(name)),
+            Err(_) => (refusal_count, ()) = (refusal_count + 1, sleep(Duration::from_secs(2)).await),
+        }
+    }
+    assert!(names.len() > 50 && node.engine.get_status().is_storage_full, "{} branches", names.len());
+    node.disk.take_free_space();
+    let node = node.lose_power().await;
+    let commits = futures::future::try_join_all(names.iter().map(|name| node.commit(name)));
+    let result = tokio::time::timeout(REFUSAL_TIMEOUT, commits).await;
+    result.unwrap_or_else(|_| panic!("a commit is blocked: {:?}", node.engine.get_status())).unwrap();
+}

@@ -210,3 +210,16 @@ async fn a_scan_reads_its_own_increments_and_conflicts_only_with_holders_in_its_
         ErrorCode::LockConflict
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn draining_a_queue_with_read_committed_takes_linear_work() {
+    use xalog_proto::{Scan, operation::Kind};
+    let (node, keys) = (TestNode::create(EngineOptions::default()), Vec::from_iter((0..4000).map(build_key)));
+    node.start("load", keys.iter().map(|key| put(key, "")).collect(), Completion::Commit).await.unwrap();
+    let scan =
+        Operation { kind: Some(Kind::Scan(Scan { limit: 1, read_committed: true, ..Scan::default() })) };
+    let operations = keys.iter().flat_map(|key| [scan.clone(), delete(key)]).collect();
+    let results = node.start("drain", operations, Completion::Commit).await.unwrap().results;
+    assert!(results.iter().flat_map(|result| &result.rows).map(|row| &row.key).eq(&keys));
+    assert!(node.engine.get_status().scan_skipped_key_count < 16_000);
+}

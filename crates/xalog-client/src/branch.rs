@@ -16,6 +16,7 @@ pub struct Branch {
     lock_timeout_ms: Option<u32>,
     branch_timeout_ms: Option<u32>,
     attempt: Option<Attempt>,
+    is_bound_to_stream: bool,
 }
 
 fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
@@ -33,6 +34,7 @@ impl Branch {
             lock_timeout_ms: None,
             branch_timeout_ms: None,
             attempt: None,
+            is_bound_to_stream: false,
         }
     }
 
@@ -47,6 +49,11 @@ impl Branch {
     /// See [`crate::run_with_retries`].
     pub fn with_attempt(self, attempt: Attempt) -> Self {
         Self { attempt: Some(attempt), ..self }
+    }
+
+    /// Until the prepare, the node rolls the branch back if this client disconnects, or is silent for 2.5 s.
+    pub fn with_stream_binding(self) -> Self {
+        Self { is_bound_to_stream: true, ..self }
     }
 
     pub fn get_xid(&self) -> &Xid {
@@ -123,6 +130,7 @@ impl Branch {
             completion: completion.into(),
             lock_timeout_ms: self.lock_timeout_ms,
             branch_timeout_ms: self.branch_timeout_ms,
+            bind_to_stream: self.is_bound_to_stream,
             coordinator_context,
             ..ExecuteRequest::default()
         };

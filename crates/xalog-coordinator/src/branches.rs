@@ -305,6 +305,7 @@ impl BranchSet {
                     completion: i32::from(completion),
                     lock_timeout_ms: Some(convert_to_milliseconds(lock_timeout)),
                     branch_timeout_ms: options.branch_timeout.map(convert_to_milliseconds),
+                    bind_to_stream: true,
                     coordinator_context: if completion == Completion::Prepare {
                         this.build_context()
                     } else {

@@ -27,6 +27,7 @@ use crate::{
     lazy_order_map::LazyOrderMap,
     records::{HeuristicDetails, Outcome, Vote},
     segments::UsageChanges,
+    stream_presence::StreamPresence,
     update::HeldIncrement,
     workspace::Workspace,
 };
@@ -38,7 +39,15 @@ pub struct ActiveBranch {
     pub client: Arc<str>,
     pub start_time: Instant,
     pub deadline: Instant,
+    /// Of the stream to which the branch is bound.
+    pub presence: Option<StreamPresence>,
     pub workspace: Mutex<Workspace>,
+}
+
+impl ActiveBranch {
+    pub fn is_expired(&self, now: Instant) -> bool {
+        self.deadline <= now || self.presence.as_ref().is_some_and(StreamPresence::is_absent)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

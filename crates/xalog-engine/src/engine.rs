@@ -29,6 +29,7 @@ use crate::{
     space::DiskSpace,
     state::State,
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
+    stream_presence::StreamPresence,
     warm_up::WarmUp,
 };
 
@@ -166,7 +167,12 @@ impl Node {
         Reply::new(response, self.log.get_end_position().sequence)
     }
 
-    async fn dispatch(self: &Arc<Self>, request: Request, client: &Arc<str>) -> Result<Reply, Refusal> {
+    async fn dispatch(
+        self: &Arc<Self>,
+        request: Request,
+        client: &Arc<str>,
+        presence: Option<&StreamPresence>,
+    ) -> Result<Reply, Refusal> {
         if self.is_stopped() {
             return Err(self.refuse_stopped());
         }
@@ -175,7 +181,7 @@ impl Node {
             Box::pin(self.space.wait_for_spare_segment(&self.log)).await;
         }
         match request {
-            Request::Execute(request) => self.execute(request, client).await,
+            Request::Execute(request) => self.execute(request, client, presence).await,
             Request::Prepare(request) => self.prepare(request).await,
             Request::Commit(request) => self.commit(request).await,
             Request::Rollback(request) => self.roll_back(request).await,
@@ -234,10 +240,20 @@ impl Engine {
 
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and admission. Dropping the future of an `Execute` rolls its branch back.
-    pub async fn handle(&self, request: Request, client: &Arc<str>) -> Reply {
+    pub fn handle(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
+        self.handle_with_presence(request, client, None)
+    }
+
+    /// [`Self::handle`]. `presence` is that of the request's stream, which `bind_to_stream` requires.
+    pub async fn handle_with_presence(
+        &self,
+        request: Request,
+        client: &Arc<str>,
+        presence: Option<&StreamPresence>,
+    ) -> Reply {
         let node = self.get_node();
         let read_barrier = ReadBarrier::for_request(&node.log, &request);
-        let mut reply = node.dispatch(request, client).await.unwrap_or_else(|refusal| {
+        let mut reply = node.dispatch(request, client, presence).await.unwrap_or_else(|refusal| {
             let response = Response::Error(*refusal.error);
             if refusal.reveals_state { node.reply_at_log_end(response) } else { Reply::new(response, 0) }
         });

@@ -25,6 +25,7 @@ use crate::{
     records::{LogRecord, Outcome, Vote, encode_record},
     refusal::Refusal,
     space::MIN_LARGE_RECORD_SIZE,
+    stream_presence::StreamPresence,
     update::Update,
     workspace::Workspace,
 };
@@ -61,17 +62,21 @@ impl Node {
         self: &Arc<Self>,
         request: ExecuteRequest,
         client: &Arc<str>,
+        presence: Option<&StreamPresence>,
     ) -> Result<Reply, Refusal> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let completion = Completion::try_from(request.completion).map_err(|_| {
             Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
         let wait_terms = WaitTerms::for_execute(&request);
+        if request.bind_to_stream && presence.is_none() {
+            return Err(Refusal::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
+        }
         self.prefetch_operations(Some(&id), &request.operations);
         let read_priority = self.admit_execute(&request, client).await?;
         let branch = if request.branch_token.is_empty() {
             self.with_branch(&id, read_priority, |shard, known| {
-                self.start_branch(shard, known, &id, &request, client)
+                self.start_branch(shard, known, &id, &request, client, presence)
             })
             .await?
         } else {
@@ -123,6 +128,7 @@ impl Node {
         id: &BranchId,
         request: &ExecuteRequest,
         client: &Arc<str>,
+        presence: Option<&StreamPresence>,
     ) -> Result<Arc<ActiveBranch>, Refusal> {
         if !matches!(known, Known::Unknown) {
             let mut refusal = Refusal::from_state("start", id, &known);
@@ -138,12 +144,14 @@ impl Node {
             .filter(|timeout_ms| *timeout_ms > 0)
             .unwrap_or(DEFAULT_BRANCH_TIMEOUT_MS);
         let start_time = Instant::now();
-        let deadline = start_time + Duration::from_millis(timeout_ms.into());
+        let deadline =
+            start_time + Duration::from_millis(timeout_ms.into()).min(self.options.limits.max_branch_timeout);
         let branch = Arc::new(ActiveBranch {
             id: id.clone(),
             client: client.clone(),
             start_time,
             deadline,
+            presence: presence.filter(|_| request.bind_to_stream).cloned(),
             workspace: Mutex::default(),
         });
         shard.active.insert(id.clone(), branch.clone());
@@ -295,7 +303,7 @@ impl Node {
     /// Rolls back an active branch whose timeout has passed, and returns its state after that.
     fn apply_timeout(&self, shard: &mut BranchShard, known: Known) -> Known {
         match known {
-            Known::Active(branch) if branch.deadline <= Instant::now() => {
+            Known::Active(branch) if branch.is_expired(Instant::now()) => {
                 let sequence = self.finish_active(shard, &branch, Outcome::RolledBack);
                 Known::Decided { outcome: Outcome::RolledBack, sequence, is_heuristic: false }
             }
@@ -307,7 +315,7 @@ impl Node {
         let now = Instant::now();
         for mut shard in self.state.branches.lock_each_shard() {
             let expired: Vec<_> =
-                shard.active.values().filter(|branch| branch.deadline <= now).cloned().collect();
+                shard.active.values().filter(|branch| branch.is_expired(now)).cloned().collect();
             for branch in expired {
                 self.finish_active(&mut shard, &branch, Outcome::RolledBack);
             }

@@ -12,6 +12,8 @@ pub struct Limits {
     /// Keys and values that one branch locks and writes. Also bounds the values in one response.
     pub max_branch_bytes: usize,
     pub max_branch_operation_count: usize,
+    /// A longer `branch_timeout_ms` is reduced to this.
+    pub max_branch_timeout: Duration,
     pub max_prepared_count: usize,
     /// Buffered writes, locks and unfinished requests of all branches together.
     pub max_branch_memory_bytes: usize,
@@ -28,6 +30,7 @@ impl Default for Limits {
             // 64 MiB of values, and their keys.
             max_branch_bytes: 65 << 20,
             max_branch_operation_count: 100_000,
+            max_branch_timeout: Duration::from_secs(600),
             max_prepared_count: 200_000,
             max_branch_memory_bytes: 512 << 20,
             max_released_range_count: 250_000,

@@ -3,7 +3,10 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
@@ -22,6 +25,8 @@ pub(crate) struct ConnectionInfo {
     pub client: Arc<str>,
     /// For the responses of unary calls. Each `Multiplex` stream has its own.
     pub reply_budget: Arc<Budget>,
+    /// Increases while the client sends anything, answers to pings included.
+    pub socket_read_count: Arc<AtomicU64>,
 }
 
 impl ConnectionInfo {
@@ -33,6 +38,7 @@ impl ConnectionInfo {
 pub(crate) struct Connection<Info = ConnectionInfo> {
     pub socket: TcpStream,
     pub info: Info,
+    pub read_count: Arc<AtomicU64>,
     pub _permit: OwnedSemaphorePermit,
     /// Counts the connection for its request thread.
     pub _thread_counter: Option<Arc<()>>,
@@ -49,9 +55,11 @@ impl Connection {
         let info = ConnectionInfo {
             client: socket.peer_addr()?.to_string().into(),
             reply_budget: Budget::new(reply_pool),
+            socket_read_count: Arc::default(),
         };
         Ok(Self {
             socket: TcpStream::from_std(socket)?,
+            read_count: info.socket_read_count.clone(),
             info,
             _permit: permit,
             _thread_counter: Some(thread_counter),
@@ -73,7 +81,11 @@ impl<Info: Unpin> AsyncRead for Connection<Info> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
+        if result.is_ready() {
+            self.read_count.fetch_add(1, Relaxed);
+        }
+        result
     }
 }
 

@@ -14,6 +14,7 @@ mod mirror;
 mod multiplex;
 mod node;
 mod pools;
+mod presence;
 mod prometheus;
 mod replies;
 mod request_metrics;

@@ -69,7 +69,16 @@ impl axum::serve::Listener for BoundedListener {
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
         let (socket, address, permit) = self.accept_socket().await;
-        (Connection { socket, info: (), _permit: permit, _thread_counter: None }, address)
+        (
+            Connection {
+                socket,
+                info: (),
+                read_count: Default::default(),
+                _permit: permit,
+                _thread_counter: None,
+            },
+            address,
+        )
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -20,7 +20,7 @@ use futures::{FutureExt, Stream, StreamExt, future::BoxFuture, stream::BoxStream
 use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::Reply;
+use xalog_engine::{Reply, StreamPresence};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 
 use crate::{
@@ -30,6 +30,7 @@ use crate::{
     framing::{decode_stream, encode_stream},
     node::{Node, OpenEngine},
     pools::PendingBudgets,
+    presence::PresenceMonitor,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
     status_code::{convert_to_status, create_error, create_stopping_error},
@@ -43,6 +44,7 @@ const MAX_HELD_REPLY_COUNT: usize = 16_384;
 struct Session {
     engine: Arc<OpenEngine>,
     client: Arc<str>,
+    presence: StreamPresence,
     reply_budget: Arc<Budget>,
     fence: Arc<Fence>,
     fences: Arc<FenceRegistry>,
@@ -70,7 +72,8 @@ impl Session {
         {
             return refuse(error);
         }
-        self.fence.run_request(pin!(self.engine.handle(request, &self.client))).await.unwrap_or_else(refuse)
+        let reply = pin!(self.engine.handle_with_presence(request, &self.client, Some(&self.presence)));
+        self.fence.run_request(reply).await.unwrap_or_else(refuse)
     }
 
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
@@ -90,11 +93,11 @@ pub(crate) async fn open_stream(
     call: axum::extract::Request,
 ) -> axum::response::Response {
     let (parts, body) = call.into_parts();
-    let client = ConnectionInfo::from_extensions(&parts.extensions).client;
+    let connection = ConnectionInfo::from_extensions(&parts.extensions);
     match node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await {
         Ok(engine) => {
             let requests = decode_stream(body, node.pools.receive_permits.clone()).boxed();
-            encode_stream(MultiplexStream::new(&node, engine, client, requests))
+            encode_stream(MultiplexStream::new(&node, engine, connection, requests))
         }
         Err(status) => status.into_http(),
     }
@@ -119,11 +122,19 @@ struct MultiplexStream {
     /// The memory of the last request that did not wait, which is still in the processor's cache.
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
+    presence_monitor: PresenceMonitor,
 }
 
 impl MultiplexStream {
-    fn new(node: &Node, engine: Arc<OpenEngine>, client: Arc<str>, requests: RequestStream) -> Self {
+    fn new(
+        node: &Node,
+        engine: Arc<OpenEngine>,
+        connection: ConnectionInfo,
+        requests: RequestStream,
+    ) -> Self {
+        let presence = StreamPresence::default();
         Self {
+            presence_monitor: PresenceMonitor::new(presence.clone(), connection.socket_read_count),
             requests: Some(requests),
             final_status: None,
             stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
@@ -137,7 +148,8 @@ impl MultiplexStream {
             recorder: node.request_metrics.create_recorder(),
             session: Arc::new(Session {
                 engine,
-                client,
+                client: connection.client,
+                presence,
                 reply_budget: Budget::new(&node.pools.replies),
                 fence: Arc::default(),
                 fences: node.fences.clone(),
@@ -153,6 +165,9 @@ impl MultiplexStream {
             let response = Response::Error(create_error(ErrorCode::InvalidArgument, message));
             return self.hold_reply(self.session.reserve_reply(header, Reply::new(response, 0)));
         };
+        if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
+            self.presence_monitor.start_checks();
+        }
         let charge = self.pending_budgets.assign_budget(&mut request);
         let read = copy_read(&request);
         let session = self.session.clone();

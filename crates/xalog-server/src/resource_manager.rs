@@ -26,7 +26,7 @@ impl ResourceManagerService {
     }
 
     async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
-        let (ConnectionInfo { client, reply_budget }, arrival_time) =
+        let (ConnectionInfo { client, reply_budget, .. }, arrival_time) =
             (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         let mut request = call.into_inner();

@@ -33,6 +33,7 @@ use crate::{
     health::HealthService,
     multiplex::open_stream,
     node::{Node, OpenEngine, Phase},
+    presence::PING_INTERVAL,
     prometheus,
     replies::attach_reservation,
     resource_manager::ResourceManagerService,
@@ -114,7 +115,9 @@ pub(crate) fn configure_server(tls: Option<TlsOptions>) -> Result<tonic::transpo
 }
 
 fn build_router(node: &Arc<Node>, tls: Option<TlsOptions>) -> Result<Router, ServerError> {
-    let mut builder = configure_server(tls)?;
+    let mut builder = configure_server(tls)?
+        .http2_keepalive_interval(Some(PING_INTERVAL))
+        .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL + KEEPALIVE_TIMEOUT - PING_INTERVAL));
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(xalog_proto::FILE_DESCRIPTOR_SET)

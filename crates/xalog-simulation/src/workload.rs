@@ -324,6 +324,7 @@ impl Workload {
             operations: (0..operation_count).map(|_| self.generate_operation(model)).collect(),
             completion: completion.into(),
             lock_timeout_ms: self.choose_lock_timeout(),
+            bind_to_stream: false,
             branch_timeout_ms: choose_one(
                 &mut self.random,
                 &[Some(5), Some(50), Some(500), Some(2000), None],

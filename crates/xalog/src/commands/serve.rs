@@ -56,6 +56,9 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_BRANCH_MEMORY", value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value = ByteSize(EngineOptions::default().limits.max_branch_memory_bytes as u64).to_string())]
     branch_memory: u64,
+    /// Longest time that a branch may hold locks before its prepare, whatever its client asks for
+    #[arg(long, env = "XALOG_MAX_BRANCH_TIMEOUT", value_name = "DURATION", default_value = "10m", value_parser = parse_timeout)]
+    max_branch_timeout: Duration,
     /// Discard outcomes after this time; a decision repeated later gets UNKNOWN_XID [default: keep]
     #[arg(long, env = "XALOG_OUTCOME_RETENTION", value_name = "DURATION", value_parser = parse_duration)]
     outcome_retention: Option<Duration>,
@@ -82,6 +85,12 @@ fn parse_segment_size(text: &str) -> Result<u64, String> {
     Ok(size)
 }
 
+fn parse_timeout(text: &str) -> anyhow::Result<Duration> {
+    let timeout = parse_duration(text)?;
+    anyhow::ensure!(!timeout.is_zero(), "must be more than 0");
+    Ok(timeout)
+}
+
 fn parse_sync_interval(text: &str) -> anyhow::Result<Duration> {
     let interval = parse_duration(text)?;
     anyhow::ensure!(interval <= MAX_SYNC_INTERVAL, "must be at most {MAX_SYNC_INTERVAL:?}");
@@ -99,6 +108,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         outcome_retention: arguments.outcome_retention,
         ..EngineOptions::default()
     };
+    engine.limits.max_branch_timeout = arguments.max_branch_timeout;
     engine.limits.max_branch_memory_bytes = arguments.branch_memory.try_into()?;
     let thread_count = match arguments.threads {
         Some(count) => count,

@@ -186,7 +186,7 @@ class OperationResult(_message.Message):
     def __init__(self, value: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[KeyValue, _Mapping]]] = ..., resume_key: _Optional[bytes] = ...) -> None: ...
 
 class ExecuteRequest(_message.Message):
-    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms")
+    __slots__ = ("xid", "branch_token", "operations", "completion", "lock_timeout_ms", "branch_timeout_ms", "coordinator_context", "transaction_age_ms", "remaining_time_ms", "bind_to_stream")
     XID_FIELD_NUMBER: _ClassVar[int]
     BRANCH_TOKEN_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -196,6 +196,7 @@ class ExecuteRequest(_message.Message):
     COORDINATOR_CONTEXT_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     REMAINING_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    BIND_TO_STREAM_FIELD_NUMBER: _ClassVar[int]
     xid: Xid
     branch_token: bytes
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
@@ -205,7 +206,8 @@ class ExecuteRequest(_message.Message):
     coordinator_context: bytes
     transaction_age_ms: int
     remaining_time_ms: int
-    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., transaction_age_ms: _Optional[int] = ..., remaining_time_ms: _Optional[int] = ...) -> None: ...
+    bind_to_stream: bool
+    def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., branch_token: _Optional[bytes] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., completion: _Optional[_Union[Completion, str]] = ..., lock_timeout_ms: _Optional[int] = ..., branch_timeout_ms: _Optional[int] = ..., coordinator_context: _Optional[bytes] = ..., transaction_age_ms: _Optional[int] = ..., remaining_time_ms: _Optional[int] = ..., bind_to_stream: _Optional[bool] = ...) -> None: ...
 
 class ExecuteResponse(_message.Message):
     __slots__ = ("results", "state", "branch_token")

@@ -1,0 +1,61 @@
+//! Detects that a stream's client has disconnected or stopped responding.
+//!
+//! The node pings a quiet connection, and every HTTP/2 implementation answers, even while flow control stalls
+//! its streams. So a live client needs no heartbeat of its own. Silence closes nothing, because a paused
+//! client would lose the responses to its prepares and commits.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::task::AbortHandle;
+use xalog_engine::StreamPresence;
+
+pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
+const MAX_SILENT_CHECK_COUNT: u32 = 25;
+
+/// Reports the client as absent when dropped.
+pub(crate) struct PresenceMonitor {
+    presence: StreamPresence,
+    socket_read_count: Arc<AtomicU64>,
+    task: Option<AbortHandle>,
+}
+
+impl PresenceMonitor {
+    pub fn new(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) -> Self {
+        Self { presence, socket_read_count, task: None }
+    }
+
+    /// Idempotent. Must run on the thread that reads the socket, so that a stall of one stalls the other.
+    pub fn start_checks(&mut self) {
+        self.task.get_or_insert_with(|| {
+            tokio::spawn(check_silence(self.presence.clone(), self.socket_read_count.clone())).abort_handle()
+        });
+    }
+}
+
+impl Drop for PresenceMonitor {
+    fn drop(&mut self) {
+        if let Some(task) = &self.task {
+            task.abort();
+        }
+        self.presence.set_absent(true);
+    }
+}
+
+async fn check_silence(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) {
+    let mut silent_check_count = 0;
+    loop {
+        let previous_read_count = socket_read_count.load(Relaxed);
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let is_silent = socket_read_count.load(Relaxed) == previous_read_count;
+        silent_check_count = if is_silent { silent_check_count + 1 } else { 0 };
+        presence.set_absent(silent_check_count >= MAX_SILENT_CHECK_COUNT);
+    }
+}

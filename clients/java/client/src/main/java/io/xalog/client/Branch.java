@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.v1.BranchState;
+import io.xalog.v1.CommitResponse;
 import io.xalog.v1.Completion;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
@@ -11,6 +12,7 @@ import io.xalog.v1.OperationResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
@@ -28,6 +30,8 @@ final class Branch {
     private final Associations associations = new Associations();
     /** Null outside {@link Retries}. */
     private final TransactionAttempt attempt = TransactionAttempt.findCurrent();
+    /** Null unless the manager's adapter reports one. */
+    private final Object siblingGroup;
 
     private final Object executionLock = new Object();
     private final WriteBuffer buffer;
@@ -43,11 +47,17 @@ final class Branch {
     private volatile boolean hasTimedOut;
     /** The branch voted read-only, or it is certain to roll back, even if it is completing. */
     private volatile boolean hasNoEffect;
+    /** The response to a prepare that the manager has not called yet. Until it does, the branch cannot commit. */
+    private volatile Supplier<BranchState> earlyVote;
+    private volatile Supplier<CommitResponse> earlyCommit;
+    private final AtomicReference<Runnable> earlyRollback = new AtomicReference<>();
 
     Branch(XalogClient client, XalogXid xid, Duration timeout, boolean allowsDeferredLocks) {
         this.client = client;
         this.xid = xid;
         this.timeout = timeout;
+        ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
+        siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
         buffer = new WriteBuffer(allowsDeferredLocks);
         if (attempt != null) {
             attempt.addBranch(this);
@@ -68,6 +78,19 @@ final class Branch {
 
     boolean hasDeferredLocks() {
         return buffer.hasDeferredLocks();
+    }
+
+    boolean hasWrites() {
+        return buffer.hasWrites();
+    }
+
+    /** Requires that other has the same global transaction ID. */
+    boolean isInSameGroup(Branch other) {
+        return siblingGroup != null && siblingGroup.equals(other.siblingGroup);
+    }
+
+    boolean canStartPrepare() {
+        return !isCompleting && earlyVote == null;
     }
 
     boolean isCompleting() {
@@ -118,6 +141,9 @@ final class Branch {
             }
             try {
                 checkCanCommit();
+                if (earlyVote != null) {
+                    throw new IllegalStateException("XID " + xid + " is already being prepared");
+                }
                 List<Operation> operations = supplier.get();
                 if (mayBuffer && buffer.tryAppend(operations)) {
                     return List.of();
@@ -143,17 +169,68 @@ final class Branch {
                 if (isEmpty()) {
                     return BranchState.BRANCH_STATE_READ_ONLY;
                 }
-                if (isCompleting || mayVoteReadOnly && buffer.getOperations().isEmpty()) {
-                    BranchState vote = sendRequest(true, () -> client.getNode().prepare(xid, token));
-                    hasNoEffect = vote == BranchState.BRANCH_STATE_READ_ONLY;
-                    return vote;
+                Supplier<BranchState> request = earlyVote;
+                if (isCompleting) {
+                    request = () -> client.getNode().startPrepare(xid, token).get();
+                } else if (request == null) {
+                    request = () -> startVote(mayVoteReadOnly).get();
                 }
-                return sendExecute(List.of(), Completion.COMPLETION_PREPARE).getState();
+                BranchState vote = sendRequest(true, request);
+                if (vote == BranchState.BRANCH_STATE_READ_ONLY) {
+                    hasNoEffect = true;
+                }
+                return vote;
             } catch (XalogException exception) {
                 markRollbackOnly(exception);
                 throw exception;
             }
         }
+    }
+
+    /**
+     * Sends the request of {@link #prepare}, unless it has been sent. With waitsForLocks, first acquires the
+     * deferred locks. Returns false if the branch is rollback-only.
+     */
+    boolean startPrepare(boolean mayVoteReadOnly, boolean waitsForLocks) {
+        // A manager that prepares in parallel holds executionLock until the vote arrives.
+        if (!canStartPrepare()) {
+            return true;
+        }
+        synchronized (executionLock) {
+            try {
+                if (!canStartPrepare() || isEmpty()) {
+                    return true;
+                }
+                if (waitsForLocks && hasDeferredLocks()) {
+                    sendExecute(List.of(), Completion.COMPLETION_UNSPECIFIED);
+                }
+                recordRequest(false);
+                earlyVote = startVote(mayVoteReadOnly);
+                return true;
+            } catch (XalogException exception) {
+                markRollbackOnly(exception);
+                return false;
+            }
+        }
+    }
+
+    private Supplier<BranchState> startVote(boolean mayVoteReadOnly) {
+        if (mayVoteReadOnly && buffer.getOperations().isEmpty()) {
+            return client.getNode().startPrepare(xid, token);
+        }
+        Supplier<ExecuteResponse> response = startExecute(List.of(), Completion.COMPLETION_PREPARE);
+        return () -> response.get().getState();
+    }
+
+    /** Sends the request of {@link #commit}. Requires the manager's decision, so a duplicate is harmless. */
+    void startCommit() {
+        if (mayCommit() && failure == null && earlyCommit == null) {
+            earlyCommit = client.getNode().startCommit(xid);
+        }
+    }
+
+    CommitResponse commit() {
+        return (earlyCommit == null ? client.getNode().startCommit(xid) : earlyCommit).get();
     }
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
@@ -180,23 +257,40 @@ final class Branch {
 
     /**
      * Makes one attempt to roll back, and returns whether the branch is certain never to commit. That needs
-     * no response unless it is completing: its token never leaves this object, and its timeout frees its locks.
+     * no response unless it is completing: no manager has its vote, and the rollback is resent in the background.
      */
     boolean abort() {
         recordRollbackDecision();
         synchronized (this) {
-            if (failure == null) {
-                failure = XalogException.createRolledBack("XID " + xid + " was rolled back", true);
-            }
+            markRolledBack();
             if (!needsRollback) {
                 return true;
             }
         }
         try {
-            client.getNode().rollbackOnce(xid);
+            Runnable rollback = earlyRollback.getAndSet(null);
+            (rollback == null ? client.getNode().startRollbackOnce(xid) : rollback).run();
             return true;
         } catch (XalogException exception) {
-            return !isCompleting;
+            // An operator can commit a branch that has voted early.
+            return !isCompleting && (earlyVote == null || !exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED));
+        }
+    }
+
+    /** Sends the request of {@link #abort}, unless the manager has asked for the branch's vote. */
+    void startAbort() {
+        synchronized (this) {
+            if (isCompleting || failure != null || !needsRollback) {
+                return;
+            }
+            markRolledBack();
+        }
+        earlyRollback.set(client.getNode().startRollbackOnce(xid));
+    }
+
+    private synchronized void markRolledBack() {
+        if (failure == null) {
+            failure = XalogException.createRolledBack("XID " + xid + " was rolled back", true);
         }
     }
 
@@ -224,6 +318,12 @@ final class Branch {
     }
 
     private ExecuteResponse sendExecute(List<Operation> operations, Completion completion) {
+        boolean completesBranch = completion != Completion.COMPLETION_UNSPECIFIED;
+        return sendRequest(completesBranch, () -> startExecute(operations, completion).get());
+    }
+
+    /** The supplier, too, requires executionLock. */
+    private Supplier<ExecuteResponse> startExecute(List<Operation> operations, Completion completion) {
         ExecuteRequest.Builder request = ExecuteRequest.newBuilder()
                 .setXid(xid.message())
                 .setBranchToken(token)
@@ -232,6 +332,7 @@ final class Branch {
                 .setCompletion(completion);
         if (token.isEmpty()) {
             request.setBranchTimeoutMs((int) Math.max(1, Math.min(getRemainingMillis(), Integer.MAX_VALUE)));
+            request.setBindToStream(true);
         }
         if (attempt == null) {
             request.setTransactionAgeMs((int) getAgeMillis());
@@ -241,22 +342,26 @@ final class Branch {
         if (completion == Completion.COMPLETION_PREPARE) {
             request.setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
         }
-        boolean completesBranch = completion != Completion.COMPLETION_UNSPECIFIED;
-        ExecuteResponse response = sendRequest(completesBranch, () -> client.getNode().execute(request));
-        token = response.getBranchToken();
-        buffer.acknowledge(operations);
-        return response;
+        Supplier<ExecuteResponse> pendingResponse = client.getNode().startExecute(request);
+        return () -> {
+            ExecuteResponse response = pendingResponse.get();
+            token = response.getBranchToken();
+            buffer.acknowledge(operations);
+            return response;
+        };
+    }
+
+    private synchronized void recordRequest(boolean completesBranch) {
+        checkCanCommit();
+        needsRollback = true;
+        isCompleting |= completesBranch;
     }
 
     /** Records what the node may know before the request is sent, and corrects it if the request fails. */
     private <T> T sendRequest(boolean completesBranch, Supplier<T> request) {
         boolean neededRollback = needsRollback;
         boolean wasCompleting = isCompleting;
-        synchronized (this) {
-            checkCanCommit();
-            needsRollback = true;
-            isCompleting |= completesBranch;
-        }
+        recordRequest(completesBranch);
         try {
             return request.get();
         } catch (XalogException exception) {

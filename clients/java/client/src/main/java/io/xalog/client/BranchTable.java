@@ -54,6 +54,13 @@ final class BranchTable {
                 .forEach(BranchTable::removeBranch);
     }
 
+    /** The branch and its siblings, in the order of enlistment. Empty if it is in no group. */
+    static List<Branch> listSiblingGroup(Branch branch) {
+        return TRANSACTIONS.getOrDefault(getKey(branch.getXid()), List.of()).stream()
+                .filter(branch::isInSameGroup)
+                .toList();
+    }
+
     /** Whether any branch of the XID's global transaction has locks left to acquire. */
     static boolean hasDeferredLocks(XalogXid xid) {
         for (Branch branch : TRANSACTIONS.getOrDefault(getKey(xid), List.of())) {

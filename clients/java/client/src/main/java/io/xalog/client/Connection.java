@@ -26,14 +26,38 @@ final class Connection {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private record Attempt(MultiplexStream stream, CompletableFuture<MultiplexResponse> handshake, long startNanos) {
+        boolean isAccepted() {
+            return handshake.isDone() && !handshake.isCompletedExceptionally() && !handshake.join().hasError();
+        }
+
         /** The newest point that this stream has seen, or null if its handshake has not succeeded. */
         HistoryPoint getHistoryPoint() {
-            if (!handshake.isDone() || handshake.isCompletedExceptionally() || handshake.join().hasError()) {
+            if (!isAccepted()) {
                 return null;
             }
             HistoryPoint point = handshake.join().getGetStoreInfo().getPoint();
             long position = Math.max(point.getSyncedPosition(), stream.getSyncedPosition());
             return point.toBuilder().setSyncedPosition(position).build();
+        }
+    }
+
+    /** A request that has been sent. */
+    private final class PendingCall {
+        private final MultiplexStream stream;
+        private final CompletableFuture<MultiplexResponse> future;
+
+        private PendingCall(MultiplexStream stream, MultiplexRequest.Builder request) {
+            this.stream = stream;
+            future = stream.sendRequest(request);
+        }
+
+        /** Never returns an error response. */
+        MultiplexResponse getResponse(long deadlineNanos) {
+            MultiplexResponse response = waitForResponse(stream, future, deadlineNanos, true);
+            if (response.hasError()) {
+                throw convertError(response.getError(), true);
+            }
+            return response;
         }
     }
 
@@ -74,11 +98,20 @@ final class Connection {
         if (storeId.isEmpty()) {
             storeId = handshake.getGetStoreInfo().getPoint().getStoreId();
         }
-        MultiplexResponse response = waitForResponse(stream, stream.sendRequest(request), deadlineNanos, true);
-        if (response.hasError()) {
-            throw convertError(response.getError(), true);
+        return new PendingCall(stream, request).getResponse(deadlineNanos);
+    }
+
+    /**
+     * Like {@link #call}, but only the returned supplier blocks, and the timeout starts with it. Without an open
+     * stream, the supplier also sends the request.
+     */
+    Supplier<MultiplexResponse> startCall(MultiplexRequest.Builder request, Duration timeout) {
+        Attempt current = attempt;
+        if (current == null || current.stream().isClosed() || !current.isAccepted() || storeId.isEmpty()) {
+            return () -> call(request, timeout);
         }
-        return response;
+        PendingCall pendingCall = new PendingCall(current.stream(), request);
+        return () -> pendingCall.getResponse(System.nanoTime() + timeout.toNanos());
     }
 
     /** Threads that saw the same failed attempt share the next one. */

@@ -45,6 +45,18 @@ public abstract class ManagerAdapter {
     /** This thread's transaction, compared by identity. Always null if the manager reports suspensions through XA. */
     protected abstract Object getCurrentTransaction();
 
+    /**
+     * Called when a branch starts. Returns equal values for the branches of one transaction that the manager will
+     * call with no other resource between them, or null if that is unknown. The client overlaps their requests.
+     */
+    protected Object findSiblingGroup(Xid xid) {
+        return null;
+    }
+
+    protected static boolean isXalogResource(XAResource resource) {
+        return resource instanceof XalogXaResource;
+    }
+
     /** Applies this adapter to every branch that starts with its XID format from now on. */
     protected final void installAdapter() {
         INSTALLED.put(formatId, this);

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
 final class NodeApi {
@@ -46,9 +47,12 @@ final class NodeApi {
         operationTimeout = requestTimeout.plus(lockTimeout);
     }
 
-    ExecuteResponse execute(ExecuteRequest.Builder request) {
+    /** The start methods return as {@link Connection#startCall} does. */
+    Supplier<ExecuteResponse> startExecute(ExecuteRequest.Builder request) {
         request.setLockTimeoutMs(lockTimeoutMillis);
-        return connection.call(MultiplexRequest.newBuilder().setExecute(request), operationTimeout).getExecute();
+        Supplier<MultiplexResponse> response =
+                connection.startCall(MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
+        return () -> response.get().getExecute();
     }
 
     List<OperationResult> read(List<Operation> operations) {
@@ -59,26 +63,30 @@ final class NodeApi {
                 .getResultsList();
     }
 
-    BranchState prepare(XalogXid xid, ByteString token) {
+    Supplier<BranchState> startPrepare(XalogXid xid, ByteString token) {
         PrepareRequest.Builder request = PrepareRequest.newBuilder()
                 .setXid(xid.message())
                 .setBranchToken(token)
                 .setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
-        return callOnce(MultiplexRequest.newBuilder().setPrepare(request)).getPrepare().getState();
+        Supplier<MultiplexResponse> response =
+                connection.startCall(MultiplexRequest.newBuilder().setPrepare(request), requestTimeout);
+        return () -> response.get().getPrepare().getState();
     }
 
-    CommitResponse commit(XalogXid xid) {
+    Supplier<CommitResponse> startCommit(XalogXid xid) {
         CommitRequest.Builder request = CommitRequest.newBuilder().setXid(xid.message());
-        return sendDecision(MultiplexRequest.newBuilder().setCommit(request), requestTimeout).getCommit();
+        Supplier<MultiplexResponse> response =
+                startDecision(MultiplexRequest.newBuilder().setCommit(request), requestTimeout);
+        return () -> response.get().getCommit();
     }
 
     RollbackResponse rollback(XalogXid xid) {
-        return sendDecision(buildRollback(xid), requestTimeout).getRollback();
+        return startDecision(buildRollback(xid), requestTimeout).get().getRollback();
     }
 
     /** Waits for one attempt only. */
-    void rollbackOnce(XalogXid xid) {
-        sendDecision(buildRollback(xid), Duration.ZERO);
+    Runnable startRollbackOnce(XalogXid xid) {
+        return startDecision(buildRollback(xid), Duration.ZERO)::get;
     }
 
     /** The in-doubt and the heuristically decided branches whose XID and coordinator context pass the filter. */
@@ -119,15 +127,21 @@ final class NodeApi {
         return connection.call(request, requestTimeout);
     }
 
+    private Supplier<MultiplexResponse> startDecision(MultiplexRequest.Builder request, Duration retryDuration) {
+        Supplier<MultiplexResponse> firstResponse = connection.startCall(request, requestTimeout);
+        return () -> waitForDecision(firstResponse, request, retryDuration);
+    }
+
     /**
      * Resends a decision until the node answers: on this thread for retryDuration, and then in the background. A
      * manager's recovery may not run for minutes, and the branch would hold its locks for that long.
      */
-    private MultiplexResponse sendDecision(MultiplexRequest.Builder request, Duration retryDuration) {
+    private MultiplexResponse waitForDecision(
+            Supplier<MultiplexResponse> firstResponse, MultiplexRequest.Builder request, Duration retryDuration) {
         long startNanos = System.nanoTime();
-        while (true) {
+        for (boolean isFirstAttempt = true;; isFirstAttempt = false) {
             try {
-                return callOnce(request);
+                return isFirstAttempt ? firstResponse.get() : callOnce(request);
             } catch (XalogException exception) {
                 if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE || connection.isClosed()) {
                     throw exception;

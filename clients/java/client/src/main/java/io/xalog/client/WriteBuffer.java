@@ -24,6 +24,7 @@ final class WriteBuffer {
     private long byteCount;
     /** Read by the threads that prepare other branches of the transaction. */
     private volatile boolean hasDeferredLocks;
+    private volatile boolean hasWrites;
 
     WriteBuffer(boolean allowsDeferredLocks) {
         this.allowsDeferredLocks = allowsDeferredLocks;
@@ -46,6 +47,7 @@ final class WriteBuffer {
         operations.addAll(newOperations);
         byteCount = newByteCount;
         hasDeferredLocks |= needsLocks;
+        recordWrites(newOperations);
         return true;
     }
 
@@ -57,6 +59,16 @@ final class WriteBuffer {
         return hasDeferredLocks;
     }
 
+    /** Whether the branch has a buffered or an acknowledged write. */
+    boolean hasWrites() {
+        return hasWrites;
+    }
+
+    private void recordWrites(List<Operation> newOperations) {
+        hasWrites = hasWrites || newOperations.stream().anyMatch(operation ->
+                operation.hasPut() || operation.hasDelete() || operation.hasAdd() || operation.hasIncrement());
+    }
+
     /** Empties the buffer after the node has acknowledged it, together with additionalOperations. */
     void acknowledge(List<Operation> additionalOperations) {
         for (Operation operation : additionalOperations) {
@@ -66,6 +78,7 @@ final class WriteBuffer {
                 exclusiveKeys.add(key);
             }
         }
+        recordWrites(additionalOperations);
         operations.clear();
         byteCount = 0;
         hasDeferredLocks = false;

@@ -89,7 +89,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return formatStoreId(node.getStoreId());
     }
 
-    /** Fails the requests in progress. Prepared branches stay in doubt, and active ones time out. */
+    /** Fails the requests in progress. Prepared branches stay in doubt, and active ones are rolled back. */
     @Override
     public void close() {
         OpenClients.removeClient(this);

@@ -42,8 +42,9 @@ public sealed class XalogException extends RuntimeException permits ConditionFai
 
     /** Whether the same work may succeed in a new transaction. */
     public boolean isRetryable() {
-        // To a branch that this client has started, UNKNOWN_XID means that a restart of the node rolled it back.
-        return error.getRetryable() || getCode() == ErrorCode.ERROR_CODE_UNKNOWN_XID;
+        // The node itself rolled the branch back: at a restart, or at the end of its stream or of its timeout.
+        return error.getRetryable() || getCode() == ErrorCode.ERROR_CODE_UNKNOWN_XID
+                || wasSent && isDecidedAs(BranchState.BRANCH_STATE_ROLLED_BACK) && !error.getHeuristic();
     }
 
     /** The details, such as the XID that holds a conflicting lock. */

@@ -119,6 +119,7 @@ final class XalogXaResource implements XAResource, Serializable {
         if (branch == null) {
             return repeatVote(xid);
         }
+        SiblingRequests.startPrepares(branch);
         try {
             if (branch.prepare(!BranchTable.hasDeferredLocks(xid)) == BranchState.BRANCH_STATE_PREPARED) {
                 return XA_OK;
@@ -154,7 +155,7 @@ final class XalogXaResource implements XAResource, Serializable {
         }
         try {
             if (!onePhase) {
-                commitPrepared(xid);
+                commitPrepared(xid, branch);
             } else if (branch != null) {
                 commitOnePhase(branch);
             } else {
@@ -167,10 +168,13 @@ final class XalogXaResource implements XAResource, Serializable {
         }
     }
 
-    private void commitPrepared(XalogXid xid) throws XAException {
+    private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
         try {
-            if (getClient().getNode().commit(xid).getHeuristic()) {
+            if ((branch == null ? getClient().getNode().startCommit(xid).get() : branch.commit()).getHeuristic()) {
                 throw createException(XAException.XA_HEURCOM, "an operator committed XID " + xid);
+            }
+            if (branch != null) {
+                SiblingRequests.startCommits(branch);
             }
         } catch (XalogException failure) {
             checkIsReadOnly(failure);
@@ -200,6 +204,7 @@ final class XalogXaResource implements XAResource, Serializable {
         Branch branch = BranchTable.findBranch(getClient(), xid);
         if (branch != null) {
             BranchTable.removeBranch(branch);
+            SiblingRequests.startRollbacks(branch);
             branch.recordRollbackDecision();
             if (!branch.isCompleting() && branch.abort()) {
                 return;

@@ -82,6 +82,32 @@ class ConnectionFaultTest extends NodeFixture {
         assertXaError(XAException.XA_RBROLLBACK, () -> resource.prepare(xid));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostConnectionFreesTheKeysOfAnActiveBranch(boolean isSilent) throws Exception {
+        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        resource.setTransactionTimeout(600);
+        resource.start(xid, TMNOFLAGS);
+        session.put(KEY, VALUE);
+        if (isSilent) {
+            proxy.discardRequests();
+        } else {
+            proxy.closeConnections();
+        }
+        XalogClient observer =
+                closeAfterTest(configureClient(node.getEndpoint()).setLockTimeout(Duration.ofSeconds(30)).build());
+        assertNull(observer.get(KEY));
+        proxy.closeConnections();
+        waitUntil("the client has reconnected", () -> {
+            try {
+                return client.get(KEY) == null;
+            } catch (XalogException exception) {
+                return false;
+            }
+        });
+        assertTrue(assertError(ErrorCode.ERROR_CODE_ALREADY_DECIDED, () -> session.get(KEY)).isRetryable());
+    }
+
     @Test
     void commitWaitsForARestart() throws Exception {
         preparePut();

@@ -11,15 +11,18 @@ import com.arjuna.ats.arjuna.objectstore.StoreManager;
 import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqJournalEnvironmentBean;
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
+import com.arjuna.ats.jta.xa.XidImple;
 import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
 import io.xalog.client.ManagerAdapter;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.Xid;
 
 /** Checks Narayana's settings, and gives the client access to its log and to each thread's transaction. */
@@ -102,5 +105,18 @@ final class NarayanaAdapter extends ManagerAdapter {
     @Override
     protected Object getCurrentTransaction() {
         return BasicAction.Current();
+    }
+
+    /** The number of other resources that precede the branch, since Narayana calls them in the order of enlistment. */
+    @Override
+    protected Object findSiblingGroup(Xid xid) {
+        TransactionImple transaction = TransactionImple.getTransaction(new XidImple(xid).getTransactionUid());
+        if (transaction == null) {
+            return null;
+        }
+        // Unlike an iterator, forEach locks the table against an enlistment on another thread.
+        AtomicInteger otherCount = new AtomicInteger();
+        transaction.getResources().forEach((resource, info) -> otherCount.addAndGet(isXalogResource(resource) ? 0 : 1));
+        return otherCount.get();
     }
 }

@@ -54,10 +54,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Execution(ExecutionMode.SAME_THREAD)
 abstract class TransactionManagerTest {
     private final Manager managerKind;
-    private final List<XalogNode> nodes = new ArrayList<>();
-    private final List<XalogClient> clients = new ArrayList<>();
-    private TransactionManager manager;
-    private byte[] key;
+    final List<XalogNode> nodes = new ArrayList<>();
+    final List<XalogClient> clients = new ArrayList<>();
+    TransactionManager manager;
+    byte[] key;
 
     TransactionManagerTest(Manager managerKind) {
         this.managerKind = managerKind;
@@ -90,13 +90,13 @@ abstract class TransactionManagerTest {
         key = UUID.randomUUID().toString().getBytes(UTF_8);
     }
 
-    private XalogSession enlistSession(int nodeIndex) throws Exception {
+    XalogSession enlistSession(int nodeIndex) throws Exception {
         XalogSession session = clients.get(nodeIndex).createSession();
         assertTrue(manager.getTransaction().enlistResource(session.getXAResource()));
         return session;
     }
 
-    private List<Long> readCounters(byte[] counterKey) {
+    List<Long> readCounters(byte[] counterKey) {
         return clients.stream()
                 .map(client -> client.get(counterKey))
                 .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
@@ -111,8 +111,14 @@ abstract class TransactionManagerTest {
         }
     }
 
-    private Xid[] recoverXids(int nodeIndex) throws XAException {
+    Xid[] recoverXids(int nodeIndex) throws XAException {
         return clients.get(nodeIndex).createSession().getXAResource().recover(TMSTARTRSCAN);
+    }
+
+    void forgetBranches(int nodeIndex) throws XAException {
+        for (Xid xid : recoverXids(nodeIndex)) {
+            clients.get(nodeIndex).createSession().getXAResource().forget(xid);
+        }
     }
 
     @Test
@@ -279,9 +285,7 @@ abstract class TransactionManagerTest {
         enlistSession(1).add(key, 1);
         assertThrows(HeuristicMixedException.class, manager::commit);
         assertEquals(List.of(1L, 0L), readCounters(key));
-        for (Xid xid : recoverXids(1)) {
-            clients.get(1).createSession().getXAResource().forget(xid);
-        }
+        forgetBranches(1);
     }
 
     @Test

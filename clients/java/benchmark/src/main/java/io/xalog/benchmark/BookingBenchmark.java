@@ -109,9 +109,13 @@ public final class BookingBenchmark {
             slotCount += Long.parseLong(fields[3]);
             latencyMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(HexFormat.of().parseHex(fields[4])), 0));
         }
-        Audit audit = new Audit(settings.rowCount);
-        runOnStores(audit::checkStore);
-        audit.checkBookings(commitCount, commitHash);
+        long auditedCount = 0;
+        if (settings.backend != Settings.Backend.NO_OP) {
+            Audit audit = new Audit(settings.rowCount);
+            runOnStores(audit::checkStore);
+            audit.checkBookings(commitCount, commitHash);
+            auditedCount = commitCount;
+        }
 
         return String.format(Locale.ROOT,
                 "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
@@ -119,7 +123,7 @@ public final class BookingBenchmark {
                 settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
                 latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                abortCount, slotCount * 1e9 / elapsedNanos, commitCount, syncMicros);
+                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros);
     }
 
     /** The median time to append 4 KiB and sync it. */
@@ -139,7 +143,7 @@ public final class BookingBenchmark {
 
     /** Returns the store's address. */
     private String startStore(Path nodeDirectory) throws Exception {
-        if (settings.backend == Settings.Backend.JE) {
+        if (settings.backend == Settings.Backend.JE || settings.backend == Settings.Backend.NO_OP) {
             return nodeDirectory.toString();
         }
         if (settings.backend == Settings.Backend.POSTGRESQL) {

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(name = "xalog-benchmark", showDefaultValues = true, sortOptions = false,
         description = "Measures bookings a second under Narayana, then audits every row.")
 final class Settings {
-    enum Backend { XALOG, XALOG_DEFERRED, POSTGRESQL, JE }
+    enum Backend { XALOG, XALOG_DEFERRED, POSTGRESQL, JE, NO_OP }
 
     @Option(names = "--backend", description = "one of ${COMPLETION-CANDIDATES}")
     Backend backend = Backend.XALOG;
@@ -69,6 +69,7 @@ final class Settings {
             case XALOG, XALOG_DEFERRED -> new XalogStore(address, backend == Backend.XALOG_DEFERRED);
             case POSTGRESQL -> new PostgresStore(address);
             case JE -> new JeStore(Path.of(address));
+            case NO_OP -> new NoOpStore();
         };
     }
 }

@@ -9,7 +9,7 @@ import javax.transaction.xa.Xid;
  * A participant without data that runs a hook in its prepare or commit. Managers call participants in the
  * order of enlistment, so its position selects a step of the protocol, and no real resource needs a wrapper.
  */
-public final class HookResource implements XAResource, Serializable {
+public class HookResource implements XAResource, Serializable {
     /** Prints "result crashed" and halts the JVM. */
     public static final Callable<Void> CRASH = () -> {
         System.out.println("result crashed");

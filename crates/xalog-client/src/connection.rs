@@ -255,7 +255,7 @@ impl Connection {
             })?
             .into_inner();
         match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
-            Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }))) => {
+            Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point), .. }))) => {
                 let mut state = self.state.lock();
                 state.history_point = Some(point);
                 state.phase = Phase::Connected;

@@ -41,7 +41,8 @@ impl ScriptedStream {
 
     async fn accept_handshake(&mut self, incarnation: u64) -> GetStoreInfoRequest {
         let point = Some(create_point(incarnation, 10));
-        self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse { point })).await
+        self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse { point, ..Default::default() }))
+            .await
     }
 }
 

@@ -11,8 +11,9 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
+use xalog_client::ClientError;
 use xalog_proto::{Request, Xid};
 
 use crate::{
@@ -104,6 +105,16 @@ pub(crate) async fn run_takeover(shared: Arc<Shared>, takeover_timeout: Duration
     match run_resolver(&*shared, takeover_timeout, Some(shared.id), &report_decision).await {}
 }
 
+/// A node's advice counts from the arrival of its refusal. 0 would mean no advice.
+fn shorten_retry_delay(error: &mut TransactionError, elapsed_time: Duration) {
+    if let TransactionError::Node { source: ClientError::Node(refusal), .. } = error
+        && refusal.retry_after_us > 0
+    {
+        let elapsed_us = elapsed_time.as_micros().try_into().unwrap_or(u32::MAX);
+        refusal.retry_after_us = refusal.retry_after_us.saturating_sub(elapsed_us).max(1);
+    }
+}
+
 impl BranchSet {
     pub fn list_voters(&self) -> impl ExactSizeIterator<Item = Voter> {
         self.handles.iter().map(|handle| handle.voter)
@@ -132,12 +143,13 @@ impl BranchSet {
     }
 
     /// Returns `error`, which promises a rollback, only if no process can commit the transaction.
-    pub async fn settle_failure(mut self: Box<Self>, error: TransactionError) -> TransactionError {
+    pub async fn settle_failure(mut self: Box<Self>, mut error: TransactionError) -> TransactionError {
         let is_vote_excluded =
             matches!(&error, TransactionError::Node { source, .. } if excludes_vote(source));
         if self.may_be_committed() && !is_vote_excluded {
             let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
             let shared = coordinator.get_shared();
+            let start_time = Instant::now();
             let is_rolled_back = transaction.roll_back_as_owner(shared);
             self.schedule.finish(shared);
             let retry_timeout = if self.is_retried() { shared.options.retry_timeout } else { Duration::ZERO };
@@ -148,6 +160,7 @@ impl BranchSet {
                 ));
             }
             self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+            shorten_retry_delay(&mut error, start_time.elapsed());
         }
         self.is_marked = false;
         error

@@ -8,7 +8,7 @@ use std::{
 use futures::future::join_all;
 use tokio::{sync::watch, time::sleep};
 use xalog_client::Client;
-use xalog_proto::{GetStoreInfoRequest, Session};
+use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
     StoreKey,
@@ -41,9 +41,12 @@ impl Node {
         self.store.get().ok_or_else(|| failure.ok().and_then(|failure| failure.clone()).unwrap_or_default())
     }
 
-    async fn probe_store_id(&self, client: &Client) -> Result<[u8; 16], String> {
-        let response = client.get_store_info(GetStoreInfoRequest::default());
-        let store_id = response.await.map_err(|error| error.to_string())?.point.unwrap_or_default().store_id;
+    fn extract_store_id(&self, response: GetStoreInfoResponse) -> Result<[u8; 16], String> {
+        // A resolver's question would roll back that node's branch of a committed transaction.
+        if !response.has_rollback_conditions {
+            return Err(format!("{} runs xalog 0.1.0; upgrade nodes before coordinators", self.endpoint));
+        }
+        let store_id = response.point.unwrap_or_default().store_id;
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
     }
 
@@ -71,7 +74,8 @@ impl Node {
         // A client pins the first store that answers, so each probe needs a new one.
         let probe = Client::new(&self.endpoint, build_client_options(&shared.options))
             .map_err(|error| error.to_string())?;
-        let store_id = self.probe_store_id(&probe).await?;
+        let response = probe.get_store_info(GetStoreInfoRequest::default()).await;
+        let store_id = self.extract_store_id(response.map_err(|error| error.to_string())?)?;
         let key = StoreKey::from_store_id(&store_id);
         if shared.stores.retired_keys.contains(&key) {
             return Err(format!("{} serves store {key}, which is retired", self.endpoint));
@@ -139,4 +143,20 @@ pub(crate) async fn run_node(shared: Arc<Shared>, node_index: usize) {
         RecoveryWorker::new(&shared, &store).run(),
         join_all(store.get_streams().iter().map(|stream| stream.window.serve_waiters(&stream.client))),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_without_rollback_conditions_is_refused() {
+        let point = Some(xalog_proto::HistoryPoint { store_id: vec![7; 16], ..Default::default() });
+        let [old, current] = [false, true].map(|has_rollback_conditions| {
+            Node::new("node:1".into())
+                .extract_store_id(GetStoreInfoResponse { point: point.clone(), has_rollback_conditions })
+        });
+        assert!(old.unwrap_err().contains("upgrade nodes before coordinators"));
+        assert_eq!(current, Ok([7; 16]));
+    }
 }

@@ -127,7 +127,13 @@ impl Node {
             incarnation: self.log.get_incarnation(),
             synced_position,
         };
-        Ok(Reply::new(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point) }), 0))
+        Ok(Reply::new(
+            Response::GetStoreInfo(GetStoreInfoResponse {
+                point: Some(point),
+                has_rollback_conditions: true,
+            }),
+            0,
+        ))
     }
 
     async fn mark_stale(self: &Arc<Self>, reason: String) -> Refusal {

@@ -386,10 +386,12 @@ class Session(_message.Message):
     def __init__(self, owner_id: _Optional[bytes] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class GetStoreInfoResponse(_message.Message):
-    __slots__ = ("point",)
+    __slots__ = ("point", "has_rollback_conditions")
     POINT_FIELD_NUMBER: _ClassVar[int]
+    HAS_ROLLBACK_CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     point: HistoryPoint
-    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ...) -> None: ...
+    has_rollback_conditions: bool
+    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ...) -> None: ...
 
 class GetBranchRequest(_message.Message):
     __slots__ = ("xid",)

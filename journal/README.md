@@ -19,6 +19,7 @@ An option marked † was rejected by argument, and not built.
 | [A mirror's space](mirror-space.md) | A budget for the cleaner; discard only a redundant copy | Installing pass by pass†; always discarding†; pins on the node† |
 | [Reads on a mirrored node](mirror-reads.md) | An empty append that writes nothing | An empty record; a lease†; a gRPC call† |
 | [Two histories](two-histories.md) | Discard records only with a proof that they were never acknowledged | Timeline IDs†; three rules that Spin or the simulation refuted |
+| [The promise check](promise-check.md) | A node stores its epochs, so that a successor's promise shows its disk to be old | Only the highest epoch†; treating every later promise as a successor's† |
 | [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
 
 ## The node's request path

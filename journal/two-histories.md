@@ -35,7 +35,7 @@ The first design could be bypassed: add a mirror to the replaced node, then drop
 | A start is safe if every member has kept its promises | Spin: the old node starts with its successor's new mirror, which is listed but still empty | A disk with an older membership is visibly old |
 | Dropping one of two mirrors from a stopped node is safe | Simulation, seed 1504: that node had been replaced, and the other mirror lagged | A start that finds its disk old ignores the drop |
 
-Spin also found a loss that the failure model excludes, and that remains: after a replacement, one mirror lacks even the new epoch's first batch, the other is emptied, and the old node starts again. Storing the node's epoch before it fences would expose most of that, for one more sync at each start.
+Spin also found a loss that its failure model excludes: after a replacement, one mirror lacks even the new epoch's first batch, the other is emptied, and the old node starts again. The simulation found it too, so a node now [stores its epoch before it fences](promise-check.md#two-losses-after-a-replacement).
 
 `membership.pml` has no violation in 8.4 million states with three commands, or in 42.2 million with four (hash compaction). The drop of a mirror during a start is only in the simulation.
 

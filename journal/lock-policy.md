@@ -245,6 +245,43 @@ scan1
   TURN=2,LIMIT: 4532/4502/4685/5022 mean 4685 p99 1171 cold 67 x0.06 hot 27
 ```
 
+## Round 5: how late a turn may be
+
+Under overload every turn was just before its deadline, where the request replaces other waiters and then times out. `DIV=N` gives a turn only within 1/N of the
+remaining time; `X` marks a repetition. Runs of 6 s, 8 processes, a deadline of 1 s: `hub-port-transshipment.toml` at 6,000/s, `one-key.toml` at 3,000/s (k5),
+`hot-keys.toml` at 8,000/s (o8) and `quote-and-book.toml` at 5,000/s. We took 2: it halves p99 on o8, and 4 gives up more of a backlog that could still finish.
+
+```
+hub
+  DIV=1: 4182/3411 mean 3796 p99 1282 cold 1112 x0.57 hot 3
+  DIV=2: 4012/4637 mean 4324 p99 1151 cold 846 x0.51 hot 6
+  DIV=4: 5028/3678 mean 4353 p99 1130 cold 673 x0.47 hot 7
+  DIV=1,X: 4169/4074 mean 4121 p99 1184 cold 952 x0.52 hot 3
+  DIV=2,X: 4806/4198 mean 4502 p99 1130 cold 697 x0.51 hot 7
+  DIV=4,X: 4712/4238 mean 4475 p99 1100 cold 600 x0.46 hot 6
+k5
+  DIV=1: 271/97 mean 184 p99 1012 cold 0 x2.67 hot 219
+  DIV=2: 181/78 mean 130 p99 1014 cold 0 x3.04 hot 168
+  DIV=4: 126/99 mean 113 p99 1014 cold 0 x3.19 hot 165
+  DIV=1,X: 258/166 mean 212 p99 1010 cold 0 x2.18 hot 254
+  DIV=2,X: 337/114 mean 225 p99 1010 cold 0 x2.48 hot 246
+  DIV=4,X: 245/142 mean 194 p99 1010 cold 0 x2.57 hot 212
+o8
+  DIV=1: 5129/5544 mean 5337 p99 1014 cold 41 x0.61 hot 124
+  DIV=2: 5759/5823 mean 5791 p99 553 cold 33 x0.63 hot 146
+  DIV=4: 5981/6199 mean 6090 p99 362 cold 29 x0.60 hot 176
+  DIV=1,X: 6071/5485 mean 5778 p99 1012 cold 28 x0.57 hot 162
+  DIV=2,X: 5758/6295 mean 6026 p99 573 cold 30 x0.61 hot 168
+  DIV=4,X: 6211/6120 mean 6166 p99 369 cold 27 x0.58 hot 184
+quote
+  DIV=1: 4904/4911 mean 4907 p99 51 cold 25 x0.08 hot 35
+  DIV=2: 4829/4904 mean 4866 p99 248 cold 37 x0.13 hot 29
+  DIV=4: 4908/4896 mean 4902 p99 57 cold 26 x0.08 hot 33
+  DIV=1,X: 4900/4900 mean 4900 p99 171 cold 32 x0.11 hot 34
+  DIV=2,X: 4854/4899 mean 4876 p99 174 cold 32 x0.11 hot 32
+  DIV=4,X: 4804/4899 mean 4851 p99 143 cold 34 x0.12 hot 30
+```
+
 ## Decisions
 
 | Mechanism | Result |

@@ -137,14 +137,17 @@ impl ContentionPolicy {
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));
         let turn = last_turn.max(now + stall_delay) + turn_length;
         let Some((start_time, deadline)) = terms.retry_period else { return turn - now };
-        if turn < deadline {
+        // A turn just before the deadline would replace waiters that can still finish, and then time out.
+        let remaining_time = deadline.saturating_duration_since(now);
+        let has_turn = turn - now < remaining_time / 2;
+        if has_turn {
             last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
         }
-        // Requests that share the key need not return one by one. Their turns keep the writers apart.
-        if mode == LockMode::Exclusive {
-            turn - now
-        } else {
-            stall_delay + turn_length + (now - start_time) / 4
+        match mode {
+            LockMode::Exclusive if has_turn => turn - now,
+            LockMode::Exclusive => remaining_time + turn_length,
+            // Requests that share the key need not return one by one. Their turns keep the writers apart.
+            LockMode::Shared | LockMode::Escrow => stall_delay + turn_length + (now - start_time) / 4,
         }
     }
 }

@@ -58,6 +58,8 @@ pub struct Access<'h> {
     /// `CONDITION_FAILED`. For a `Check`, the key held anything but `read`.
     pub has_failed: bool,
     pub written: Option<Value<'h>>,
+    /// Of an `Add` whose response was lost.
+    pub unanswered_delta: Option<i64>,
     pub increment: Option<&'h Increment>,
     /// The sum of the branch's earlier increments of the key.
     pub own_delta: i128,
@@ -216,6 +218,7 @@ impl<'h> Collector<'h, '_> {
                 Kind::Delete(_) => access.written = Some(None),
                 Kind::Check(check) => access.read = Some(check.expected_value.as_deref().map(Cow::from)),
                 Kind::Add(add) => {
+                    access.unanswered_delta = result.is_none().then_some(add.delta);
                     let sum = result.and_then(|result| result.value.as_deref()?.try_into().ok());
                     if let Some(sum) = sum.map(i64::from_be_bytes) {
                         let encode_counter =
@@ -298,6 +301,7 @@ impl Access<'_> {
             read: None,
             has_failed: false,
             written: None,
+            unanswered_delta: None,
             increment: None,
             own_delta: 0,
         }

@@ -48,7 +48,8 @@ pub fn check_history(history: &History) -> Report {
     locks::check_refusals(history, &branches, &mut report);
 
     let mut graph = serializability::DependencyGraph::new(history, &branches);
-    for (key, accesses) in accesses::collect_accesses(history, &branches, &mut report) {
+    for (key, mut accesses) in accesses::collect_accesses(history, &branches, &mut report) {
+        versions::compute_unanswered_sums(&mut accesses, &branches);
         locks::check_exclusion(key, &accesses, &branches, &mut report);
         if accesses.iter().any(|access| access.increment.is_some()) {
             counters::check_counter(key, &accesses, &branches, &mut report);

@@ -561,14 +561,28 @@ fn concurrent_one_phase_commits_must_not_overwrite_the_same_version() {
 #[test]
 fn increments_must_not_be_lost() {
     let check_second_sum = |sum: i64, expected| {
-        let create_sum =
-            |sum: i64| OperationResult { value: Some(sum.to_be_bytes().into()), ..Default::default() };
         let mut script = start_script();
-        script.prepare_reads("x", vec![(add("n", 2, None), create_sum(2))]).commit("x");
-        script.prepare_reads("y", vec![(add("n", 3, None), create_sum(sum))]).commit("y").expect(expected);
+        script.prepare_reads("x", vec![(add("n", 2, None), create_counter(2))]).commit("x");
+        script
+            .prepare_reads("y", vec![(add("n", 3, None), create_counter(sum))])
+            .commit("y")
+            .expect(expected);
     };
     check_second_sum(5, &[]);
     check_second_sum(3, &[CommittedWriteMissing]);
+}
+
+#[test]
+fn committed_addition_whose_response_was_lost_adds_exactly_its_delta() {
+    let check_last_sum = |sum: i64, expected| {
+        let mut script = start_script();
+        script.prepare_reads("x", vec![(add("n", 2, None), create_counter(2))]).commit("x");
+        script.send(create_execute("y", "", vec![add("n", 3, None)], Completion::Prepare));
+        script.get_branch("y", Prepared).commit("y").read(get("n"), create_counter(sum)).expect(expected);
+    };
+    check_last_sum(5, &[]);
+    check_last_sum(2, &[CommittedWriteMissing]);
+    check_last_sum(8, &[UnwrittenValue]);
 }
 
 /// Each transaction reads on one node and writes on the other. A coordinator that collects a

@@ -22,6 +22,26 @@ struct Version<'a, 'h> {
     acknowledged_at: Time,
 }
 
+/// A resolver can commit an `Add` whose response was lost. Its sum must be the previous one plus its delta.
+/// Each writer of such a key was seen holding its lock at `received_at`, which therefore orders them.
+pub fn compute_unanswered_sums(accesses: &mut [Access], branches: &Branches) {
+    let is_committed = |access: &&mut Access| {
+        access.is_completed
+            && matches!(access.owner, Owner::Branch(index) if branches.all[index].is_committed())
+    };
+    let mut committed_accesses: Vec<_> = accesses.iter_mut().filter(is_committed).collect();
+    committed_accesses.sort_by_key(|access| access.received_at);
+    let mut sum = 0i64;
+    for access in committed_accesses {
+        if let Some(delta) = access.unanswered_delta {
+            access.written = Some(Some(sum.wrapping_add(delta).to_be_bytes().to_vec().into()));
+        }
+        if let Some(bytes) = access.written.as_ref().and_then(|value| value.as_deref()?.try_into().ok()) {
+            sum = i64::from_be_bytes(bytes);
+        }
+    }
+}
+
 pub fn check_reads(
     key: Key,
     accesses: &[Access],

@@ -12,6 +12,7 @@ An option marked † was rejected by argument, and not built.
 | [Index](index-choice.md) | A custom LSM tree: 299,000 branches/s | The `lsm-tree` crate: 107,000; RocksDB†; redb† |
 | [Cleaner](cleaner.md) | Greedy victims; a tombstone horizon for each segment | Cost-benefit and oldest-first victims; counts of dead versions† |
 | [Log space](log-space.md) | A throttle on the size of all files, every 10 ms | A throttle on dead data between passes, which reached nearly twice the bound |
+| [File systems](file-systems.md) | XFS and journalled ext4; a reserve on each volume | `chattr +C` on btrfs |
 | [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |
 | [Cold reads](cold-reads.md) | io_uring loads the page cache: 53,100 reads/s | Blocking threads: 33,700; `O_DIRECT`† |
 | [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
@@ -29,7 +30,8 @@ An option marked † was rejected by argument, and not built.
 | [Threads](threading.md) | A connection stays on one thread; small batches sync inline | Work stealing; a writer thread for every sync |
 | [Hot path](hot-path.md) | A value cache, prefetching, fat LTO | Pinned threads; decoding requests in groups; profile-guided builds |
 | [Background CPU](background-cpu.md) | Segment histories and a batched swap: from about 9 to 5 µs a branch | An index lookup for each survivor |
-| [Memory](memory.md) | A pool of huge pages; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
+| [Memory on a cold store](memory-bounds.md) | jemalloc, and limits on memtables, passes and evicted blocks | Plain mimalloc: 140 MiB beyond the live data |
+| [Memory](memory.md) | A pool of huge pages, since removed; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
 | [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |

@@ -52,7 +52,7 @@ An option marked † was rejected by argument, and not built.
 | [Other workloads](wide-workloads.md) | Paced `Recover` scans; one read for adjacent values | Pages of 10,000 branches; one buffered extent |
 | [Java write buffering](java-deferred-locking.md) | Only writes to locked keys, unless deferred locking is on | Buffering every write by default, which permits write skew |
 | [Narayana's serial calls](java-sibling-requests.md) | Siblings' prepares at the first prepare, and their commits after the first commit | Pipelined operations; Narayana's asynchronous settings |
-| [A dead client's keys](bound-branches.md) | Branches bound to a stream, and the node's pings | A short keepalive timeout; heartbeat requests |
+| [A dead client's keys](bound-branches.md) | Branches bound to a stream, and the node's pings | A short keepalive timeout†; heartbeat requests† |
 | [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
 
 ## Checks

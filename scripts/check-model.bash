@@ -4,7 +4,7 @@
 model_directory=$(realpath "$(dirname "$0")")
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
-cd "$directory"
+cd "$directory" || exit
 if ! command -v spin >/dev/null; then
   apt-get download spin || { apt-get update && apt-get download spin; }
   dpkg --extract spin_*.deb .

@@ -21,6 +21,9 @@ An option marked † was rejected by argument, and not built.
 | [Reads on a mirrored node](mirror-reads.md) | An empty append that writes nothing | An empty record; a lease†; a gRPC call† |
 | [Two histories](two-histories.md) | Discard records only with a proof that they were never acknowledged | Timeline IDs†; three rules that Spin or the simulation refuted |
 | [The promise check](promise-check.md) | A node stores its epochs, so that a successor's promise shows its disk to be old | Only the highest epoch†; treating every later promise as a successor's† |
+| [Outcome retention](outcome-retention.md) | Expiry counts running time, with two offsets from the uptime | The wall clock; crediting an hour for each restart†; one persistent clock† |
+| [Hard-linked copies](hard-links.md) | The writer checks the link count before each batch: 1.2 to 1.3 µs | Refusing to start†; copying at startup† |
+| [Resumed transfers and unrelated files](resumption-and-unrelated-files.md) | A hash of the whole input; a command for one node marks no store stale | Length and modification time; resuming only in the same incarnation† |
 | [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
 
 ## The node's request path
@@ -33,9 +36,12 @@ An option marked † was rejected by argument, and not built.
 | [Memory on a cold store](memory-bounds.md) | jemalloc, and limits on memtables, passes and evicted blocks | Plain mimalloc: 140 MiB beyond the live data |
 | [Memory](memory.md) | A pool of huge pages, since removed; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
 | [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
+| [Lock policy](lock-policy.md) | One exclusive waiter for a key; refused writers get successive retry times | Unbounded queues; random backoff; refusals without a sync; sorted keys |
+| [Counters](escrow.md) | Escrow state inside the key's lock; the commit logs the absolute value | A table of counters†; tracking every counter during a replay† |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
 | [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |
+| [Admission queue](admission-queue.md) | One short queue that refuses the excess, so that decisions pass throttled branches | Pausing the stream; one bound for all clients†; an estimated rate† |
 | [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU; sync polling | Skipping the inode write, which is not always durable |
 
 ## Coordinator and clients
@@ -44,7 +50,7 @@ An option marked † was rejected by argument, and not built.
 |---|---|---|
 | [Recovery with an old log](coordinator-recovery.md) | Fence the earlier streams, then ask the siblings | Waiting†; a designated first node†; a token in each commit† |
 | [Hot keys](coordinator-hot-keys.md) | Key queues in the coordinator, for one process | Timeouts alone, ordered locking, wait-die, rounds |
-| [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput | A fixed 5 ms; counting every conflict |
+| [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput. Replaced by the [lock policy](lock-policy.md) | A fixed 5 ms; counting every conflict |
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
 | [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
 | [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
@@ -53,6 +59,8 @@ An option marked † was rejected by argument, and not built.
 | [Java write buffering](java-deferred-locking.md) | Only writes to locked keys, unless deferred locking is on | Buffering every write by default, which permits write skew |
 | [Narayana's serial calls](java-sibling-requests.md) | Siblings' prepares at the first prepare, and their commits after the first commit | Pipelined operations; Narayana's asynchronous settings |
 | [A dead client's keys](bound-branches.md) | Branches bound to a stream, and the node's pings | A short keepalive timeout†; heartbeat requests† |
+| [Managers' default settings](java-manager-defaults.md) | Refuse unsafe settings; a log ID in each prepare | Matching the manager's name alone; a stack of associations |
+| [Java retries](java-retries.md) | Branches report to the thread's current attempt | Searching the exception's causes†; a variant for each transaction API† |
 | [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
 
 ## Checks
@@ -61,6 +69,7 @@ An option marked † was rejected by argument, and not built.
 |---|---|---|
 | [Simulation](simulation.md) | Check each reply, and track what it reveals | A search for a linearization† |
 | [History checker](history-checker.md) | Record in a proxy; order versions by their locks | Recording in the application† or the node† |
+| [Verifying counters](counter-verification.md) | Bounds over the possible holders, and 12 planted bugs; it found three real ones | Counting each increment by itself: 40 false violations |
 | [Benchmark audit](benchmark-audit.md) | A linear hash of counters and keys | A model of every row†; totals only† |
 | [Benchmark processes](benchmark-processes.md) | Child processes join a group; goodput and refusals beside latency | Pipes to the parent†; one latency for commits and refusals† |
 

@@ -127,7 +127,7 @@ Over 60 s, the rate near p99 of 10 ms rose from 135,000 to 177,000, on separate 
 
 ## The request threads, again
 
-[background-cpu.md](background-cpu.md) has the other threads' changes of this round.
+[background-cpu.md](background-cpu.md) has the other threads' changes.
 
 The host of this VM changed one binary's CPU time from 21 to 30 µs a branch within minutes, so runs in sequence showed nothing. Instead **two benchmarks ran at the same time,** each
 with 8 cores for its node, and a switch in one build selected the variant. Swapping the sides changed a result by 0.5 µs or less, except in the last row. The pair shares the disk, so its rates mean little.

@@ -7,19 +7,19 @@ It shares only the `.proto` file with xalog. The same model wrote the two fixes 
 
 | Promise | Source | The history must not contain |
 |---|---|---|
-| A prepared branch survives, is listed, and is never decided by the node | Brief, 1 | A later answer of unknown or active; a listing without it, with it twice or with another context; an outcome that nobody requested |
-| A decision covers all writes; a crash rolls back active branches | Brief, 2 | An uncommitted value; accounts that do not sum to 0; a token that works after a crash |
-| Undecided writes are invisible and locked; other keys stay available | Brief, 3 | An access within another branch's conflicting key or range lock; a conflict whose blocker is finished or has no such key |
-| Decisions are idempotent | Brief, 4 | Two outcomes; any answer but the outcome or `ALREADY_DECIDED` |
-| Commits are durable and visible, to `read_committed` too; nothing is revealed before it is durable | Brief, 5; guarantees.md | A key whose reads are not linearizable; a lost update; a missing own write |
+| A prepared branch survives, is listed, and is never decided by the node | Requirements | A later answer of unknown or active; a listing without it, with it twice or with another context; an outcome that nobody requested |
+| A decision covers all writes; a crash rolls back active branches | Requirements | An uncommitted value; accounts that do not sum to 0; a token that works after a crash |
+| Undecided writes are invisible and locked; other keys stay available | Requirements | An access within another branch's conflicting key or range lock; a conflict whose blocker is finished or has no such key |
+| Decisions are idempotent | Requirements | Two outcomes; any answer but the outcome or `ALREADY_DECIDED` |
+| Commits are durable and visible, to `read_committed` too; nothing is revealed before it is durable | guarantees.md | A key whose reads are not linearizable; a lost update; a missing own write |
 | A counter is the sum of its commits and keeps its bounds; `CONDITION_FAILED` depends on no undecided write | contention.md | A read, grant or failure that no subset of the concurrent commits explains |
 | Scans in both directions are ordered and complete | protocol.md | A wrong order, limit or `resume_key`. Each covered key counts as a read. |
 | No `Execute` runs twice | guarantees.md | Two successes with one token |
 | `log/` alone, or the mirrors alone, give the same store | guarantees.md, mirror.md | Any of the above, after the index or the node's directory is deleted |
-| A branch in doubt survives cleaning and pins no log | Brief | Most of the first ten segments, while 300 branches from the start are still in doubt |
+| A branch in doubt survives cleaning and pins no log | Requirements | Most of the first ten segments, while 300 branches from the start are still in doubt |
 
 Not checked: the coordinator and the Java client, dependency cycles over several keys or nodes, heuristic decisions, releases, sessions, conditional rollbacks,
-full volumes, damaged files, old disks, promotion, partitions, backups, and the brief's scale.
+full volumes, damaged files, old disks, promotion, partitions, backups, and the target scale.
 
 Four nodes run side by side, with 0, 0, 1 and 2 mirrors, each process on its own ext4 loop volume, with segments of 1 MiB. Every 0.3 to 2 s of service, the node, a mirror or all of them
 are killed, terminated, paused or lose power, or the node loses its index or directory. Three restarts in ten crash again within 150 ms. The volume does not tear sectors.

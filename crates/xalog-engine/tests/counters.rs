@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
 use xalog_proto::{
     Completion::{Commit, Prepare, Unspecified},
-    ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, LockConflict, StorageFull},
+    ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, LockConflict},
     Operation, Scan,
     operation::Kind,
 };
@@ -215,32 +215,6 @@ async fn one_counter_takes_100_000_holders_across_a_restart() {
     }
     node.roll_back(&names[0], None).await.unwrap();
     assert_eq!(node.read_counter("sailing").await, 1);
-}
-
-/// Each commit record is about as large as its prepare record, and those fill the volume.
-#[tokio::test(start_paused = true)]
-async fn holders_that_filled_the_volume_can_commit() {
-    let node = TestNode::create(get_small_options());
-    node.disk.set_capacity(8 << 20);
-    let keys: Vec<_> = (0..50).map(|index| format!("{index:0100}")).collect();
-    let increments: Vec<_> = keys.iter().map(|key| increment(key, 1)).collect();
-    let mut names = Vec::new();
-    while let name = names.len().to_string()
-        && node
-            .start(&name, increments.clone(), Prepare)
-            .await
-            .inspect_err(|error| assert_eq!(error.code(), StorageFull))
-            .is_ok()
-    {
-        names.push(name);
-    }
-    node.disk.take_free_space();
-    for name in &names {
-        let commit = tokio::time::timeout(Duration::from_secs(120), node.commit(name)).await;
-        commit.unwrap_or_else(|_| panic!("commit {name} of {} waits for space", names.len())).unwrap();
-    }
-    assert!(names.len() > 100, "{} branches", names.len());
-    assert_eq!(node.lose_power().await.read_counter(&keys[0]).await, names.len() as i64);
 }
 
 #[tokio::test(start_paused = true)]

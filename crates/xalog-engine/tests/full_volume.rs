@@ -181,24 +181,46 @@ fn deletes_free_a_volume_whose_reserve_has_no_room_for_a_merge() {
     }
 }
 
-/// Their commits take as much log as their prepares did, and add index entries.
-#[tokio::test(start_paused = true)]
-async fn branches_that_filled_the_volume_with_increments_all_commit() {
-    let node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
+/// Fills the volume with prepared increments of 50 keys each. Their commits take as much log as the prepares did.
+async fn check_increments_commit_on_full_volume(shares_keys: bool, restarts_before_commits: bool) {
+    let build_key = |name: &str, index| format!("{}/{index:-<400}", if shares_keys { "" } else { name });
+    let mut node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
     node.disk.set_capacity(24 << 20);
     let (mut names, mut refusal_count) = (Vec::new(), 0);
     while refusal_count < 3 {
         let name = format!("{}/{refusal_count}", names.len());
-        let increments = (0..50).map(|index| increment(&format!("{name}/{index:-<400}"), 1)).collect();
+        let increments = (0..50).map(|index| increment(&build_key(&name, index), 1)).collect();
         match node.start(&name, increments, Prepare).await {
-            Ok(_) => (refusal_count, ()) = (0, names.push(name)),
-            Err(_) => (refusal_count, ()) = (refusal_count + 1, sleep(Duration::from_secs(2)).await),
+            Ok(_) => {
+                refusal_count = 0;
+                names.push(name);
+            }
+            Err(error) => {
+                assert_eq!(error.code(), ErrorCode::StorageFull);
+                refusal_count += 1;
+                sleep(Duration::from_secs(2)).await;
+            }
         }
     }
-    assert!(names.len() > 50 && node.engine.get_status().is_storage_full, "{} branches", names.len());
+    assert!(names.len() > 100 && node.engine.get_status().is_storage_full, "{} branches", names.len());
     node.disk.take_free_space();
-    let node = node.lose_power().await;
+    if restarts_before_commits {
+        node = node.lose_power().await;
+    }
     let commits = futures::future::try_join_all(names.iter().map(|name| node.commit(name)));
     let result = tokio::time::timeout(REFUSAL_TIMEOUT, commits).await;
     result.unwrap_or_else(|_| panic!("a commit is blocked: {:?}", node.engine.get_status())).unwrap();
+    let expected_value = if shares_keys { names.len() as i64 } else { 1 };
+    assert_eq!(node.lose_power().await.read_counter(&build_key(&names[0], 0)).await, expected_value);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_filled_the_volume_can_commit() {
+    check_increments_commit_on_full_volume(true, false).await;
+}
+
+/// Each commit also adds 50 index entries.
+#[tokio::test(start_paused = true)]
+async fn holders_of_distinct_counters_that_filled_the_volume_can_commit_after_a_restart() {
+    check_increments_commit_on_full_volume(false, true).await;
 }

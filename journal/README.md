@@ -48,6 +48,7 @@ An option marked † was rejected by argument, and not built.
 
 | Decision | Result | What lost |
 |---|---|---|
+| [One sync to commit](one-sync-commit.md) | Durable votes decide; a resolver fences each prepared branch that it asks | A durable session epoch†; a fence on a range of XIDs† |
 | [Recovery with an old log](coordinator-recovery.md) | Fence the earlier streams, then ask the siblings | Waiting†; a designated first node†; a token in each commit† |
 | [Hot keys](coordinator-hot-keys.md) | Key queues in the coordinator, for one process | Timeouts alone, ordered locking, wait-die, rounds |
 | [Load control](load-control.md) | An adaptive lock timeout and admission limit: fewer retries, no more throughput. Replaced by the [lock policy](lock-policy.md) | A fixed 5 ms; counting every conflict |

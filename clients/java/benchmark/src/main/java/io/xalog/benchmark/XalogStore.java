@@ -21,10 +21,7 @@ final class XalogStore implements Store {
     private final XalogClient client;
 
     XalogStore(String endpoint, boolean usesDeferredLocking) {
-        client = XalogClient.newBuilder(endpoint)
-                .setLockTimeout(LOCK_TIMEOUT)
-                .setDeferredLocking(usesDeferredLocking)
-                .build();
+        client = XalogClient.newBuilder(endpoint).setDeferredLocking(usesDeferredLocking).build();
     }
 
     @Override

@@ -25,39 +25,42 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
 final class NodeApi {
+    private static final Duration NODE_LOCK_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_INTERVAL_MILLIS = 20;
     private static final long BACKGROUND_RETRY_INTERVAL_MILLIS = 200;
     private static final System.Logger LOGGER = System.getLogger(NodeApi.class.getName());
 
     private final Connection connection;
     private final Duration requestTimeout;
-    private final int lockTimeoutMillis;
+    /** Empty leaves the wait to the node, which then also keeps the queue of a hot key short. */
+    private final OptionalInt lockTimeoutMillis;
     private final Duration operationTimeout;
     private final PendingDecisions pendingDecisions = new PendingDecisions();
 
     NodeApi(Connection connection, Duration requestTimeout, Duration lockTimeout) {
         this.connection = connection;
         this.requestTimeout = requestTimeout;
-        lockTimeoutMillis = Math.toIntExact(lockTimeout.toMillis());
-        operationTimeout = requestTimeout.plus(lockTimeout);
+        lockTimeoutMillis = lockTimeout == null ? OptionalInt.empty() : OptionalInt.of((int) lockTimeout.toMillis());
+        operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
     }
 
     /** The start methods return as {@link Connection#startCall} does. */
     Supplier<ExecuteResponse> startExecute(ExecuteRequest.Builder request) {
-        request.setLockTimeoutMs(lockTimeoutMillis);
+        lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
         Supplier<MultiplexResponse> response =
                 connection.startCall(MultiplexRequest.newBuilder().setExecute(request), operationTimeout);
         return () -> response.get().getExecute();
     }
 
     List<OperationResult> read(List<Operation> operations) {
-        ReadRequest.Builder request =
-                ReadRequest.newBuilder().addAllOperations(operations).setLockTimeoutMs(lockTimeoutMillis);
+        ReadRequest.Builder request = ReadRequest.newBuilder().addAllOperations(operations);
+        lockTimeoutMillis.ifPresent(request::setLockTimeoutMs);
         return connection.call(MultiplexRequest.newBuilder().setRead(request), operationTimeout)
                 .getRead()
                 .getResultsList();

@@ -141,7 +141,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         private ByteString storeId = ByteString.EMPTY;
         private SslContext sslContext;
         private Duration requestTimeout = Duration.ofSeconds(10);
-        private Duration lockTimeout = Duration.ofSeconds(1);
+        private Duration lockTimeout;
         private Duration branchTimeout = Duration.ofSeconds(60);
         private boolean usesDeferredLocking;
 
@@ -173,7 +173,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
             return this;
         }
 
-        /** The longest wait for locks in one request. Zero refuses a conflicting request at once. */
+        /**
+         * The longest wait for locks in one request. Zero refuses a conflicting request at once. By default the node
+         * waits for 1 s, and refuses at once behind a long queue.
+         */
         public Builder setLockTimeout(Duration timeout) {
             lockTimeout = checkTimeout("lockTimeout", timeout, 0);
             return this;

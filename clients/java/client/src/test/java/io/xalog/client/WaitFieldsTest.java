@@ -1,0 +1,65 @@
+package io.xalog.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.xalog.v1.ExecuteRequest;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import io.xalog.v1.ResourceManagerGrpc;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** The node selects its lock policy by which fields of a request are present. */
+class WaitFieldsTest {
+    private static final class RecordingNode extends ResourceManagerGrpc.ResourceManagerImplBase {
+        private final List<ExecuteRequest> requests = new CopyOnWriteArrayList<>();
+
+        @Override
+        public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
+            return new StreamObserver<>() {
+                @Override
+                public void onNext(MultiplexRequest request) {
+                    if (request.hasExecute()) {
+                        requests.add(request.getExecute());
+                    }
+                    responses.onNext(MultiplexResponse.newBuilder().setRequestId(request.getRequestId()).build());
+                }
+
+                @Override
+                public void onError(Throwable failure) {
+                }
+
+                @Override
+                public void onCompleted() {
+                }
+            };
+        }
+    }
+
+    @Test
+    void defaultClientSendsNoLockTimeoutAndARemainingTimeOnlyIfItRetries() throws Exception {
+        RecordingNode node = new RecordingNode();
+        Server server =
+                NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0)).addService(node).build().start();
+        XalogClient.Builder builder = XalogClient.newBuilder("127.0.0.1:" + server.getPort());
+        try (XalogClient client = builder.setRequestTimeout(Duration.ofMinutes(1)).build()) {
+            Runnable deleteKey = () -> {
+                LocalTransaction transaction = client.beginTransaction();
+                transaction.delete(new byte[1]);
+                transaction.commit();
+            };
+            deleteKey.run();
+            Retries.runTransaction(Duration.ofMinutes(1), deleteKey::run);
+        } finally {
+            server.shutdownNow();
+        }
+        assertEquals(List.of(false, false), node.requests.stream().map(ExecuteRequest::hasLockTimeoutMs).toList());
+        assertEquals(List.of(false, true), node.requests.stream().map(ExecuteRequest::hasRemainingTimeMs).toList());
+    }
+}

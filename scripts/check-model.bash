@@ -11,12 +11,13 @@ if ! command -v spin >/dev/null; then
   PATH=$PATH:$directory/usr/bin
 fi
 
+# Further arguments go to spin.
 check_variant() {
   local model=$1 name=$2 expected_error_count=$3
-  spin "-D${MODEL_SIZE:?}" "-D$name" -a "$model_directory/$model.pml" >/dev/null
+  spin "-D${MODEL_SIZE:?}" "-D$name" "${@:4}" -a "$model_directory/$model.pml" >/dev/null
   cc "-O${OPTIMIZATION_LEVEL:-2}" -w -DSAFETY -o pan pan.c
   # A node that waits for ever is safe, so blocked processes are no error (-E).
-  ./pan -E -m100000 -w26 >output
+  ./pan -E -m100000 "-w${HASH_BITS:-26}" >output
   if ! grep -q "errors: $expected_error_count\$" output || grep -qE "too small|out of memory" output ||
     [[ $(grep -c "^pan:1: assertion violated" output) != "$expected_error_count" ]]; then
     cat output

@@ -174,7 +174,8 @@ impl MarkedTransaction {
     }
 
     /// Sends `decision` once to every participant. A branch that it misses is found by the next scan.
-    pub(crate) async fn send_decision(&self, transport: &dyn Transport, decision: Decision) {
+    /// Returns whether one has confirmed it. None confirms the rollback that follows a released commit.
+    pub(crate) async fn send_decision(&self, transport: &dyn Transport, decision: Decision) -> bool {
         let mut responses = Vec::new();
         for voter in &self.voters {
             responses.push(call_store(
@@ -183,13 +184,16 @@ impl MarkedTransaction {
                 build_decision_request(decision, self.xid.clone()),
             ));
         }
-        for (response, Voter { store, .. }) in join_all(responses).await.into_iter().zip(&self.voters) {
+        let responses = join_all(responses).await;
+        let is_confirmed = responses.iter().any(Result::is_ok);
+        for (response, Voter { store, .. }) in responses.into_iter().zip(&self.voters) {
             if let Ok(Acknowledgement::Contrary { is_heuristic: true, .. }) =
                 Acknowledgement::from_response(response)
             {
                 tracing::error!(xid = %self.xid, %store, %decision, "a heuristic decision contradicts its transaction");
             }
         }
+        is_confirmed
     }
 }
 

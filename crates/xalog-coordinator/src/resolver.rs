@@ -68,8 +68,9 @@ pub async fn run_resolver(
     let scan_store =
         |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout).await) };
     let resolve_transaction = |transaction: MarkedTransaction| async move {
-        if let Ok(decision) = transaction.find_decision(transport).await {
-            transaction.send_decision(transport, decision).await;
+        if let Ok(decision) = transaction.find_decision(transport).await
+            && transaction.send_decision(transport, decision).await
+        {
             report_decision(&transaction.xid, decision);
         }
         transaction.xid

@@ -224,5 +224,6 @@ async fn transactions_of_one_coordinator_never_deadlock() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_end_the_deadlocks_of_two_coordinators_before_their_lock_timeout() {
     let cluster = Cluster::start(3).await;
-    run_conflicting_bookings(&open_two_coordinators(&cluster).await, None).await;
+    let retry_count = run_conflicting_bookings(&open_two_coordinators(&cluster).await, None).await;
+    assert!(retry_count <= 4 * BOOKING_COUNT as u32 * WORKER_COUNT as u32, "{retry_count} retries");
 }

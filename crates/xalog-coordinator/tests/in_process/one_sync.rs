@@ -1,11 +1,25 @@
 //! Marked transactions, which are committed once every vote is durable.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
-use tokio::task::JoinHandle;
-use xalog_client::operation;
-use xalog_coordinator::*;
-use xalog_proto::{BranchState::*, Xid};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
+use tokio::{sync::RwLock, task::JoinHandle};
+use xalog_client::{Client, operation};
+use xalog_coordinator::{
+    one_sync::{ResponseResult, Transport},
+    *,
+};
+use xalog_proto::{BranchState::*, Request, Xid};
 
 use crate::{cluster::*, proxy::Flow};
 
@@ -209,4 +223,55 @@ async fn branch_with_the_previous_format_id_is_recovered_and_released() {
     let second = cluster.open_with(build_release_options()).await;
     assert_eq!(second.recover(TIMEOUT).await.rolled_back_branch_count, 1);
     cluster.nodes[0].wait_for_release(&xid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_watcher_reports_no_rollback_of_a_commit_that_is_released() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_with(build_release_options()).await;
+    let (xid, booking) = start_stalled_booking(&cluster, &owner, Flow::ResponsesHeld).await;
+    let mut transport = PausedTransport::default();
+    for client in cluster.nodes.iter().map(Node::create_client) {
+        let store_id = client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
+        transport.clients.insert(StoreKey::from_store_id(&store_id.try_into().unwrap()), client);
+    }
+    let pause_guard = transport.pause_lock.write().await;
+    let report_decision = |_: &Xid, decision| assert_eq!(decision, Decision::Commit);
+    let finish_booking = async {
+        wait_until(async || transport.request_count.load(SeqCst) > 0).await;
+        cluster.nodes[1].proxy.set_flow(Flow::Open);
+        booking.await.unwrap().unwrap();
+        join_all(cluster.nodes.iter().map(|node| node.wait_for_release(&xid))).await;
+        drop(pause_guard);
+        // Two probes, at least one conditional rollback, and two decisions.
+        wait_until(async || transport.request_count.load(SeqCst) >= 5).await;
+        tokio::time::sleep(3 * SHORT_WAIT).await;
+    };
+    tokio::select! {
+        never = resolver::run_resolver(&transport, SHORT_WAIT, None, &report_decision) => match never {},
+        () = finish_booking => {}
+    }
+}
+
+/// Every request but `Recover` is counted, and waits for `pause_lock`.
+#[derive(Default)]
+struct PausedTransport {
+    clients: BTreeMap<StoreKey, Client>,
+    pause_lock: Arc<RwLock<()>>,
+    request_count: AtomicUsize,
+}
+
+impl Transport for PausedTransport {
+    fn list_stores(&self) -> Vec<StoreKey> {
+        self.clients.keys().copied().collect()
+    }
+
+    fn send_request(&self, store: StoreKey, request: Request) -> Option<BoxFuture<'static, ResponseResult>> {
+        let (client, pause_lock) = (self.clients[&store].clone(), self.pause_lock.clone());
+        if matches!(request, Request::Recover(_)) {
+            return Some(client.send_request(request).boxed());
+        }
+        self.request_count.fetch_add(1, SeqCst);
+        Some(pause_lock.read_owned().then(move |_| client.send_request(request)).boxed())
+    }
 }

@@ -30,6 +30,8 @@ pub struct MirrorMachine {
     pub is_witness: bool,
     /// Its disk is an earlier image, whose last batch the store may have discarded.
     pub is_rolled_back: bool,
+    /// Its log was damaged while it was the only mirror. Its promise is intact, so the node must repair it.
+    pub needs_repair: bool,
     /// It stays down for this many more ticks.
     downtime: u32,
 }
@@ -115,6 +117,7 @@ impl Deployment {
             host: None,
             is_witness: false,
             is_rolled_back: false,
+            needs_repair: false,
             downtime: 0,
         });
         self.is_redundant = false;
@@ -133,7 +136,7 @@ impl Deployment {
         (self.is_redundant, self.has_latent_damage) = (!self.mirrors.is_empty(), false);
         (self.node_image_change_count, self.settled_change_count) = (None, self.mirror_change_count);
         for machine in &mut self.mirrors {
-            (machine.is_witness, machine.is_rolled_back) = (true, false);
+            (machine.is_witness, machine.is_rolled_back, machine.needs_repair) = (true, false, false);
         }
         self.record_event("all mirrors have caught up");
     }
@@ -284,6 +287,7 @@ impl Deployment {
             }
             (1, _) => {
                 self.damage_log(&self.mirrors[index].disk.clone(), &[], &["manifest", "identity"])?;
+                self.mirrors[index].needs_repair = self.mirrors.len() == 1;
                 "a mirror returns damaged"
             }
             (2, _) => {

@@ -2,7 +2,9 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::VecDeque,
     convert::Infallible,
+    ops::Range,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -59,6 +61,19 @@ pub struct Plan {
 struct NodeProcess {
     host: Host,
     node: Arc<MirroredNode>,
+}
+
+/// Samples of the log's end that are not durable yet, oldest first.
+#[derive(Default)]
+struct PendingRecords(VecDeque<(u64, Instant)>);
+
+impl PendingRecords {
+    /// `sequences` runs from the durable sequence number to the log's end.
+    fn measure_oldest_age(&mut self, sequences: Range<u64>, now: Instant) -> Duration {
+        self.0.push_back((sequences.end, now));
+        self.0.drain(..self.0.partition_point(|&(sequence, _)| sequence <= sequences.start));
+        self.0.front().map_or(Duration::ZERO, |&(_, sample_time)| now - sample_time)
+    }
 }
 
 pub struct Round<'a> {
@@ -155,10 +170,11 @@ impl<'a> Round<'a> {
                 let (deployment, error) =
                     (&mut **self.deployment.borrow_mut(), mirror.last_error.as_deref().unwrap_or_default());
                 if error.contains("--accept-split-brain-risk") {
-                    let has_witness = deployment.mirrors.iter().any(|machine| machine.is_witness);
+                    let has_promise =
+                        deployment.mirrors.iter().any(|machine| machine.is_witness || machine.needs_repair);
                     ensure!(
-                        !has_witness,
-                        "the node needs a decision although a mirror is intact: {listed:?}"
+                        !has_promise,
+                        "the node needs a decision although a mirror has kept its promise: {listed:?}"
                     );
                     refused = Some(mirror);
                 }
@@ -358,14 +374,12 @@ impl<'a> Round<'a> {
 
     /// Accepts `OVERLOADED` only in a round's period of faults, once a record is unconfirmed for [`MIN_OVERLOADING_STALL`].
     async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
-        let (engine, mut pending_sequence, mut pending_time) = (&process.engine, 0, Instant::now());
+        let (engine, mut pending_records) = (&process.engine, PendingRecords::default());
         let mut overload_end_time = Instant::now();
         loop {
             sleep(Deployment::TICK).await;
-            if engine.get_durable_sequence() >= pending_sequence {
-                (pending_sequence, pending_time) =
-                    (engine.get_log().get_end_position().sequence, Instant::now());
-            } else if pending_time.elapsed() >= MIN_OVERLOADING_STALL {
+            let sequences = engine.get_durable_sequence()..engine.get_log().get_end_position().sequence;
+            if pending_records.measure_oldest_age(sequences, Instant::now()) >= MIN_OVERLOADING_STALL {
                 overload_end_time = Instant::now() + MAX_OVERLOAD_AFTER_STALL;
             }
             // A mirror needs a moment to return after the last fault.
@@ -491,4 +505,20 @@ async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Resul
         sleep(Duration::from_millis(15)).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stall_lasts_until_its_last_record_is_confirmed() {
+        let (mut records, start_time) = (PendingRecords::default(), Instant::now());
+        for (time_ms, sequences, expected_age_ms) in
+            [(0, 48..54, 0), (100, 48..62, 100), (2000, 54..64, 1900), (2100, 62..64, 100), (2200, 64..64, 0)]
+        {
+            let age = records.measure_oldest_age(sequences, start_time + Duration::from_millis(time_ms));
+            assert_eq!(age.as_millis(), expected_age_ms, "at {time_ms} ms");
+        }
+    }
 }

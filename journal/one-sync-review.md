@@ -2,14 +2,14 @@
 
 ## Recorded answers
 
-Four nodes and three coordinators ran as processes for 150 s a run, with `takeover_timeout` of 2 to 300 ms and `release_interval` of 10 ms.
+Four nodes and three coordinators ran as processes for 70 or 150 s a run, with `takeover_timeout` of 2 to 300 ms and `release_interval` of 10 ms.
 Bookings were one-shot, interactive, ordered, with a read-only branch, retried or dropped. About twice a second a coordinator was killed
 (keeping its log, losing it, or gone for good), a node was killed, or either was paused for up to 2.5 s. Each answer was then compared with every node's rows.
 
-Four runs had 1,341 faults, 655,845 reported commits and 63,228 reported rollbacks. No booking was split or lost, and no answer was wrong.
+Five runs had 1,520 faults, 715,997 reported commits and 69,806 reported rollbacks. No booking was split or lost, and no answer was wrong.
 
-Three earlier runs committed nothing, with a node binary that was older than the coordinator. Two others stopped within 10 s of each other, because one node and
-one coordinator had exited without a message; the driver did not record their status, and the cause is unknown. The same seeds, with that recorded, are two of the four.
+Three earlier runs committed nothing, with a node binary that was older than the coordinator. Five more stopped before their comparison, because a process
+had exited without a message. In the three whose status was recorded, that was SIGHUP, which nothing in this repository sends. The other two seeds were repeated, and are among the five above.
 
 ## Found by reading
 

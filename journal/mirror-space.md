@@ -37,6 +37,14 @@ Two wrong guesses, both found by the simulation:
 
 The simulation counts a discard as the one loss that a redundant store tolerates. It fails if the only mirror is asked to discard, and verifies the remaining mirror afterwards.
 
+## Recycled files
+
+On two loaded cores, `the_only_mirror_follows_a_full_node_that_recovers_through_deletes` stopped for good: the mirror had 0.9 MB free and needed 2.8 MB for a snapshot, while the node had 35 MB.
+The node had recycled about 20 sealed files of 2 MiB as head segments. The mirror's files for them had the target size, 4 MiB, and were half unused.
+
+A mirrored node now recycles no file that is more than a 64th shorter than the target, and a mirror none that is more than a 64th longer. The cost of the additional zero fills was not measured.
+Truncating each finished head segment on the mirror would also cover the short segments that a node creates urgently, and a target that has just shrunk. It was not built.
+
 ## What remains
 
 If another process fills the only mirror's volume, or that volume is smaller than the node's, requests wait until an operator frees space. Discarding there would leave one copy. The shares above are an estimate and no proof: a branch of 65 MiB extends its segment beyond the sixteenth.

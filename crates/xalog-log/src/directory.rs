@@ -7,6 +7,7 @@ use std::{
     any::Any,
     collections::BTreeSet,
     io,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -239,13 +240,15 @@ impl LogDirectory {
         })
     }
 
-    pub(crate) fn take_recyclable_file(&self, length: u32) -> Result<Option<(SegmentId, u32)>, LogError> {
+    pub(crate) fn take_recyclable_file(
+        &self,
+        lengths: RangeInclusive<u32>,
+    ) -> Result<Option<(SegmentId, u32)>, LogError> {
         loop {
             let Some((segment, file_length)) = self.recyclable_files.lock().take_longest_file() else {
                 return Ok(None);
             };
-            if (length / 2..=length.saturating_mul(2)).contains(&file_length) && !self.is_hard_linked(segment)
-            {
+            if lengths.contains(&file_length) && !self.is_hard_linked(segment) {
                 return Ok(Some((segment, file_length)));
             }
             self.delete_file(segment)?;

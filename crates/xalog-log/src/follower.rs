@@ -21,6 +21,7 @@ use crate::{
     directory::LogDirectory,
     error::{IoContext, LogError},
     file_system::File,
+    head_allocation::ReplicationRole,
     log::{LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE},
     manifest::{Incarnation, Manifest},
     metadata_file,
@@ -64,11 +65,13 @@ impl Allocator {
             self.check_failure()?;
             if self.directory.get_manifest().next_head_number <= number {
                 let length = self.segment_size.load(Ordering::Relaxed).min(max_length);
-                self.directory.add_head_segment(length, &self.is_cancelled).inspect_err(|error| {
-                    if !error.is_storage_full() {
-                        self.failure.get_or_init(|| error.clone());
-                    }
-                })?;
+                self.directory
+                    .add_head_segment(length, ReplicationRole::Follower, &self.is_cancelled)
+                    .inspect_err(|error| {
+                        if !error.is_storage_full() {
+                            self.failure.get_or_init(|| error.clone());
+                        }
+                    })?;
             }
         }
         Ok(())

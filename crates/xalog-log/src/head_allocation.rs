@@ -5,6 +5,7 @@
 
 use std::{
     future::ready,
+    ops::RangeInclusive,
     path::Path,
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
@@ -29,6 +30,29 @@ const FILL_RATE_FACTOR: f64 = 1.5;
 /// A log that leaves less time between two pieces is too fast for the timer, so its fill is not paced.
 const MIN_FILL_PAUSE: Duration = Duration::from_millis(4);
 const MAX_FILL_PAUSE: Duration = Duration::from_millis(100);
+/// Recycling on either side leaves at most one byte in this many of a follower's file unused.
+const UNUSED_FOLLOWER_SPACE_RATIO: u32 = 64;
+
+/// A source decides where a segment ends, and its followers allocate the target size for it. Whatever a
+/// follower's file has beyond the source's is unused, and would fill a volume of the source's size.
+#[derive(Clone, Copy)]
+pub(crate) enum ReplicationRole {
+    Standalone,
+    Source,
+    Follower,
+}
+
+impl ReplicationRole {
+    /// The lengths of the files that may be recycled as a head segment of `length` bytes.
+    fn get_recyclable_lengths(self, length: u32) -> RangeInclusive<u32> {
+        let max_unused_bytes = length / UNUSED_FOLLOWER_SPACE_RATIO;
+        match self {
+            Self::Standalone => length / 2..=length.saturating_mul(2),
+            Self::Source => length - max_unused_bytes..=length.saturating_mul(2),
+            Self::Follower => length / 2..=length + max_unused_bytes,
+        }
+    }
+}
 
 pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
     while !shared.is_closing() {
@@ -49,11 +73,12 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         };
         shared.directory.environment.yield_at("log.before_allocating_head").await;
         let directory = &shared.directory;
+        let role = shared.replication.get().map_or(ReplicationRole::Standalone, |_| ReplicationRole::Source);
         let add_segment = async {
             if next_number > open_number {
                 directory.check_free_space(length)?;
             }
-            directory.add_paced_head_segment(length as u32, |offset| pace_fill(shared, offset)).await
+            directory.add_paced_head_segment(length as u32, role, |offset| pace_fill(shared, offset)).await
         };
         match add_segment.await {
             Err(error) if error.is_storage_full() => {
@@ -92,21 +117,29 @@ async fn pace_fill(shared: &Shared, offset: usize) -> Option<usize> {
 
 impl LogDirectory {
     /// Lists the next head segment, of about `length` bytes. Only one thread may call this.
-    pub(crate) fn add_head_segment(&self, length: u32, is_cancelled: &AtomicBool) -> Result<(), LogError> {
+    pub(crate) fn add_head_segment(
+        &self,
+        length: u32,
+        role: ReplicationRole,
+        is_cancelled: &AtomicBool,
+    ) -> Result<(), LogError> {
         let pace_fill = |_| ready((!is_cancelled.load(Ordering::Acquire)).then_some(BACKGROUND_WRITE_SIZE));
-        self.add_paced_head_segment(length, pace_fill).now_or_never().expect("only pace_fill can be pending")
+        self.add_paced_head_segment(length, role, pace_fill)
+            .now_or_never()
+            .expect("only pace_fill can be pending")
     }
 
     /// `pace_fill` maps an offset to the number of zeros to write there, or to `None` to cancel.
     async fn add_paced_head_segment<F: Future<Output = Option<usize>>>(
         &self,
         mut length: u32,
+        role: ReplicationRole,
         pace_fill: impl Fn(usize) -> F,
     ) -> Result<(), LogError> {
         let segment = SegmentId::from_head_number(self.get_manifest().next_head_number);
         let (file_system, path) = (&*self.environment.file_system, self.get_segment_path(segment));
         let add_segment = async move {
-            match self.take_recyclable_file(length)? {
+            match self.take_recyclable_file(role.get_recyclable_lengths(length))? {
                 Some((old_segment, old_length)) => {
                     self.recycle_file(old_segment, segment)?;
                     length = old_length;

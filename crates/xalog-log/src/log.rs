@@ -172,7 +172,13 @@ impl Log {
         let min_segment_size =
             max_segment_size.min(INITIAL_SEGMENT_SIZE) / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
         if !directory.get_manifest().segments.contains_key(&end.next_batch.segment) {
-            let add_segment = |length| directory.add_head_segment(length, &AtomicBool::new(false));
+            let add_segment = |length| {
+                directory.add_head_segment(
+                    length,
+                    crate::head_allocation::ReplicationRole::Standalone,
+                    &AtomicBool::new(false),
+                )
+            };
             match add_segment(min_segment_size as u32) {
                 // A start writes only its marker, and the node can then serve reads.
                 Err(error) if error.is_storage_full() => add_segment(BLOCK_SIZE as u32)?,

@@ -1,10 +1,12 @@
 //! The reuse of removed segments' files, on the simulated disk.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
+use futures::future::BoxFuture;
 use tokio::time::sleep;
 use xalog_log::{
-    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, SealedWriter, SegmentId, create_log,
+    Log, LogError, LogOptions, LogTip, Manifest, RecordBuffer, RecoveringLog, Replicator, SealedWriter,
+    SegmentId, create_log,
     simulated_disk::{Fault, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };
@@ -136,4 +138,38 @@ async fn a_file_that_is_too_long_for_a_head_segment_is_deleted() {
     writer.publish().unwrap();
     log.remove_segments(&[segment]).unwrap();
     assert!(!disk.list_files(DIRECTORY).contains(&log.get_segment_path(segment)));
+}
+
+struct SilentReplicator;
+
+impl Replicator for SilentReplicator {
+    fn send_batch(&self, _: LogTip, _: &[u8]) {}
+    fn send_requested_round(&self) {}
+    fn is_connected(&self) -> bool {
+        true
+    }
+    fn permits_cleaning(&self, _: &Manifest) -> bool {
+        true
+    }
+    fn repair_segment(&self, _: SegmentId) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_log_without_followers_recycles_short_files_as_head_segments() {
+    for is_replicated in [false, true] {
+        let (_disk, log) = create_idle_log(1).await;
+        if is_replicated {
+            log.set_replicator(Arc::new(SilentReplicator));
+        }
+        log.remove_segments(&[write_sealed_segment(&log, 75).unwrap()]).unwrap();
+        let new_head = SegmentId::from_head_number(log.get_manifest().next_head_number);
+        for _ in 0..5 {
+            log.append(&RecordBuffer::from_metadata(vec![7; 1 << 20]));
+            sleep(Duration::from_secs(60)).await;
+        }
+        let length = u64::from(log.get_manifest().segments[&new_head]);
+        assert_eq!(length == log.get_target_segment_size(), is_replicated, "{new_head} has {length} bytes");
+    }
 }

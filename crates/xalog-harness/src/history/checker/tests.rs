@@ -585,6 +585,19 @@ fn committed_addition_whose_response_was_lost_adds_exactly_its_delta() {
     check_last_sum(8, &[UnwrittenValue]);
 }
 
+#[test]
+fn addition_whose_response_was_lost_starts_from_zero_after_a_delete() {
+    let check_last_sum = |sum: i64, expected| {
+        let mut script = start_script();
+        script.prepare_reads("x", vec![(add("n", 2, None), create_counter(2))]).commit("x");
+        script.prepare_reads("y", vec![(delete("n"), OperationResult::default())]).commit("y");
+        script.send(create_execute("z", "", vec![add("n", 3, None)], Completion::Prepare));
+        script.get_branch("z", Prepared).commit("z").read(get("n"), create_counter(sum)).expect(expected);
+    };
+    check_last_sum(5, &[UnwrittenValue]);
+    check_last_sum(3, &[]);
+}
+
 /// Each transaction reads on one node and writes on the other. A coordinator that collects a
 /// read-only vote before the sibling has its locks permits this, although each node is correct.
 #[test]

@@ -36,8 +36,8 @@ pub fn compute_unanswered_sums(accesses: &mut [Access], branches: &Branches) {
         if let Some(delta) = access.unanswered_delta {
             access.written = Some(Some(sum.wrapping_add(delta).to_be_bytes().to_vec().into()));
         }
-        if let Some(bytes) = access.written.as_ref().and_then(|value| value.as_deref()?.try_into().ok()) {
-            sum = i64::from_be_bytes(bytes);
+        if let Some(value) = &access.written {
+            sum = value.as_deref().and_then(<[u8]>::first_chunk).copied().map_or(0, i64::from_be_bytes);
         }
     }
 }

@@ -14,9 +14,9 @@ use std::{
 use child::{CoordinatorProcess, Step};
 use serde_json::Value;
 use tempfile::TempDir;
-use xalog_client::{Client, ClientOptions, operation};
+use xalog_client::{Branch, Client, ClientOptions, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
-use xalog_proto::ReadRequest;
+use xalog_proto::{ReadRequest, Xid};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_xalog");
 const NODE_COUNT: usize = 3;
@@ -97,6 +97,17 @@ impl Setup {
         key_sets
     }
 
+    /// Starts a branch of `xid` on each node. It is not bound to its stream, so it outlives its client.
+    #[tokio::main(flavor = "current_thread")]
+    async fn start_unbound_branches(&self, xid: &Xid, key: &str) {
+        for endpoint in self.cluster.get_endpoints() {
+            let client = Client::new(&endpoint, ClientOptions::default()).unwrap();
+            client.wait_until_ready(Duration::from_secs(60)).await.unwrap();
+            let mut branch = Branch::new(&client, xid.clone()).with_branch_timeout(Duration::from_secs(3600));
+            branch.execute(vec![operation::put(key, "booked")]).await.unwrap();
+        }
+    }
+
     fn assert_presence(&self, key: &str, expected: bool) {
         let presence: Vec<bool> = self.list_keys().iter().map(|keys| keys.contains(key)).collect();
         assert_eq!(presence, [expected; NODE_COUNT], "key {key}");
@@ -121,6 +132,15 @@ fn booking_is_atomic_when_the_coordinator_is_killed_at_any_step() {
         assert_eq!(report["committed_branch_count"], get_expected_count(Step::Logged), "{key}");
         setup.assert_presence(&key, step >= Step::Logged);
     }
+}
+
+#[test]
+fn new_epoch_frees_the_keys_of_active_branches_that_are_not_bound_to_a_stream() {
+    let setup = Setup::start();
+    let xid = setup.start_coordinator(Some("bound")).advance_to(Step::Executed).parse().unwrap();
+    setup.start_unbound_branches(&Xid { branch_qualifier: "unbound".into(), ..xid }, "unbound");
+    setup.resolve(0, &[]);
+    setup.assert_presence("unbound", false);
 }
 
 #[test]

@@ -121,6 +121,22 @@ class ConnectionFaultTest extends NodeFixture {
         assertArrayEquals(VALUE, client.get(KEY));
     }
 
+    @Test
+    void decisionThatAClosedClientDidNotDeliverCanBeRetried() throws Exception {
+        preparePut();
+        // A commit uses the client that started the branch, while that client is open.
+        client.close();
+        node.kill();
+        useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofMillis(200)));
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
+        client.close();
+        node.start();
+        useClient(configureClient(node.getEndpoint()));
+        assertEquals(List.of(xid), recoverXids(resource));
+        resource.commit(xid, false);
+        assertArrayEquals(VALUE, client.get(KEY));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void decisionForAnUnreachableNodeIsDeliveredWhenItReturns(boolean commits) throws Exception {

@@ -30,6 +30,7 @@ The machine was overloaded and the binary a debug build, so a node served only 3
 | Before the fixes | 90; 32 | 114,890 | 13,143 | 152; 53 | 0 |
 | With the fixes | 180; 128 | 326,814 | 26,717 | 239; 83 | 0 |
 | `861c201`, with contention control | 100; 128 | 441,515 | 39,516 | 190; 68 | 0 |
+| `4adad1f`, after the last fixes (seed 652042) | 100; 128 | 931,818 | 87,303 | 229; 82 | 0 |
 
 The first trial reported one `DATA_CORRUPTED`, from a read that got `EIO` between the volume's shutdown and the kill. A real power loss has no such moment, so the checker accepts `EIO` there only.
 
@@ -69,3 +70,8 @@ With both fixes, 36,000 operator schedules and 7,532 full mirrored schedules had
 | The lock table's model | Weaker: it called the compatibility rule that it tests. It has its own again. |
 | Coordinator under node restarts | Weaker: it accepted unknown outcomes. It refuses them again, and checks reported rollbacks. |
 | At most one retry between two coordinators | Removed with the policy that promised it. Its replacement has no bound on retries. |
+| The age of a simulated stall, `38359cc` | It accepts more, but only what its stated rule did: a record that is unconfirmed for 1 s. Samples can only underestimate that age, and the limits are unchanged. Stricter about a damaged only mirror. |
+| The sum of an `Add` whose response was lost, `7d64f36` | Stricter: the checker used to ignore that write. But after a delete it added to the deleted sum, and so accepted a wrong value. It now starts from 0. |
+| A discard as the one tolerated loss, `c1d1f9c` | The same failure model. The remaining mirror is verified, and no further loss is injected until all have caught up. 3,035 schedules had 51 discards and no violation; the planted discard of the only copy fails seed 197. A discard while the store is not redundant has no check of its own. |
+| Java's decision for an unreachable node, `23e0144` | Stricter about delivery, but nothing checked that an undelivered decision leaves the branch for recovery. A test does again, with the old timeout of 200 ms. |
+| The coordinator killed at `Executed` | Weaker: stream binding frees the keys, so it passed with `release_earlier_epochs` disabled. A new test with unbound branches then fails. |

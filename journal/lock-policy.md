@@ -3,7 +3,8 @@
 At 890b57d, `hot-keys.toml` with 512 bookings in flight committed 6,756 a second from one process and 1,988 from 16. The protection was the coordinator's
 key queues, which cover one process. On the nodes, waiters queued without limit and kept their other locks.
 
-The commit "Try lock policies in the node, behind environment variables" has every option below as `XALOG_NAME`, and the next commit removes the losers.
+The commit "Try lock policies in the node, behind environment variables" (ab2b539) has the options of rounds 1 to 4 as `XALOG_NAME`, and a8e5861 removes the losers.
+Round 5 only varied the divisor in `schedule_retry`, and its switch was not committed.
 
 ## Method
 

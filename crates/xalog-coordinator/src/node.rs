@@ -153,8 +153,11 @@ mod tests {
     fn node_without_rollback_conditions_is_refused() {
         let point = Some(xalog_proto::HistoryPoint { store_id: vec![7; 16], ..Default::default() });
         let [old, current] = [false, true].map(|has_rollback_conditions| {
-            Node::new("node:1".into())
-                .extract_store_id(GetStoreInfoResponse { point: point.clone(), has_rollback_conditions })
+            Node::new("node:1".into()).extract_store_id(GetStoreInfoResponse {
+                point: point.clone(),
+                has_rollback_conditions,
+                ..Default::default()
+            })
         });
         assert!(old.unwrap_err().contains("upgrade nodes before coordinators"));
         assert_eq!(current, Ok([7; 16]));

@@ -131,6 +131,7 @@ impl Node {
             Response::GetStoreInfo(GetStoreInfoResponse {
                 point: Some(point),
                 has_rollback_conditions: true,
+                member_addresses: Vec::new(),
             }),
             0,
         ))

@@ -11,7 +11,10 @@ pub(crate) fn create_error(code: ErrorCode, message: impl Into<String>) -> Error
     Error {
         code: code.into(),
         message: message.into(),
-        retryable: matches!(code, ErrorCode::Unavailable | ErrorCode::StorageFull | ErrorCode::Overloaded),
+        retryable: matches!(
+            code,
+            ErrorCode::Unavailable | ErrorCode::NotLeader | ErrorCode::StorageFull | ErrorCode::Overloaded
+        ),
         ..Error::default()
     }
 }
@@ -33,7 +36,7 @@ pub(crate) fn convert_to_status(mut error: Error) -> Status {
         ErrorCode::DuplicateXid => Code::AlreadyExists,
         ErrorCode::InvalidArgument => Code::InvalidArgument,
         ErrorCode::DataCorrupted => Code::DataLoss,
-        ErrorCode::Unavailable => Code::Unavailable,
+        ErrorCode::Unavailable | ErrorCode::NotLeader => Code::Unavailable,
         ErrorCode::Unspecified => Code::Unknown,
     };
     error.message.truncate(error.message.floor_char_boundary(MAX_MESSAGE_LENGTH));

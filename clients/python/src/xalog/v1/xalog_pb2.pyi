@@ -44,6 +44,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_STALE_STORE: _ClassVar[ErrorCode]
     ERROR_CODE_DATA_CORRUPTED: _ClassVar[ErrorCode]
     ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
+    ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
@@ -70,6 +71,7 @@ ERROR_CODE_OUTCOME_RELEASED: ErrorCode
 ERROR_CODE_STALE_STORE: ErrorCode
 ERROR_CODE_DATA_CORRUPTED: ErrorCode
 ERROR_CODE_UNAVAILABLE: ErrorCode
+ERROR_CODE_NOT_LEADER: ErrorCode
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")
@@ -386,12 +388,14 @@ class Session(_message.Message):
     def __init__(self, owner_id: _Optional[bytes] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class GetStoreInfoResponse(_message.Message):
-    __slots__ = ("point", "has_rollback_conditions")
+    __slots__ = ("point", "has_rollback_conditions", "member_addresses")
     POINT_FIELD_NUMBER: _ClassVar[int]
     HAS_ROLLBACK_CONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     point: HistoryPoint
     has_rollback_conditions: bool
-    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ...) -> None: ...
+    member_addresses: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, point: _Optional[_Union[HistoryPoint, _Mapping]] = ..., has_rollback_conditions: _Optional[bool] = ..., member_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetBranchRequest(_message.Message):
     __slots__ = ("xid",)
@@ -420,7 +424,7 @@ class ForgetResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -429,6 +433,8 @@ class Error(_message.Message):
     OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_US_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    LEADER_EPOCH_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -437,7 +443,9 @@ class Error(_message.Message):
     operation_index: int
     heuristic: bool
     retry_after_us: int
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ...) -> None: ...
+    leader_address: str
+    leader_epoch: int
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use xalog_prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::Request;
 
 use crate::{

@@ -49,7 +49,7 @@ impl Inbox {
         let should_wake = state.awaited_count == 1 || (state.awaited_count > 1 && is_failure);
         state.awaited_count = if should_wake { 0 } else { state.awaited_count.saturating_sub(1) };
         if let Some(waker) = state.waker.as_ref().filter(|_| should_wake) {
-            xalog_prefetch::prefetch_waker(waker);
+            xalog_platform::prefetch::prefetch_waker(waker);
         }
         should_wake
     }

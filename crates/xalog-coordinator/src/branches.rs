@@ -4,7 +4,7 @@ use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
 use xalog_client::{Attempt, ClientError, ResponseSet};
-use xalog_prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
 };

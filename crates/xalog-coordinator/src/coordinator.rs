@@ -11,7 +11,8 @@ use std::{
 
 use parking_lot::RwLock;
 use tokio::{sync::mpsc, task::JoinSet};
-use xalog_log::{Environment, Log, LogError, LogOptions, Watermark};
+use xalog_log::{Log, LogError, LogOptions, Watermark};
+use xalog_platform::Environment;
 use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{

@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 use xalog_client::ClientError;
-use xalog_prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, Request, Response, RollbackRequest, Xid};
 
 use crate::{

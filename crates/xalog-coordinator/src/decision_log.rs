@@ -8,7 +8,8 @@ use std::{
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xalog_log::{Environment, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_platform::Environment;
 
 use crate::{CoordinatorId, StoreKey, id::TransactionId, table::Participants};
 

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, fmt, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xalog_proto::Xid;
 
-use crate::{keys::OUTCOME_SPACE, refusal::Refusal};
+use crate::{keys::OUTCOME_SPACE, request_error::RequestError};
 
 const MAX_PART_LENGTH: usize = 64;
 /// The key space and the format ID.
@@ -35,22 +35,22 @@ impl BranchId {
         Self(bytes[..length].into())
     }
 
-    pub(crate) fn from_request(xid: Option<&Xid>) -> Result<Self, Refusal> {
-        let xid = xid.ok_or_else(|| Refusal::from_invalid_argument("xid is missing"))?;
+    pub(crate) fn from_request(xid: Option<&Xid>) -> Result<Self, RequestError> {
+        let xid = xid.ok_or_else(|| RequestError::from_invalid_argument("xid is missing"))?;
         if xid.format_id == -1 {
-            return Err(Refusal::from_invalid_argument("format_id is -1, which is the null XID"));
+            return Err(RequestError::from_invalid_argument("format_id is -1, which is the null XID"));
         }
         if xid.global_transaction_id.is_empty() {
-            return Err(Refusal::from_invalid_argument(
+            return Err(RequestError::from_invalid_argument(
                 "global_transaction_id is empty; it needs 1 to 64 bytes",
             ));
         }
-        Refusal::check_limit(
+        RequestError::check_limit(
             "global_transaction_id length",
             xid.global_transaction_id.len(),
             MAX_PART_LENGTH,
         )?;
-        Refusal::check_limit("branch_qualifier length", xid.branch_qualifier.len(), MAX_PART_LENGTH)?;
+        RequestError::check_limit("branch_qualifier length", xid.branch_qualifier.len(), MAX_PART_LENGTH)?;
         Ok(Self::from_parts(xid.format_id, &xid.global_transaction_id, &xid.branch_qualifier))
     }
 

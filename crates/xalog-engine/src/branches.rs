@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_index::Key;
-use xalog_log::{Location, spinning::lock_after_spinning};
+use xalog_log::Location;
+use xalog_platform::spinning::lock_after_spinning;
 use xalog_proto::{BranchFilter, BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
@@ -25,7 +26,7 @@ use crate::{
     escrow::SharedCounter,
     keys::HEURISTIC_SPACE,
     lazy_order_map::LazyOrderMap,
-    records::{HeuristicDetails, Outcome, Vote},
+    records::{HeuristicDetails, Outcome, PrepareRecord},
     segments::UsageChanges,
     stream_presence::StreamPresence,
     update::HeldIncrement,
@@ -52,7 +53,7 @@ impl ActiveBranch {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PreparedBranch {
-    pub vote: Arc<Vote>,
+    pub vote: Arc<PrepareRecord>,
     pub sequence: u64,
     /// The current copy of the prepare record. The cleaner moves it.
     pub location: Location,
@@ -69,7 +70,7 @@ pub struct PreparedBranch {
 }
 
 impl PreparedBranch {
-    pub fn from_record(vote: Arc<Vote>, record: &xalog_log::Record<'_>) -> Self {
+    pub fn from_record(vote: Arc<PrepareRecord>, record: &xalog_log::Record<'_>) -> Self {
         Self {
             vote,
             sequence: record.sequence,
@@ -92,7 +93,7 @@ impl PreparedBranch {
     }
 }
 
-impl Vote {
+impl PrepareRecord {
     /// A step of the clock in either direction must not hide a branch for long.
     fn matches_filter(&self, filter: &BranchFilter, unix_time_ms: i64) -> bool {
         self.time_unix_ms.abs_diff(unix_time_ms) >= filter.min_age_ms.into()
@@ -140,7 +141,7 @@ impl Heuristic {
 
 /// A branch that `Recover` lists.
 pub enum ListedBranch {
-    Prepared(Arc<Vote>),
+    Prepared(Arc<PrepareRecord>),
     Heuristic(BranchId, Box<Heuristic>),
 }
 
@@ -154,7 +155,7 @@ impl ListedBranch {
 }
 
 /// What the node knows of one XID.
-pub enum Known {
+pub enum BranchLookup {
     Unknown,
     Active(Arc<ActiveBranch>),
     Prepared { sequence: u64 },
@@ -162,7 +163,7 @@ pub enum Known {
     Released,
 }
 
-impl Known {
+impl BranchLookup {
     pub fn get_state(&self) -> BranchState {
         match self {
             Self::Unknown | Self::Released => BranchState::Unspecified,
@@ -189,15 +190,19 @@ pub struct BranchShard {
 
 impl BranchShard {
     /// Returns `None` for an XID that is not held in memory.
-    pub fn find_branch(&self, id: &BranchId) -> Option<Known> {
+    pub fn find_branch(&self, id: &BranchId) -> Option<BranchLookup> {
         if let Some(prepared) = self.prepared.get(id) {
-            return Some(Known::Prepared { sequence: prepared.sequence });
+            return Some(BranchLookup::Prepared { sequence: prepared.sequence });
         }
         if let Some(active) = self.active.get(id) {
-            return Some(Known::Active(active.clone()));
+            return Some(BranchLookup::Active(active.clone()));
         }
         let heuristic = self.heuristics.get(id)?;
-        Some(Known::Decided { outcome: heuristic.outcome, sequence: heuristic.sequence, is_heuristic: true })
+        Some(BranchLookup::Decided {
+            outcome: heuristic.outcome,
+            sequence: heuristic.sequence,
+            is_heuristic: true,
+        })
     }
 }
 

@@ -15,10 +15,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_index::{IndexState, PinnedState};
-use xalog_log::{
-    IoContext, LogError, LogPosition, StoreId, file_system::FileSystem, metadata_file,
-    thread_priority::ThreadPriority,
-};
+use xalog_log::{IoContext, LogError, LogPosition, StoreId, metadata_file};
+use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 
 use crate::{
     branches::PreparedBranch,
@@ -286,16 +284,16 @@ impl Node {
         self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         while !self.is_stopped() {
             self.environment.yield_at("compaction.before_step").await;
-            let spending_guard = self.space.lock_spending_if_full().await;
-            if spending_guard.is_some() && !self.has_space_for_compaction() {
-                drop(spending_guard);
+            let allocation_guard = self.space.lock_allocation_if_full().await;
+            if allocation_guard.is_some() && !self.has_space_for_compaction() {
+                drop(allocation_guard);
                 sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 continue;
             }
             let filter = self.create_outcome_filter(self.checkpointer.get_published().released.clone());
             self.state.index.set_small_writes(self.log.is_busy());
             let result = self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
-            drop(spending_guard);
+            drop(allocation_guard);
             match result.map_err(StoreError::from) {
                 Ok(true) => {}
                 Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await,

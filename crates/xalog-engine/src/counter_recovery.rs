@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, btree_map};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Index, Key, Value};
-use xalog_log::{Location, LogDirectory, LogError, file_system::ReadMode};
+use xalog_log::{Location, LogDirectory, LogError};
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     branches::PreparedBranch,
@@ -16,7 +17,7 @@ use crate::{
     increment::parse_counter,
     keys::describe_key,
     reads::{ReadFailure, read_stored_value},
-    records::{Access, LockedKey, ReplacedValue, Vote, list_writes},
+    records::{Access, LockedKey, PrepareRecord, ReplacedValue, list_writes},
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -99,14 +100,14 @@ impl HeldCounters {
         self.0.get(key).map(|counter| counter.committed)
     }
 
-    pub fn add_holder(&mut self, vote: &Vote) {
+    pub fn add_holder(&mut self, vote: &PrepareRecord) {
         for (key, increment) in vote.list_increments() {
             let counter = self.0.entry(key.clone()).or_default();
             *counter = HeldCounter { committed: increment.committed, holder_count: counter.holder_count + 1 };
         }
     }
 
-    pub fn remove_holder(&mut self, vote: &Vote) {
+    pub fn remove_holder(&mut self, vote: &PrepareRecord) {
         for (key, _) in vote.list_increments() {
             if let btree_map::Entry::Occupied(mut entry) = self.0.entry(key.clone()) {
                 entry.get_mut().holder_count -= 1;

@@ -10,12 +10,12 @@ use xalog_proto::{
 
 use crate::{
     branch_id::BranchId,
-    branches::{BranchShard, Heuristic, Known, PreparedBranch},
+    branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
     engine::{Node, Reply},
     keys::KeyRange,
     reads::ReadPriority,
     records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
-    refusal::Refusal,
+    request_error::RequestError,
     update::Update,
     vote_fence::{ConditionalRollback, take_fence},
 };
@@ -24,8 +24,8 @@ const MAX_REASON_LENGTH: usize = 1 << 10;
 /// A bound that follows the longest ID is one byte longer than it.
 const MAX_RELEASE_BOUND_LENGTH: usize = 65;
 
-fn check_reason(reason: Option<&String>) -> Result<(), Refusal> {
-    Refusal::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
+fn check_reason(reason: Option<&String>) -> Result<(), RequestError> {
+    RequestError::check_limit("heuristic_reason length", reason.map_or(0, String::len), MAX_REASON_LENGTH)
 }
 
 /// `branches` is in order, and starts at the lowest XID in `range`.
@@ -89,18 +89,18 @@ impl Node {
         (sequence, true)
     }
 
-    pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, Refusal> {
+    pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
-            Known::Prepared { sequence } => {
+            BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
             }
-            Known::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
+            BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))
             }
-            known => Err(Refusal::from_state("commit", &id, &known)),
+            known => Err(RequestError::from_state("commit", &id, &known)),
         });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
@@ -112,29 +112,29 @@ impl Node {
         if is_heuristic { sequence } else { sequence.max(self.get_last_forget_sequence()) }
     }
 
-    pub async fn roll_back(self: &Arc<Self>, request: RollbackRequest) -> Result<Reply, Refusal> {
+    pub async fn roll_back(self: &Arc<Self>, request: RollbackRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let conditional = ConditionalRollback::from_request(&request)?;
         let roll_back_branch = |shard: &mut BranchShard, known| match known {
-            Known::Prepared { sequence } => {
+            BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
                 Ok((self.decide_prepared(shard, decision, request.heuristic_reason), false))
             }
-            Known::Active(branch) => {
+            BranchLookup::Active(branch) => {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
             }
-            Known::Unknown => {
+            BranchLookup::Unknown => {
                 self.space.check_write(&self.log, false)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
                 Ok(((self.log_decision(shard, decision), false), true))
             }
-            Known::Decided { outcome, sequence, is_heuristic }
+            BranchLookup::Decided { outcome, sequence, is_heuristic }
                 if outcome.to_state() == BranchState::RolledBack =>
             {
                 Ok(((sequence, is_heuristic), outcome == Outcome::RolledBackUnknown))
             }
-            known => Err(Refusal::from_state("roll back", &id, &known)),
+            known => Err(RequestError::from_state("roll back", &id, &known)),
         };
         let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, mut known| {
             if let Some(conditional) = conditional {
@@ -151,11 +151,11 @@ impl Node {
         Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }
 
-    pub fn forget(&self, request: ForgetRequest) -> Result<Reply, Refusal> {
+    pub fn forget(&self, request: ForgetRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let shard = &mut *self.state.branches.lock_shard(&id);
         match shard.find_branch(&id) {
-            Some(Known::Decided { outcome, .. }) => {
+            Some(BranchLookup::Decided { outcome, .. }) => {
                 let write = LockedKey {
                     key: Heuristic::to_row_key(&id, outcome),
                     access: Access::Delete { replaced: None },
@@ -164,25 +164,25 @@ impl Node {
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);
             }
-            Some(known) => return Err(Refusal::from_state("forget", &id, &known)),
+            Some(known) => return Err(RequestError::from_state("forget", &id, &known)),
             None => {}
         }
         Ok(self.reply_at_log_end(Response::Forget(ForgetResponse {})))
     }
 
-    pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, Refusal> {
+    pub fn release_outcomes(&self, request: ReleaseOutcomesRequest) -> Result<Reply, RequestError> {
         let ReleaseOutcomesRequest { format_id, start_id, end_id } = request;
-        Refusal::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
-        Refusal::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
+        RequestError::check_limit("start_id length", start_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
+        RequestError::check_limit("end_id length", end_id.len(), MAX_RELEASE_BOUND_LENGTH)?;
         if format_id == -1 {
-            return Err(Refusal::from_invalid_argument("format_id is -1, which is the null XID"));
+            return Err(RequestError::from_invalid_argument("format_id is -1, which is the null XID"));
         }
         if start_id.is_empty() || start_id >= end_id {
             let (start_id, end_id) = (hex::encode(start_id), hex::encode(end_id));
             let message = format!(
                 "start_id 0x{start_id} and end_id 0x{end_id} must both be set, with start_id below end_id"
             );
-            return Err(Refusal::from_invalid_argument(message));
+            return Err(RequestError::from_invalid_argument(message));
         }
         let [first, end] = [start_id, end_id].map(|bound| BranchId::from_parts(format_id, &bound, &[]));
         let range = KeyRange {
@@ -195,7 +195,7 @@ impl Node {
         Ok(self.reply_at_log_end(Response::ReleaseOutcomes(ReleaseOutcomesResponse {})))
     }
 
-    fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), Refusal> {
+    fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
         self.space.check_write(&self.log, false)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[]);
         let mut shards = self.state.branches.lock_sorted_shards();
@@ -206,7 +206,7 @@ impl Node {
             let heuristic = take_in_range(shard.heuristics.range(bounds), &range)
                 .map(|(id, _)| (id, "has a heuristic decision that is not forgotten"));
             if let Some((id, reason)) = prepared.chain(heuristic).next() {
-                let mut refusal = Refusal::new(
+                let mut refusal = RequestError::new(
                     ErrorCode::InvalidState,
                     format!("cannot release the range: branch {id} in it {reason}"),
                 );
@@ -222,7 +222,7 @@ impl Node {
         if !is_merged && range_count > limit {
             let message =
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");
-            return Err(Refusal::new(ErrorCode::Overloaded, message));
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
         self.append_record(&mut shards[0], &record);
         for shard in &mut shards {

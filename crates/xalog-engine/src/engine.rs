@@ -10,7 +10,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use tokio::sync::watch;
-use xalog_log::{Environment, Log, LogError, StoreId};
+use xalog_log::{Log, LogError, StoreId};
+use xalog_platform::Environment;
 use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::{
@@ -23,8 +24,8 @@ use crate::{
     mirroring::ReadBarrier,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node},
-    refusal::Refusal,
     released::{OutcomeFilter, ReleasedRanges},
+    request_error::RequestError,
     retention::RetentionClock,
     space::DiskSpace,
     state::State,
@@ -109,9 +110,9 @@ impl Node {
         failure.clone().expect("the value was just checked")
     }
 
-    pub fn refuse_stopped(&self) -> Refusal {
+    pub fn refuse_stopped(&self) -> RequestError {
         let failure = self.lifetime.failure.borrow().clone().unwrap_or(Failure::Closed);
-        Refusal::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
+        RequestError::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
     }
 
     /// Work that found no space even in the reserve is tried again later. Any other failed write or
@@ -172,7 +173,7 @@ impl Node {
         request: Request,
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Reply, RequestError> {
         if self.is_stopped() {
             return Err(self.refuse_stopped());
         }
@@ -240,11 +241,11 @@ impl Engine {
 
     /// Runs one request. Blocks the thread only for an inline sync, and is pending only for lock waits, cold reads
     /// and admission. Dropping the future of an `Execute` rolls its branch back.
-    pub fn handle(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
+    pub fn handle_request(&self, request: Request, client: &Arc<str>) -> impl Future<Output = Reply> {
         self.handle_with_presence(request, client, None)
     }
 
-    /// [`Self::handle`]. `presence` is that of the request's stream, which `bind_to_stream` requires.
+    /// [`Self::handle_request`]. `presence` is that of the request's stream, which `bind_to_stream` requires.
     pub async fn handle_with_presence(
         &self,
         request: Request,
@@ -263,9 +264,9 @@ impl Engine {
         reply
     }
 
-    /// [`Self::handle`], followed by the wait that makes its response safe to use.
+    /// [`Self::handle_request`], followed by the wait that makes its response safe to use.
     pub async fn handle_durably(&self, request: Request, client: &Arc<str>) -> Result<Response, Failure> {
-        let reply = self.handle(request, client).await;
+        let reply = self.handle_request(request, client).await;
         self.wait_until_sendable(&reply).await.map(|()| reply.response)
     }
 

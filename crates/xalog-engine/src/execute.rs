@@ -16,14 +16,14 @@ use xalog_proto::{
 use crate::{
     admission::MemoryCharge,
     branch_id::BranchId,
-    branches::{ActiveBranch, BranchShard, Known, PreparedBranch},
+    branches::{ActiveBranch, BranchLookup, BranchShard, PreparedBranch},
     contention::WaitTerms,
     engine::{Node, Reply},
     escrow::SharedCounter,
-    operations::{Runner, stores_values},
+    operations::{OperationExecutor, stores_values},
     reads::ReadPriority,
-    records::{LogRecord, Outcome, Vote, encode_record},
-    refusal::Refusal,
+    records::{LogRecord, Outcome, PrepareRecord, encode_record},
+    request_error::RequestError,
     space::MIN_LARGE_RECORD_SIZE,
     stream_presence::StreamPresence,
     update::Update,
@@ -45,11 +45,11 @@ impl<F: FnOnce()> Drop for DropGuard<F> {
 }
 
 /// The token is consumed, so a duplicate of the request cannot run.
-fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), Refusal> {
+fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), RequestError> {
     let taken_token = branch.workspace.lock().token.take_if(|expected| expected == token);
     taken_token.map(drop).ok_or_else(|| {
         let message = format!("branch_token is not the latest token of branch {}", branch.id);
-        Refusal::new(ErrorCode::InvalidState, message).with_state(BranchState::Active)
+        RequestError::new(ErrorCode::InvalidState, message).with_state(BranchState::Active)
     })
 }
 
@@ -63,14 +63,14 @@ impl Node {
         request: ExecuteRequest,
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let completion = Completion::try_from(request.completion).map_err(|_| {
-            Refusal::from_invalid_argument(format!("completion {} is unknown", request.completion))
+            RequestError::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
         let wait_terms = WaitTerms::for_execute(&request);
         if request.bind_to_stream && presence.is_none() {
-            return Err(Refusal::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
+            return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
         self.prefetch_operations(Some(&id), &request.operations);
         let read_priority = self.admit_execute(&request, client).await?;
@@ -82,16 +82,18 @@ impl Node {
         } else {
             self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
                 match self.apply_timeout(shard, known) {
-                    Known::Active(branch) => take_token(&branch, &request.branch_token).map(|()| branch),
-                    known => Err(Refusal::from_state("continue", &id, &known)),
+                    BranchLookup::Active(branch) => {
+                        take_token(&branch, &request.branch_token).map(|()| branch)
+                    }
+                    known => Err(RequestError::from_state("continue", &id, &known)),
                 }
             })
             .await?
         };
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
-        let mut runner = Runner::new(self, &id, &branch.workspace, wait_terms, read_priority);
-        let mut results = runner.run_operations(request.operations).await;
+        let mut executor = OperationExecutor::new(self, &id, &branch.workspace, wait_terms, read_priority);
+        let mut results = executor.run_operations(request.operations).await;
         if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
             results = Box::pin(self.admit_large_record(&branch)).await.and(results);
         }
@@ -100,15 +102,16 @@ impl Node {
 
         let shard = &mut *self.state.branches.lock_shard(&id);
         if branch.workspace.lock().is_finished {
-            let known = Known::Decided { outcome: Outcome::RolledBack, sequence: 0, is_heuristic: false };
-            return Err(Refusal::from_state("continue", &id, &known));
+            let known =
+                BranchLookup::Decided { outcome: Outcome::RolledBack, sequence: 0, is_heuristic: false };
+            return Err(RequestError::from_state("continue", &id, &known));
         }
         let reply = results.and_then(|results| {
             let mut branch_token = Vec::new();
             let (state, durable_at) = match completion {
                 Completion::Unspecified => {
                     branch_token = self.issue_token(shard, &branch).to_vec();
-                    (BranchState::Active, runner.durable_at)
+                    (BranchState::Active, executor.durable_at)
                 }
                 Completion::Prepare => {
                     (BranchState::Prepared, self.log_prepare(shard, &branch, request.coordinator_context)?)
@@ -124,15 +127,15 @@ impl Node {
     fn start_branch(
         &self,
         shard: &mut BranchShard,
-        known: Known,
+        known: BranchLookup,
         id: &BranchId,
         request: &ExecuteRequest,
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
-    ) -> Result<Arc<ActiveBranch>, Refusal> {
-        if !matches!(known, Known::Unknown) {
-            let mut refusal = Refusal::from_state("start", id, &known);
-            if !matches!(known, Known::Released) {
+    ) -> Result<Arc<ActiveBranch>, RequestError> {
+        if !matches!(known, BranchLookup::Unknown) {
+            let mut refusal = RequestError::from_state("start", id, &known);
+            if !matches!(known, BranchLookup::Released) {
                 refusal.error.set_code(ErrorCode::DuplicateXid);
             }
             return Err(refusal);
@@ -166,7 +169,7 @@ impl Node {
         *branch.workspace.lock().token.insert(token)
     }
 
-    pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, Refusal> {
+    pub async fn prepare(self: &Arc<Self>, request: PrepareRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let large_branch = self
             .state
@@ -182,7 +185,7 @@ impl Node {
         };
         let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
             match self.apply_timeout(shard, known) {
-                Known::Active(branch) => {
+                BranchLookup::Active(branch) => {
                     take_token(&branch, &request.branch_token)?;
                     if !branch.workspace.lock().has_writes() {
                         return Ok((
@@ -197,11 +200,11 @@ impl Node {
                         Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
                     }
                 }
-                Known::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
-                Known::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
+                BranchLookup::Prepared { sequence } => Ok((BranchState::Prepared, sequence)),
+                BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
                     Ok((BranchState::ReadOnly, sequence))
                 }
-                known => Err(Refusal::from_state("prepare", &id, &known)),
+                known => Err(RequestError::from_state("prepare", &id, &known)),
             }
         });
         let (state, durable_at) = vote.await?;
@@ -214,8 +217,12 @@ impl Node {
         shard: &mut BranchShard,
         branch: &ActiveBranch,
         coordinator_context: Vec<u8>,
-    ) -> Result<u64, Refusal> {
-        Refusal::check_limit("coordinator_context length", coordinator_context.len(), MAX_CONTEXT_LENGTH)?;
+    ) -> Result<u64, RequestError> {
+        RequestError::check_limit(
+            "coordinator_context length",
+            coordinator_context.len(),
+            MAX_CONTEXT_LENGTH,
+        )?;
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(
             &self.log,
@@ -227,7 +234,7 @@ impl Node {
         // Locked until the append, so that no commit precedes the record and is missing from its values.
         let locked_counters: SmallVec<[_; 2]> =
             counters.iter().map(|counter: &SharedCounter| counter.lock()).collect();
-        let vote = Arc::new(Vote {
+        let vote = Arc::new(PrepareRecord {
             id: branch.id.clone(),
             time_unix_ms: self.environment.scheduler.get_unix_time_ms(),
             coordinator_context,
@@ -263,7 +270,11 @@ impl Node {
         Ok(appended.sequence)
     }
 
-    fn log_one_phase_commit(&self, shard: &mut BranchShard, branch: &ActiveBranch) -> Result<u64, Refusal> {
+    fn log_one_phase_commit(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+    ) -> Result<u64, RequestError> {
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(&self.log, workspace.has_puts(), workspace.byte_count)?;
         let keys = workspace.list_locked_keys(std::iter::empty());
@@ -295,17 +306,22 @@ impl Node {
         }
     }
 
-    fn fail_branch(&self, shard: &mut BranchShard, branch: &ActiveBranch, refusal: Refusal) -> Refusal {
+    fn fail_branch(
+        &self,
+        shard: &mut BranchShard,
+        branch: &ActiveBranch,
+        refusal: RequestError,
+    ) -> RequestError {
         self.finish_active(shard, branch, Outcome::RolledBack);
         refusal.with_state(BranchState::RolledBack)
     }
 
     /// Rolls back an active branch whose timeout has passed, and returns its state after that.
-    fn apply_timeout(&self, shard: &mut BranchShard, known: Known) -> Known {
+    fn apply_timeout(&self, shard: &mut BranchShard, known: BranchLookup) -> BranchLookup {
         match known {
-            Known::Active(branch) if branch.is_expired(Instant::now()) => {
+            BranchLookup::Active(branch) if branch.is_expired(Instant::now()) => {
                 let sequence = self.finish_active(shard, &branch, Outcome::RolledBack);
-                Known::Decided { outcome: Outcome::RolledBack, sequence, is_heuristic: false }
+                BranchLookup::Decided { outcome: Outcome::RolledBack, sequence, is_heuristic: false }
             }
             known => known,
         }
@@ -322,25 +338,24 @@ impl Node {
         }
     }
 
-    pub async fn read(self: &Arc<Self>, request: ReadRequest, client: &str) -> Result<Reply, Refusal> {
+    pub async fn read(self: &Arc<Self>, request: ReadRequest, client: &str) -> Result<Reply, RequestError> {
         let is_read = |kind: &Option<Kind>| matches!(kind, Some(Kind::Get(_) | Kind::Scan(_)));
         if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
-            return Err(
-                Refusal::from_invalid_argument("Read accepts only Get and Scan").with_operation_index(index)
-            );
+            return Err(RequestError::from_invalid_argument("Read accepts only Get and Scan")
+                .with_operation_index(index));
         }
         self.prefetch_operations(None, &request.operations);
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));
         let workspace = Mutex::new(Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() });
         let _guard = DropGuard(Some(|| workspace.lock().release(&owner, &self.locks, &self.admission)));
-        let mut runner = Runner::new(
+        let mut executor = OperationExecutor::new(
             self,
             &owner,
             &workspace,
             WaitTerms::for_read(request.lock_timeout_ms),
             ReadPriority::for_new_work(client),
         );
-        let results = runner.run_operations(request.operations).await?;
-        Ok(Reply::new(Response::Read(ReadResponse { results }), runner.durable_at))
+        let results = executor.run_operations(request.operations).await?;
+        Ok(Reply::new(Response::Read(ReadResponse { results }), executor.durable_at))
     }
 }

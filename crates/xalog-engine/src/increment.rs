@@ -7,9 +7,9 @@ use crate::{
     escrow::{COUNTER_LENGTH, CommittedValue, Reservation, ReserveError},
     keys::describe_key,
     locks::LockMode,
-    operations::Runner,
+    operations::OperationExecutor,
     records::{ReplacedValue, get_counter_write_size},
-    refusal::Refusal,
+    request_error::RequestError,
     workspace::EscrowHold,
 };
 
@@ -24,7 +24,7 @@ pub fn parse_counter(key: &[u8], value: Option<Vec<u8>>) -> Result<i64, String> 
     })
 }
 
-fn refuse_increment(key: &Key, increment: Reservation) -> Refusal {
+fn refuse_increment(key: &Key, increment: Reservation) -> RequestError {
     let message = format!(
         "cannot increment key {} by {}: the sum would be outside minimum {} and maximum {}",
         describe_key(key),
@@ -32,15 +32,15 @@ fn refuse_increment(key: &Key, increment: Reservation) -> Refusal {
         increment.minimum.unwrap_or(i64::MIN),
         increment.maximum.unwrap_or(i64::MAX),
     );
-    Refusal::new(ErrorCode::ConditionFailed, message)
+    RequestError::new(ErrorCode::ConditionFailed, message)
 }
 
-impl Runner<'_> {
-    pub async fn run_increment(&mut self, increment: Increment) -> Result<(), Refusal> {
+impl OperationExecutor<'_> {
+    pub async fn run_increment(&mut self, increment: Increment) -> Result<(), RequestError> {
         let Increment { key, delta, minimum, maximum } = increment;
         if let Some((minimum, maximum)) = minimum.zip(maximum).filter(|(minimum, maximum)| minimum > maximum)
         {
-            return Err(Refusal::from_invalid_argument(format!(
+            return Err(RequestError::from_invalid_argument(format!(
                 "minimum {minimum} exceeds maximum {maximum}"
             )));
         }
@@ -50,20 +50,20 @@ impl Runner<'_> {
             self.load_counter(&key).await?;
             return self.reserve_increment(&key, increment).await;
         }
-        let value =
-            parse_counter(&key, self.read_key(&key, true).await?).map_err(Refusal::from_invalid_argument)?;
+        let value = parse_counter(&key, self.read_key(&key, true).await?)
+            .map_err(RequestError::from_invalid_argument)?;
         self.buffer_counter(&key, increment.add_to(value).ok_or_else(|| refuse_increment(&key, increment))?)
     }
 
     /// Adds the counter of `key`, on which the branch has an escrow lock, to the workspace.
-    async fn load_counter(&mut self, key: &Key) -> Result<(), Refusal> {
+    async fn load_counter(&mut self, key: &Key) -> Result<(), RequestError> {
         let counter = {
             let mut workspace = self.lock_workspace()?;
             if workspace.escrow_holds.contains_key(key) {
                 return Ok(());
             }
             workspace.counter_write_bytes += get_counter_write_size(key);
-            Refusal::check_limit(
+            RequestError::check_limit(
                 "size of the branch's counters in bytes",
                 workspace.counter_write_bytes,
                 MAX_COUNTER_WRITE_BYTES,
@@ -79,19 +79,19 @@ impl Runner<'_> {
         if counter.lock().committed.is_none() {
             // Another holder can commit during this read only after it has set the value itself.
             let (entry, value) = self.read_committed_row(key, true).await?;
-            let value = parse_counter(key, value).map_err(Refusal::from_invalid_argument)?;
+            let value = parse_counter(key, value).map_err(RequestError::from_invalid_argument)?;
             let version = entry.map_or(0, |entry| entry.version);
             let location = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
             counter.lock().committed.get_or_insert(CommittedValue { value, version, location });
         }
         if counter.lock().get_committed().is_damaged() {
             let message = format!("checksum mismatch in the value of key {}", describe_key(key));
-            return Err(Refusal::new(ErrorCode::DataCorrupted, message));
+            return Err(RequestError::new(ErrorCode::DataCorrupted, message));
         }
         Ok(())
     }
 
-    async fn reserve_increment(&mut self, key: &Key, increment: Reservation) -> Result<(), Refusal> {
+    async fn reserve_increment(&mut self, key: &Key, increment: Reservation) -> Result<(), RequestError> {
         loop {
             let release = {
                 let mut workspace = self.lock_workspace()?;
@@ -118,7 +118,7 @@ impl Runner<'_> {
     }
 
     /// Turns the branch's increments of `key`, if any, into a write. It has just locked `key` exclusively.
-    pub fn convert_increments(&mut self, key: &Key) -> Result<(), Refusal> {
+    pub fn convert_increments(&mut self, key: &Key) -> Result<(), RequestError> {
         let Some(hold) = self.lock_workspace()?.escrow_holds.remove(key) else { return Ok(()) };
         // The lock table has dropped the counter, so nobody else can reach the reservation.
         let committed = hold.counter.lock().get_committed();
@@ -132,7 +132,7 @@ impl Runner<'_> {
         )
     }
 
-    fn buffer_counter(&self, key: &Key, value: i64) -> Result<(), Refusal> {
+    fn buffer_counter(&self, key: &Key, value: i64) -> Result<(), RequestError> {
         self.charge_memory(&mut *self.lock_workspace()?, COUNTER_LENGTH as usize)?;
         self.buffer_write(key, Some(value.to_be_bytes().into()))
     }

@@ -14,7 +14,7 @@ use crate::{
     error::StoreError,
     keys::describe_key,
     locks::{Acquisition, LockTable, WaitLimit},
-    records::Vote,
+    records::PrepareRecord,
     recovery::RecoveredState,
 };
 
@@ -26,7 +26,7 @@ pub struct RestoredLocks {
 
 impl RestoredLocks {
     /// No limit applies here. The branches held these locks together before, so none can conflict.
-    fn add_branch(&self, vote: &Vote) -> Result<(), StoreError> {
+    fn add_branch(&self, vote: &PrepareRecord) -> Result<(), StoreError> {
         let Self { locks, admission } = self;
         // Ranges come first, while the branch has no key lock.
         let acquire_range = |range| locks.try_acquire_range(range, &vote.id, |_| false).is_ok();
@@ -71,8 +71,8 @@ impl RestoredLocks {
         Ok(())
     }
 
-    /// The decision was replayed, and recovery syncs it before any request runs, so it needs no fence.
-    fn remove_branch(&self, vote: &Vote) {
+    /// The decision was replayed, and recovery syncs it before any request runs, so it needs no release sequence.
+    fn remove_branch(&self, vote: &PrepareRecord) {
         vote.keys.iter().for_each(|locked| self.locks.release_key(&locked.key, &vote.id, 0));
         self.locks.release_ranges(&vote.ranges, &vote.id, 0);
         self.admission.remove_prepared(vote);
@@ -91,7 +91,7 @@ pub fn recover_with_locks(
     let (sender, receiver) = mpsc::channel();
     let restore_branches = || {
         let branches = encoded_branches.decode_branches();
-        let votes: Vec<Arc<Vote>> =
+        let votes: Vec<Arc<PrepareRecord>> =
             branches.iter().flat_map(|(branches, _)| branches).map(|branch| branch.vote.clone()).collect();
         // Moved here, so that a panic of this thread ends the wait.
         { sender }

@@ -8,12 +8,12 @@ use xalog_proto::ErrorCode;
 
 use crate::{
     keys::describe_key,
-    locks::{Acquisition, Fence, Grant, LockMode, STALLED_HOLD_TIME, WaitLimit},
-    operations::Runner,
-    refusal::Refusal,
+    locks::{Acquisition, Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, WaitLimit},
+    operations::OperationExecutor,
+    request_error::RequestError,
 };
 
-impl Runner<'_> {
+impl OperationExecutor<'_> {
     /// The timeout starts at the first wait, and covers all waits of the request together.
     pub fn start_lock_timeout(&mut self) -> Instant {
         *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.wait_terms.lock_timeout)
@@ -37,23 +37,28 @@ impl Runner<'_> {
         key: &Key,
         mode: LockMode,
         acquisition: Acquisition,
-    ) -> Result<(), Refusal> {
-        let fence = match acquisition {
-            Acquisition::Granted(fence) => Some(fence),
+    ) -> Result<(), RequestError> {
+        let release_sequence = match acquisition {
+            Acquisition::Granted(release_sequence) => Some(release_sequence),
             Acquisition::Queued(grant) if self.may_wait() => {
                 Box::pin(self.wait_for_grant(key, mode, grant)).await
             }
             Acquisition::Queued(_) | Acquisition::Refused => None,
         };
-        let Some(fence) = fence else {
+        let Some(release_sequence) = release_sequence else {
             drop(self.lock_workspace()?);
             return Err(self.refuse_lock_conflict(key, mode));
         };
-        self.durable_at = self.durable_at.max(fence);
+        self.durable_at = self.durable_at.max(release_sequence);
         Ok(())
     }
 
-    async fn wait_for_grant(&mut self, key: &Key, mode: LockMode, mut grant: Grant) -> Option<Fence> {
+    async fn wait_for_grant(
+        &mut self,
+        key: &Key,
+        mode: LockMode,
+        mut grant: Grant,
+    ) -> Option<ReleaseSequence> {
         self.node.counters.add_lock_wait();
         let locks = &self.node.locks;
         let wait = async {
@@ -77,7 +82,7 @@ impl Runner<'_> {
         timeout_at(self.start_lock_timeout().min(Instant::now() + wait_timeout), future).await.ok()
     }
 
-    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> Refusal {
+    pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> RequestError {
         let node = self.node;
         node.counters.add_lock_conflict();
         let blocker = node.locks.find_blocker(key, self.owner, mode);
@@ -92,7 +97,7 @@ impl Runner<'_> {
         let hold_age =
             node.locks.get_oldest_hold(key).map_or(Duration::ZERO, |hold| hold.grant_time.elapsed());
         let delay = node.contention.schedule_retry(key, mode, &self.wait_terms, hold_age);
-        let mut refusal = Refusal::new(ErrorCode::LockConflict, message);
+        let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
         refusal

@@ -6,9 +6,9 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::IndexState;
 use xalog_log::{
-    Environment, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
-    metadata_file,
+    IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file,
 };
+use xalog_platform::Environment;
 use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
 
 pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, queries::STALE_PROPERTY};
@@ -33,7 +33,7 @@ pub(crate) fn check_standalone(
     let names = environment.file_system.list_directory(log_directory).with_path("list", log_directory)?;
     if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
         let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
-        return Err(LogError::Fenced(message));
+        return Err(LogError::Superseded(message));
     }
     Ok(())
 }
@@ -108,15 +108,15 @@ impl Node {
     }
 
     /// Waits until the mirrors have room for the output of one more pass, and returns the result of
-    /// `lock_spending_if_full`. Merges need that lock, so it is not held during the wait.
+    /// `lock_allocation_if_full`. Merges need that lock, so it is not held during the wait.
     pub(crate) async fn acquire_cleaning_permit(&self) -> Option<MutexGuard<'_, ()>> {
         loop {
             while !self.can_mirrors_follow_cleaner() {
                 sleep(MIRROR_SPACE_POLL_INTERVAL).await;
             }
-            let spending_guard = self.space.lock_spending_if_full().await;
-            if spending_guard.is_none() || self.can_mirrors_follow_cleaner() {
-                return spending_guard;
+            let allocation_guard = self.space.lock_allocation_if_full().await;
+            if allocation_guard.is_none() || self.can_mirrors_follow_cleaner() {
+                return allocation_guard;
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::{
     locks::LockMode,
     reads::ReadPriority,
     records::ReplacedValue,
-    refusal::Refusal,
+    request_error::RequestError,
     workspace::Workspace,
 };
 
@@ -45,7 +45,7 @@ pub fn estimate_request_memory(operations: &[Operation]) -> usize {
     BRANCH_OVERHEAD + operations.iter().map(|operation| get_size(operation) + overhead).sum::<usize>()
 }
 
-pub struct Runner<'a> {
+pub struct OperationExecutor<'a> {
     pub node: &'a Arc<Node>,
     pub owner: &'a BranchId,
     workspace: &'a Mutex<Workspace>,
@@ -59,7 +59,7 @@ pub struct Runner<'a> {
     request_memory: usize,
 }
 
-impl<'a> Runner<'a> {
+impl<'a> OperationExecutor<'a> {
     pub fn new(
         node: &'a Arc<Node>,
         owner: &'a BranchId,
@@ -84,12 +84,12 @@ impl<'a> Runner<'a> {
     pub async fn run_operations(
         &mut self,
         operations: Vec<Operation>,
-    ) -> Result<Vec<OperationResult>, Refusal> {
+    ) -> Result<Vec<OperationResult>, RequestError> {
         {
             let mut workspace = self.lock_workspace()?;
             workspace.operation_count += operations.len();
             let limit = self.node.options.limits.max_branch_operation_count;
-            Refusal::check_limit("branch operation count", workspace.operation_count, limit)?;
+            RequestError::check_limit("branch operation count", workspace.operation_count, limit)?;
             self.request_memory = estimate_request_memory(&operations);
             self.charge_memory(&mut workspace, self.request_memory)?;
         }
@@ -111,32 +111,34 @@ impl<'a> Runner<'a> {
         Ok(results)
     }
 
-    async fn run_operation(&mut self, operation: Operation) -> Result<OperationResult, Refusal> {
-        let value =
-            match operation.kind.ok_or_else(|| Refusal::from_invalid_argument("operation has no kind"))? {
-                Kind::Get(get) => self.run_get(get).await?,
-                Kind::Put(put) => {
-                    Refusal::check_limit(
-                        "value length",
-                        put.value.len(),
-                        self.node.options.limits.max_value_bytes,
-                    )?;
-                    // The request's charge for the value passes to the workspace.
-                    self.request_memory -= put.value.len();
-                    self.run_write(&put.key, Some(put.value)).await?
-                }
-                Kind::Delete(delete) => self.run_write(&delete.key, None).await?,
-                Kind::Add(add) => Some(self.run_add(add).await?),
-                Kind::Increment(increment) => Box::pin(self.run_increment(increment)).await.map(|()| None)?,
-                Kind::Check(check) => self.run_check(check).await.map(|()| None)?,
-                Kind::Scan(scan) => return Box::pin(self.run_scan(scan)).await,
-            };
+    async fn run_operation(&mut self, operation: Operation) -> Result<OperationResult, RequestError> {
+        let value = match operation
+            .kind
+            .ok_or_else(|| RequestError::from_invalid_argument("operation has no kind"))?
+        {
+            Kind::Get(get) => self.run_get(get).await?,
+            Kind::Put(put) => {
+                RequestError::check_limit(
+                    "value length",
+                    put.value.len(),
+                    self.node.options.limits.max_value_bytes,
+                )?;
+                // The request's charge for the value passes to the workspace.
+                self.request_memory -= put.value.len();
+                self.run_write(&put.key, Some(put.value)).await?
+            }
+            Kind::Delete(delete) => self.run_write(&delete.key, None).await?,
+            Kind::Add(add) => Some(self.run_add(add).await?),
+            Kind::Increment(increment) => Box::pin(self.run_increment(increment)).await.map(|()| None)?,
+            Kind::Check(check) => self.run_check(check).await.map(|()| None)?,
+            Kind::Scan(scan) => return Box::pin(self.run_scan(scan)).await,
+        };
         Ok(OperationResult { value, ..OperationResult::default() })
     }
 
-    async fn run_get(&mut self, get: Get) -> Result<Option<Vec<u8>>, Refusal> {
+    async fn run_get(&mut self, get: Get) -> Result<Option<Vec<u8>>, RequestError> {
         if get.for_update && get.read_committed {
-            return Err(Refusal::from_invalid_argument("for_update and read_committed are both set"));
+            return Err(RequestError::from_invalid_argument("for_update and read_committed are both set"));
         }
         let value =
             if get.read_committed && !self.lock_workspace()?.keys.contains_key(&self.check_key(&get.key)?) {
@@ -150,7 +152,7 @@ impl<'a> Runner<'a> {
         Ok(value)
     }
 
-    async fn read_without_lock(&mut self, key: Key) -> Result<Option<Vec<u8>>, Refusal> {
+    async fn read_without_lock(&mut self, key: Key) -> Result<Option<Vec<u8>>, RequestError> {
         self.wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key)).await?;
         let generation = self.node.state.index.get_generation();
         let (_, value) = self.read_committed_row(&key, true).await?;
@@ -170,17 +172,17 @@ impl<'a> Runner<'a> {
         &mut self,
         user_key: &[u8],
         value: Option<Vec<u8>>,
-    ) -> Result<Option<Vec<u8>>, Refusal> {
+    ) -> Result<Option<Vec<u8>>, RequestError> {
         let key = self.lock_key(user_key, LockMode::Exclusive).await?;
         self.read_key(&key, false).await?;
         self.buffer_write(&key, value).map(|()| None)
     }
 
-    async fn run_add(&mut self, add: Add) -> Result<Vec<u8>, Refusal> {
+    async fn run_add(&mut self, add: Add) -> Result<Vec<u8>, RequestError> {
         let key = self.lock_key(&add.key, LockMode::Exclusive).await?;
         let mut value = self.read_key(&key, true).await?.unwrap_or_else(|| vec![0; 8]);
         let refuse = |reason: String| {
-            Refusal::new(
+            RequestError::new(
                 ErrorCode::ConditionFailed,
                 format!("cannot add to key {}: {reason}", describe_key(&key)),
             )
@@ -201,7 +203,7 @@ impl<'a> Runner<'a> {
         Ok(sum.to_be_bytes().to_vec())
     }
 
-    async fn run_check(&mut self, check: Check) -> Result<(), Refusal> {
+    async fn run_check(&mut self, check: Check) -> Result<(), RequestError> {
         let key = self.lock_key(&check.key, LockMode::Shared).await?;
         let reason = match (self.read_key(&key, true).await?, check.expected_value) {
             (actual, expected) if actual == expected => return Ok(()),
@@ -209,39 +211,39 @@ impl<'a> Runner<'a> {
             (_, None) => "is present, but expected_value is unset",
             _ => "differs from expected_value",
         };
-        Err(Refusal::new(ErrorCode::ConditionFailed, format!("key {} {reason}", describe_key(&key))))
+        Err(RequestError::new(ErrorCode::ConditionFailed, format!("key {} {reason}", describe_key(&key))))
     }
 
     /// Fails once the branch has been rolled back by another request or by its timeout.
-    pub fn lock_workspace(&self) -> Result<MutexGuard<'a, Workspace>, Refusal> {
+    pub fn lock_workspace(&self) -> Result<MutexGuard<'a, Workspace>, RequestError> {
         let workspace = self.workspace.lock();
         if workspace.is_finished {
-            return Err(Refusal::new(ErrorCode::AlreadyDecided, "the branch was rolled back"));
+            return Err(RequestError::new(ErrorCode::AlreadyDecided, "the branch was rolled back"));
         }
         Ok(workspace)
     }
 
-    pub fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
+    pub fn charge_memory(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), RequestError> {
         workspace.memory.add_bytes(byte_count, &self.node.admission, &self.node.options.limits)
     }
 
-    fn add_branch_bytes(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), Refusal> {
+    fn add_branch_bytes(&self, workspace: &mut Workspace, byte_count: usize) -> Result<(), RequestError> {
         workspace.byte_count += byte_count;
-        Refusal::check_limit(
+        RequestError::check_limit(
             "branch size in bytes",
             workspace.byte_count,
             self.node.options.limits.max_branch_bytes,
         )
     }
 
-    pub fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), Refusal> {
+    pub fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), RequestError> {
         self.add_branch_bytes(workspace, key_length)?;
         self.charge_memory(workspace, 2 * key_length + LOCK_OVERHEAD)
     }
 
-    pub fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), Refusal> {
+    pub fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
         self.response_bytes += byte_count;
-        Refusal::check_limit(
+        RequestError::check_limit(
             "response size in bytes",
             self.response_bytes,
             self.node.options.limits.max_branch_bytes,
@@ -251,7 +253,7 @@ impl<'a> Runner<'a> {
     }
 
     /// The caller has charged the value's memory.
-    pub fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), Refusal> {
+    pub fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), RequestError> {
         let mut workspace = self.lock_workspace()?;
         if value.is_some() {
             workspace.exclude_from_scan_gaps(key);
@@ -266,7 +268,7 @@ impl<'a> Runner<'a> {
 
     /// Returns the value that the branch sees at a locked key. Without `needs_value`, only records
     /// where the committed value is.
-    pub async fn read_key(&mut self, key: &Key, needs_value: bool) -> Result<Option<Vec<u8>>, Refusal> {
+    pub async fn read_key(&mut self, key: &Key, needs_value: bool) -> Result<Option<Vec<u8>>, RequestError> {
         {
             let workspace = self.lock_workspace()?;
             let state = &workspace.keys[key];
@@ -286,7 +288,7 @@ impl<'a> Runner<'a> {
         &mut self,
         key: &Key,
         needs_value: bool,
-    ) -> Result<(Option<Entry>, Option<Vec<u8>>), Refusal> {
+    ) -> Result<(Option<Entry>, Option<Vec<u8>>), RequestError> {
         let owned_key = key.clone();
         let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
             match node.state.index.get(&owned_key, mode)? {
@@ -299,12 +301,12 @@ impl<'a> Runner<'a> {
         Ok((entry, value))
     }
 
-    fn check_key(&self, user_key: &[u8]) -> Result<Key, Refusal> {
-        Refusal::check_limit("key length", user_key.len(), self.node.options.limits.max_key_bytes)?;
+    fn check_key(&self, user_key: &[u8]) -> Result<Key, RequestError> {
+        RequestError::check_limit("key length", user_key.len(), self.node.options.limits.max_key_bytes)?;
         Ok(to_row_key(user_key))
     }
 
-    pub async fn lock_key(&mut self, user_key: &[u8], mut mode: LockMode) -> Result<Key, Refusal> {
+    pub async fn lock_key(&mut self, user_key: &[u8], mut mode: LockMode) -> Result<Key, RequestError> {
         let key = self.check_key(user_key)?;
         let mut had_escrow = false;
         let acquisition = {

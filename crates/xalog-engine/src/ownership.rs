@@ -6,7 +6,8 @@ use std::{
 };
 
 pub use xalog_index::is_table_file_name;
-use xalog_log::{IoContext, LogError, file_system::FileSystem};
+use xalog_log::{IoContext, LogError};
+use xalog_platform::file_system::FileSystem;
 
 use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, space::RESERVE_FILE_NAME};
 

@@ -2,10 +2,10 @@
 
 use smallvec::SmallVec;
 use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
-use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
+use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 use xalog_proto::{Operation, operation::Kind};
 
-use crate::{branch_id::BranchId, engine::Node, keys::to_row_key, records::Vote};
+use crate::{branch_id::BranchId, engine::Node, keys::to_row_key, records::PrepareRecord};
 
 impl Node {
     /// Covers the leading `operations`, and the outcome of `id`.
@@ -33,7 +33,7 @@ impl Node {
             .prefetch_keys(outcome.into_iter().chain(keys.iter().map(|(key, key_use)| (&**key, *key_use))));
     }
 
-    pub fn prefetch_decision(&self, vote: &Vote) {
+    pub fn prefetch_decision(&self, vote: &PrepareRecord) {
         let keys = &vote.keys[..vote.keys.len().min(MAX_PREFETCHED_KEY_COUNT)];
         prefetch_for_read(keys);
         keys.iter().for_each(|locked| self.locks.prefetch_key(&locked.key));

@@ -12,10 +12,10 @@ use xalog_proto::{
 
 use crate::{
     branch_id::BranchId,
-    branches::{Known, ListedBranch},
+    branches::{BranchLookup, ListedBranch},
     engine::{Node, Reply},
     reads::ReadPriority,
-    refusal::Refusal,
+    request_error::RequestError,
 };
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
@@ -30,11 +30,11 @@ pub const STALE_PROPERTY: &str = "stale";
 impl Node {
     /// Pages are in XID order and the token is the last XID, so a branch that stays in doubt is
     /// listed exactly once, whatever happens between pages.
-    pub fn recover(&self, request: RecoverRequest) -> Result<Reply, Refusal> {
+    pub fn recover(&self, request: RecoverRequest) -> Result<Reply, RequestError> {
         let start = match &request.page_token[..] {
             [] => None,
             token => Some(BranchId::from_key(token).ok_or_else(|| {
-                Refusal::from_invalid_argument("page_token is not one that Recover returned")
+                RequestError::from_invalid_argument("page_token is not one that Recover returned")
             })?),
         };
         let filter = request.filter.as_ref();
@@ -74,10 +74,10 @@ impl Node {
         Ok(self.reply_at_log_end(Response::Recover(response)))
     }
 
-    pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, Refusal> {
+    pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let response = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
-            Known::Released => Err(Refusal::from_state("report", &id, &known)),
+            BranchLookup::Released => Err(RequestError::from_state("report", &id, &known)),
             known => Ok(GetBranchResponse {
                 state: known.get_state().into(),
                 in_doubt: shard.prepared.get(&id).map(|branch| branch.vote.to_message()),
@@ -87,14 +87,17 @@ impl Node {
         Ok(self.reply_at_log_end(Response::GetBranch(response.await?)))
     }
 
-    pub async fn get_store_info(self: &Arc<Self>, request: GetStoreInfoRequest) -> Result<Reply, Refusal> {
+    pub async fn get_store_info(
+        self: &Arc<Self>,
+        request: GetStoreInfoRequest,
+    ) -> Result<Reply, RequestError> {
         let store_id = self.log.get_store_id();
         let known_id = request.known_point.as_ref().map(|point| &point.store_id);
         let pinned_id = Some(&request.expected_store_id).filter(|id| !id.is_empty());
         if let Some(expected_id) = known_id.into_iter().chain(pinned_id).find(|id| **id != store_id.0) {
             let expected_id = hex::encode(&expected_id[..expected_id.len().min(32)]);
             let message = format!("this is store {store_id}, but the caller expects store {expected_id}");
-            return Err(Refusal::new(ErrorCode::StaleStore, message));
+            return Err(RequestError::new(ErrorCode::StaleStore, message));
         }
         let synced_position = self.log.get_durable_sequence();
         if let Some(point) = request.known_point
@@ -115,10 +118,10 @@ impl Node {
                      if it is a coordinator",
                     point.synced_position, point.incarnation
                 );
-                return Err(Refusal::new(ErrorCode::StaleStore, message));
+                return Err(RequestError::new(ErrorCode::StaleStore, message));
             }
             if request.skip_stale_mark {
-                return Err(Refusal::new(ErrorCode::StaleStore, format!("store {store_id}: {reason}")));
+                return Err(RequestError::new(ErrorCode::StaleStore, format!("store {store_id}: {reason}")));
             }
             return Err(self.mark_stale(reason).await);
         }
@@ -137,7 +140,7 @@ impl Node {
         ))
     }
 
-    async fn mark_stale(self: &Arc<Self>, reason: String) -> Refusal {
+    async fn mark_stale(self: &Arc<Self>, reason: String) -> RequestError {
         tracing::error!(reason, "the store is stale, and refuses every request from now on");
         self.stale_reason.get_or_init(|| reason);
         self.persist_stale_mark().await;
@@ -158,9 +161,9 @@ impl Node {
         }
     }
 
-    pub fn check_not_stale(&self) -> Result<(), Refusal> {
+    pub fn check_not_stale(&self) -> Result<(), RequestError> {
         let Some(reason) = self.stale_reason.get() else { return Ok(()) };
-        Err(Refusal::new(
+        Err(RequestError::new(
             ErrorCode::StaleStore,
             format!("store {} lacks acknowledged records: {reason}", self.log.get_store_id()),
         ))

@@ -9,19 +9,20 @@ use std::sync::Arc;
 use futures::future::OptionFuture;
 use tokio::time::Instant;
 use xalog_index::{Entry, Generation, IndexError, Key, Value};
-use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId, file_system::ReadMode};
+use xalog_log::{Location, LogDirectory, LogError, ReadError, SegmentId};
+use xalog_platform::file_system::ReadMode;
 use xalog_proto::ErrorCode;
 
 use crate::{
     admission::AdmissionTicket,
     branch_id::BranchId,
-    branches::{BranchShard, Known},
+    branches::{BranchLookup, BranchShard},
     engine::Node,
     error::StoreError,
     keys::describe_key,
     records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
-    refusal::Refusal,
     released::is_expired,
+    request_error::RequestError,
 };
 
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one
@@ -97,7 +98,7 @@ impl Node {
         self: &Arc<Self>,
         priority: &mut ReadPriority,
         read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, RequestError> {
         self.environment.yield_at("read.before_lookup").await;
         match read(self, ReadMode::CachedOnly) {
             Ok(result) => Ok(result),
@@ -110,7 +111,7 @@ impl Node {
         priority: &mut ReadPriority,
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         mut failure: ReadFailure,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, RequestError> {
         let (mut load_count, mut _permit) = (0, None);
         loop {
             // Taken before any await, because it belongs to this thread's latest read.
@@ -143,12 +144,12 @@ impl Node {
                     self.counters.add_damaged_read();
                     tracing::error!(%error, "cannot read a value");
                     if !self.repair_from_mirror(&error).await {
-                        return Err(Refusal::new(ErrorCode::DataCorrupted, error.to_string()));
+                        return Err(RequestError::new(ErrorCode::DataCorrupted, error.to_string()));
                     }
                     read(self, ReadMode::CachedOnly)
                 }
                 ReadFailure::Store(StoreError::Log(error)) if error.is_resource_exhausted() => {
-                    return Err(Refusal::new(ErrorCode::Overloaded, error.to_string()));
+                    return Err(RequestError::new(ErrorCode::Overloaded, error.to_string()));
                 }
                 ReadFailure::Store(error) => {
                     self.stop_with(error.into());
@@ -207,8 +208,8 @@ impl Node {
         self: &Arc<Self>,
         id: &BranchId,
         mut priority: ReadPriority,
-        action: impl FnOnce(&mut BranchShard, Known) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
+        action: impl FnOnce(&mut BranchShard, BranchLookup) -> Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
         let mut earlier_lookup = None;
         loop {
             {
@@ -232,12 +233,12 @@ impl Node {
         shard: &BranchShard,
         id: &BranchId,
         earlier_lookup: Option<(Generation, Option<Entry>)>,
-    ) -> Option<Known> {
+    ) -> Option<BranchLookup> {
         if let Some(known) = shard.find_branch(id) {
             return Some(known);
         }
         if self.state.read_released().find_range(id.get_transaction_key()).is_some() {
-            return Some(Known::Released);
+            return Some(BranchLookup::Released);
         }
         let index = &self.state.index;
         let entry = match earlier_lookup {
@@ -248,7 +249,7 @@ impl Node {
         };
         let decided = entry.and_then(|entry| match entry.value {
             Value::Outcome { kind, time } if !is_expired(id.as_key(), time, self.get_outcome_expiry()) => {
-                Some(Known::Decided {
+                Some(BranchLookup::Decided {
                     outcome: Outcome::from_kind(kind)?,
                     sequence: entry.version,
                     is_heuristic: false,
@@ -256,6 +257,6 @@ impl Node {
             }
             _ => None,
         });
-        Some(decided.unwrap_or(Known::Unknown))
+        Some(decided.unwrap_or(BranchLookup::Unknown))
     }
 }

@@ -10,10 +10,8 @@ use std::{
 };
 
 use xalog_index::{Entry, Index, IndexBuilder, Key, Value};
-use xalog_log::{
-    Environment, IoContext, Location, LogDirectory, LogError, ReadError, Record, RecoveringLog, SegmentId,
-    file_system::ReadMode,
-};
+use xalog_log::{IoContext, Location, LogDirectory, LogError, ReadError, Record, RecoveringLog, SegmentId};
+use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
     branches::{BranchTable, PreparedBranch},

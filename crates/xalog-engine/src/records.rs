@@ -23,7 +23,7 @@ const MAX_DECISIONS_LENGTH: usize = 1 << 20;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord {
-    Prepare(Arc<Vote>),
+    Prepare(Arc<PrepareRecord>),
     /// Takes effect at once. A commit has a decision, and writes only its counters. A one-phase commit and a
     /// heuristic decision have other writes too. `Forget` has one write only.
     Update {
@@ -42,7 +42,7 @@ pub enum LogRecord {
 
 /// Everything that a prepared branch needs after a restart, except the bytes of its values.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Vote {
+pub struct PrepareRecord {
     pub id: BranchId,
     pub time_unix_ms: i64,
     #[serde(with = "serde_bytes")]
@@ -51,7 +51,7 @@ pub struct Vote {
     pub ranges: Vec<KeyRange>,
 }
 
-impl Vote {
+impl PrepareRecord {
     pub fn list_increments(&self) -> impl Iterator<Item = (&Key, &PreparedIncrement)> {
         self.keys.iter().filter_map(|LockedKey { key, access }| match access {
             Access::Increment(increment) => Some((key, &**increment)),

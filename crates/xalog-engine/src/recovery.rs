@@ -12,9 +12,10 @@ use std::{
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
-    Environment, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
-    Record, RecoveringLog, SegmentId, StoreId, create_log, file_system::ReadMode,
+    IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record,
+    RecoveringLog, SegmentId, StoreId, create_log,
 };
+use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
     admission::AdmissionQueue,
@@ -31,7 +32,7 @@ use crate::{
     queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
     rebuild::rebuild_state,
-    records::{HeuristicDetails, LogRecord, Vote, decode_record, get_payload_location},
+    records::{HeuristicDetails, LogRecord, PrepareRecord, decode_record, get_payload_location},
     retention::RetentionClock,
     space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
     state::State,
@@ -92,7 +93,7 @@ pub(crate) struct RecoveredState {
     pub checkpoint_position: Option<LogPosition>,
     pub replayed_bytes: u64,
     /// Of the checkpoint's prepared branches that the replay decided.
-    pub decided_votes: Vec<Arc<Vote>>,
+    pub decided_votes: Vec<Arc<PrepareRecord>>,
     pub counters: HeldCounters,
 }
 

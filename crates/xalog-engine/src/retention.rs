@@ -17,7 +17,8 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_log::{Manifest, scheduler::Scheduler};
+use xalog_log::Manifest;
+use xalog_platform::scheduler::Scheduler;
 
 use crate::engine::Node;
 

@@ -7,9 +7,9 @@ use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
     keys::{KeyRange, to_user_key},
-    operations::Runner,
+    operations::OperationExecutor,
     range_set::RangeSet,
-    refusal::Refusal,
+    request_error::RequestError,
     scan_plan::{ScanPlan, ScanQuery},
     scan_values::PlannedRow,
 };
@@ -17,12 +17,12 @@ use crate::{
 /// Values that miss the cache are read this many to one hand-off to a blocking thread.
 const READ_ROW_COUNT: usize = 128;
 
-impl Runner<'_> {
-    pub async fn run_scan(&mut self, scan: Scan) -> Result<OperationResult, Refusal> {
+impl OperationExecutor<'_> {
+    pub async fn run_scan(&mut self, scan: Scan) -> Result<OperationResult, RequestError> {
         // A resume key is one byte longer than the row before it.
         let max_bound_length = self.node.options.limits.max_key_bytes + 1;
-        Refusal::check_limit("start_key length", scan.start_key.len(), max_bound_length)?;
-        Refusal::check_limit("end_key length", scan.end_key.len(), max_bound_length)?;
+        RequestError::check_limit("start_key length", scan.start_key.len(), max_bound_length)?;
+        RequestError::check_limit("end_key length", scan.end_key.len(), max_bound_length)?;
         let range = KeyRange::from_user_keys(&scan.start_key, &scan.end_key);
         if range.start >= range.end {
             return Ok(OperationResult::default());
@@ -49,7 +49,7 @@ impl Runner<'_> {
 
     /// A plan is only a guess until the range that it covers was locked before it was made, or is
     /// found unchanged under the lock.
-    async fn plan_locked_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
+    async fn plan_locked_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
         loop {
             let mut plan = self.plan_scan(query).await?;
             let has_new_lock = self.lock_range(&query.get_covered_range(&plan)).await?;
@@ -61,7 +61,7 @@ impl Runner<'_> {
     }
 
     /// Like [`Self::plan_locked_scan`], but only waits once for the writers in each part of the range.
-    async fn plan_committed_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
+    async fn plan_committed_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
         let mut awaited_ranges = RangeSet::default();
         loop {
             let plan = self.plan_scan(query).await?;
@@ -80,7 +80,10 @@ impl Runner<'_> {
         }
     }
 
-    async fn read_planned_rows(&mut self, planned_rows: Vec<PlannedRow>) -> Result<Vec<KeyValue>, Refusal> {
+    async fn read_planned_rows(
+        &mut self,
+        planned_rows: Vec<PlannedRow>,
+    ) -> Result<Vec<KeyValue>, RequestError> {
         let mut rows = Vec::with_capacity(planned_rows.len());
         let planned_rows = Arc::new(planned_rows);
         for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {

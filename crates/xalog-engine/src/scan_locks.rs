@@ -5,14 +5,14 @@ use xalog_index::Key;
 use crate::{
     keys::{KeyRange, to_user_key},
     locks::{Acquisition, LockMode},
-    operations::Runner,
-    refusal::Refusal,
+    operations::OperationExecutor,
+    request_error::RequestError,
 };
 
-impl Runner<'_> {
+impl OperationExecutor<'_> {
     /// Locks the parts of `range` that the branch has not locked yet, and returns whether there was one.
     /// A branch's range locks are therefore disjoint, so the lock table visits each of its keys once.
-    pub async fn lock_range(&mut self, range: &KeyRange) -> Result<bool, Refusal> {
+    pub async fn lock_range(&mut self, range: &KeyRange) -> Result<bool, RequestError> {
         self.upgrade_escrow_locks(range).await?;
         let mut has_new_lock = false;
         loop {
@@ -25,10 +25,10 @@ impl Runner<'_> {
     }
 
     /// Waits for the other branches that now hold a key in `range` for writing, and takes no range lock.
-    pub async fn wait_for_writers(&mut self, range: &KeyRange) -> Result<(), Refusal> {
+    pub async fn wait_for_writers(&mut self, range: &KeyRange) -> Result<(), RequestError> {
         let locks = &self.node.locks;
-        let (mut keys, fence) = locks.list_writer_keys(range);
-        self.durable_at = self.durable_at.max(fence);
+        let (mut keys, release_sequence) = locks.list_writer_keys(range);
+        self.durable_at = self.durable_at.max(release_sequence);
         self.lock_workspace().map(|workspace| keys.retain(|key| !workspace.keys.contains_key(key)))?;
         let acquisitions: Vec<_> = keys.iter().map(|key| locks.observe_writers(key)).collect();
         for (key, acquisition) in keys.iter().zip(acquisitions) {
@@ -38,7 +38,7 @@ impl Runner<'_> {
     }
 
     /// Turns the branch's increments in `range` into writes, which waits for the counters' other holders.
-    async fn upgrade_escrow_locks(&mut self, range: &KeyRange) -> Result<(), Refusal> {
+    async fn upgrade_escrow_locks(&mut self, range: &KeyRange) -> Result<(), RequestError> {
         let keys: Vec<Key> = self
             .lock_workspace()?
             .escrow_holds
@@ -51,7 +51,7 @@ impl Runner<'_> {
         Ok(())
     }
 
-    async fn acquire_range(&mut self, range: KeyRange) -> Result<(), Refusal> {
+    async fn acquire_range(&mut self, range: KeyRange) -> Result<(), RequestError> {
         self.charge_lock(&mut *self.lock_workspace()?, range.start.len() + 2 * range.end.len())?;
         let locks = &self.node.locks;
         loop {
@@ -66,8 +66,8 @@ impl Runner<'_> {
                     locks.release_key(&key, self.owner, 0);
                 }
                 match result {
-                    Ok(fence) => {
-                        self.durable_at = self.durable_at.max(fence);
+                    Ok(release_sequence) => {
+                        self.durable_at = self.durable_at.max(release_sequence);
                         workspace.merged_ranges.insert(range.clone());
                         workspace.ranges.push(range);
                         return Ok(());

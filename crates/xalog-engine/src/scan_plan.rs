@@ -7,8 +7,8 @@ use crate::{
     escrow::COUNTER_LENGTH,
     keys::KeyRange,
     locks::LockMode,
-    operations::Runner,
-    refusal::Refusal,
+    operations::OperationExecutor,
+    request_error::RequestError,
     scan_gaps::{MIN_GAP_KEY_COUNT, ScanGaps},
     scan_values::PlannedRow,
     workspace::{KeyState, Workspace},
@@ -167,8 +167,8 @@ impl Planner<'_> {
     }
 }
 
-impl Runner<'_> {
-    pub async fn plan_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, Refusal> {
+impl OperationExecutor<'_> {
+    pub async fn plan_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
         let direction = query.direction;
         let position = query.range.get_bounds(direction).0.clone();
         let mut planner =

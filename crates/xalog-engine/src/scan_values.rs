@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use xalog_index::{Entry, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
-use xalog_log::{Location, ReadError, SegmentId, file_system::ReadMode};
+use xalog_log::{Location, ReadError, SegmentId};
+use xalog_platform::file_system::ReadMode;
 use xalog_proto::{Bytes, KeyValue};
 
 use crate::{

@@ -103,7 +103,7 @@ mod tests {
     use std::{sync::mpsc, thread, time::Duration};
 
     use futures::FutureExt;
-    use xalog_log::Environment;
+    use xalog_platform::Environment;
     use xalog_proto::{Request, Response};
 
     use crate::{Engine, EngineOptions, RecoveryProgress, create_store};
@@ -127,7 +127,13 @@ mod tests {
             scope.spawn(move || {
                 let request = Request::Recover(Default::default());
                 sender
-                    .send(client_engine.handle(request, &"test".into()).now_or_never().unwrap().response)
+                    .send(
+                        client_engine
+                            .handle_request(request, &"test".into())
+                            .now_or_never()
+                            .unwrap()
+                            .response,
+                    )
                     .ok()
             });
             receiver.recv_timeout(Duration::from_secs(20))

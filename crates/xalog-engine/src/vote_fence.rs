@@ -9,11 +9,11 @@ use xalog_proto::{BranchState, ErrorCode, HistoryPoint, RollbackCondition, Rollb
 
 use crate::{
     branch_id::BranchId,
-    branches::{BranchShard, Known},
+    branches::{BranchLookup, BranchShard},
     engine::Node,
     keys::HEURISTIC_SPACE,
     records::{Access, LockedKey},
-    refusal::Refusal,
+    request_error::RequestError,
     update::Update,
 };
 
@@ -41,13 +41,14 @@ pub struct ConditionalRollback {
 
 impl ConditionalRollback {
     /// Returns `None` for a request without a condition.
-    pub fn from_request(request: &RollbackRequest) -> Result<Option<Self>, Refusal> {
+    pub fn from_request(request: &RollbackRequest) -> Result<Option<Self>, RequestError> {
         match RollbackCondition::try_from(request.condition) {
             Ok(RollbackCondition::Unspecified) => Ok(None),
             Ok(condition) => Ok(Some(Self { condition, known_point: request.known_point.clone() })),
-            Err(_) => {
-                Err(Refusal::from_invalid_argument(format!("condition {} is unknown", request.condition)))
-            }
+            Err(_) => Err(RequestError::from_invalid_argument(format!(
+                "condition {} is unknown",
+                request.condition
+            ))),
         }
     }
 }
@@ -58,35 +59,35 @@ impl Node {
         &self,
         shard: &mut BranchShard,
         id: &BranchId,
-        known: &mut Known,
+        known: &mut BranchLookup,
         ConditionalRollback { condition, known_point }: ConditionalRollback,
-    ) -> Result<(), Refusal> {
-        let is_final = matches!(known, Known::Released) || known.get_state() == BranchState::Committed;
+    ) -> Result<(), RequestError> {
+        let is_final = matches!(known, BranchLookup::Released) || known.get_state() == BranchState::Committed;
         if !is_final && known_point.is_some_and(|point| self.may_lack_records_after(&point)) {
             let message = format!(
                 "store {} is an old or restored copy, and may have lost the vote or \
                  the outcome of branch {id}; an operator must decide the transaction's branches",
                 self.log.get_store_id()
             );
-            return Err(Refusal::new(ErrorCode::StaleStore, message));
+            return Err(RequestError::new(ErrorCode::StaleStore, message));
         }
         match known {
-            Known::Decided { outcome, is_heuristic, .. } => *is_heuristic |= outcome.is_heuristic(),
-            Known::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
+            BranchLookup::Decided { outcome, is_heuristic, .. } => *is_heuristic |= outcome.is_heuristic(),
+            BranchLookup::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
                 self.fence_vote(shard, id)?
             }
             // Its request ends in a vote or a failure even if the owner is dead. Rolling it back would keep
             // a live owner from ever committing a slow branch.
-            Known::Active(branch)
+            BranchLookup::Active(branch)
                 if condition == RollbackCondition::UnlessVoted && branch.workspace.lock().token.is_none() =>
             {
-                return Err(Refusal::from_state("resolve", id, known));
+                return Err(RequestError::from_state("resolve", id, known));
             }
             _ => {}
         }
         // The refusal reveals state, so it waits until the fence is durable.
         if shard.fenced_ids.contains(id) {
-            Err(Refusal::from_state("roll back fenced", id, known))
+            Err(RequestError::from_state("roll back fenced", id, known))
         } else {
             Ok(())
         }
@@ -102,7 +103,7 @@ impl Node {
             )
     }
 
-    fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), Refusal> {
+    fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {
         if !shard.fenced_ids.contains(id) {
             self.space.check_write(&self.log, false)?;
             let write =

@@ -118,7 +118,7 @@ impl Workspace {
         for hold in finished.escrow_holds.values() {
             hold.counter.lock().release_reservation(hold.reservation, 0);
         }
-        // No fence: a crash releases these locks too, so their release reveals nothing.
+        // No release sequence: a crash releases these locks too, so their release reveals nothing.
         for key in finished.keys.keys().chain(&finished.range_wait_key) {
             locks.release_key(key, owner, 0);
         }

@@ -9,7 +9,7 @@ use std::{
 
 use support::{put, to_xid};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::Environment;
+use xalog_platform::Environment;
 use xalog_proto::*;
 
 const RECORD_SIZE: usize = 16 << 20;

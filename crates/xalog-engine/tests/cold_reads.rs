@@ -7,7 +7,7 @@ use std::{cell::Cell, time::Duration};
 use futures::future::join_all;
 use support::*;
 use tokio::time::sleep;
-use xalog_log::{simulated_disk::IoKind, simulated_scheduler::BLOCKING_JOB_POINT};
+use xalog_platform::{simulated_disk::IoKind, simulated_scheduler::BLOCKING_JOB_POINT};
 use xalog_proto::{Completion::Commit, ErrorCode, ReadRequest, Request, Response};
 
 #[tokio::test(start_paused = true)]
@@ -42,7 +42,10 @@ async fn a_cold_read_does_not_wait_for_the_backlog_of_another_client() {
     let finished_count = Cell::new(0);
     let read_value = async |client: &str| {
         let request = Request::Read(ReadRequest { operations: vec![get("key")], lock_timeout_ms: None });
-        assert!(matches!(node.engine.handle(request, &client.into()).await.response, Response::Read(_)));
+        assert!(matches!(
+            node.engine.handle_request(request, &client.into()).await.response,
+            Response::Read(_)
+        ));
         finished_count.replace(finished_count.get() + 1)
     };
     let hold = node.scheduler.hold_point(BLOCKING_JOB_POINT);

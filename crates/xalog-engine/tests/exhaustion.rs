@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use support::*;
-use xalog_log::simulated_disk::{Fault, FaultEffect, IoKind};
+use xalog_platform::simulated_disk::{Fault, FaultEffect, IoKind};
 use xalog_proto::{Completion::Commit, ErrorCode};
 
 fn exhaust_next_read(node: &TestNode, path_substring: &'static str) {

@@ -8,7 +8,8 @@ use std::{fs, path::PathBuf};
 
 use support::*;
 use xalog_engine::EngineOptions;
-use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION, simulated_disk::SimulatedDisk};
+use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
+use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode,

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use support::*;
 use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
-use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode, Operation,

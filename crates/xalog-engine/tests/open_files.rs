@@ -8,8 +8,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{get, put, to_xid};
 use tokio::{sync::Mutex, time::timeout};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::{
-    Environment, MIN_SEGMENT_SIZE,
+use xalog_log::MIN_SEGMENT_SIZE;
+use xalog_platform::{
+    Environment,
     file_system::{FileSystem, OsFileSystem},
 };
 use xalog_proto::*;

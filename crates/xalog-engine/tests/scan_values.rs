@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use support::*;
 use xalog_engine::EngineOptions;
-use xalog_log::simulated_disk::IoKind;
+use xalog_platform::simulated_disk::IoKind;
 use xalog_proto::{Completion, ErrorCode, OperationResult};
 
 const ROW_COUNT: usize = 500;

@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use support::{delete, get, get_small_options, put, scan, to_xid};
 use tokio::{task::JoinSet, time::sleep};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::Environment;
+use xalog_platform::Environment;
 use xalog_proto::*;
 
 const ACCOUNT_COUNT: usize = 200;

@@ -8,7 +8,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use support::*;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::EngineOptions;
-use xalog_log::simulated_scheduler::Hold;
+use xalog_platform::simulated_scheduler::Hold;
 use xalog_proto::{Completion::Commit, Error, ErrorCode, ExecuteRequest, Request, Response};
 
 const SEGMENT_SIZE: u64 = 64 << 10;
@@ -79,7 +79,7 @@ async fn send_write(node: &TestNode, client: &str, index: usize, value_length: u
         completion: Commit.into(),
         ..Default::default()
     };
-    match node.engine.handle(Request::Execute(request), &client.into()).await.response {
+    match node.engine.handle_request(Request::Execute(request), &client.into()).await.response {
         Response::Error(error) => Err(error),
         _ => Ok(()),
     }

@@ -172,7 +172,7 @@ impl LogFile {
         let start_time = Instant::now();
         if !self.poll_interval.is_zero() && self.last_sync_latency >= 4 * self.poll_interval {
             let range = offset as u64..self.offset as u64;
-            xalog_log::file_system::File::write_back_range(&self.file, range, self.poll_interval)?;
+            xalog_platform::file_system::File::write_back_range(&self.file, range, self.poll_interval)?;
         }
         self.file.sync_data()?;
         self.last_sync_latency = start_time.elapsed();

@@ -15,7 +15,8 @@ use rustix::{
     net::{self, AddressFamily, SocketFlags, SocketType},
     process::{Pid, Signal, kill_process},
 };
-use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, file_system::OsFileSystem, metadata_file};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
+use xalog_platform::file_system::OsFileSystem;
 
 use crate::{
     memory_limit::MemoryLimit,

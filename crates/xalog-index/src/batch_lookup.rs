@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use xalog_log::file_system::ReadMode;
-use xalog_log::prefetch::prefetch_for_write;
+use xalog_platform::file_system::ReadMode;
+use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
     Entry, Generation, Index, IndexError,

@@ -2,7 +2,7 @@
 
 use std::{mem, path::Path, slice, sync::Arc};
 
-use xalog_log::file_system::FileSystem;
+use xalog_platform::file_system::FileSystem;
 
 use crate::{
     Entry, IndexError, IndexOptions, IndexState, Key,

@@ -1,6 +1,6 @@
 //! Ordered iteration, through the block cache, over one run and over the merge of several.
 
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     Direction, Entry, IndexError, Value,

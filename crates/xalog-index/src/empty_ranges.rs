@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use crate::{Direction, Key, cursor::MergeCursor, key::compare_keys, storage::Storage, tree::Run};
 

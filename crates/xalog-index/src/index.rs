@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use xalog_log::file_system::{FileSystem, ReadMode};
+use xalog_platform::file_system::{FileSystem, ReadMode};
 
 use crate::{
     Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState, compaction,
@@ -358,7 +358,7 @@ impl Index {
         result
     }
 
-    /// Has flushes and merges write in pieces of [`xalog_log::file_system::SMALL_WRITE_SIZE`]. The files
+    /// Has flushes and merges write in pieces of [`xalog_platform::file_system::SMALL_WRITE_SIZE`]. The files
     /// are the same.
     pub fn set_small_writes(&self, is_enabled: bool) {
         self.storage.uses_small_writes.store(is_enabled, Ordering::Relaxed);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{RwLock, RwLockWriteGuard};
-use xalog_log::spinning::spin_to_lock;
+use xalog_platform::spinning::spin_to_lock;
 
 use crate::{
     Direction, Key,

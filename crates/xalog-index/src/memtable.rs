@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
+use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{Entry, key::are_keys_equal, key_order::KeyOrder};
 

@@ -2,7 +2,7 @@
 
 use std::{cmp::Ordering, hint::select_unpredictable, ops::Range, sync::Arc, vec};
 
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     Entry, IndexError,

@@ -1,6 +1,6 @@
 //! Replaces many entries, each only if it is unchanged, one shard at a time.
 
-use xalog_log::{file_system::ReadMode, prefetch::prefetch_for_write};
+use xalog_platform::{file_system::ReadMode, prefetch::prefetch_for_write};
 
 use crate::{
     Entry, Generation, Index, IndexError,

@@ -1,7 +1,7 @@
 //! A set-associative cache of current entries, which saves hot keys the search through the runs.
 
 use std::mem;
-use xalog_log::prefetch::{prefetch_for_read, prefetch_for_write};
+use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 
 use crate::{
     Entry, Value,

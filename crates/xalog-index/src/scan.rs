@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc};
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     Direction, Entry, Generation, Index, IndexError, Key,

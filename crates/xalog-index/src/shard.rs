@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use xalog_log::{prefetch::prefetch_for_write, spinning::lock_after_spinning};
+use xalog_platform::{prefetch::prefetch_for_write, spinning::lock_after_spinning};
 
 use crate::{
     Index, IndexOptions, Value,

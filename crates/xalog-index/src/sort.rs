@@ -4,7 +4,7 @@
 //! comparisons read no key, and most keys are sorted by their first digit.
 
 use smallvec::SmallVec;
-use xalog_log::prefetch::prefetch_for_read;
+use xalog_platform::prefetch::prefetch_for_read;
 
 use crate::{
     Entry, IndexError,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use quick_cache::{OptionsBuilder, UnitWeighter, sync::DefaultLifecycle};
-use xalog_log::file_system::{File, FileSystem, ReadMode};
+use xalog_platform::file_system::{File, FileSystem, ReadMode};
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use crate::{IndexError, IndexOptions, cache::Cache};

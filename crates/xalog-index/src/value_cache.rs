@@ -4,7 +4,7 @@
 //! cache needs no invalidation, and the key's hash only has to suggest where to look. Records lie in
 //! a ring that overwrites the oldest, and a key's next value takes over its record.
 
-use xalog_log::prefetch::{CACHE_LINE_SIZE, prefetch_for_read, prefetch_for_write};
+use xalog_platform::prefetch::{CACHE_LINE_SIZE, prefetch_for_read, prefetch_for_write};
 
 const WAY_COUNT: usize = 8;
 const MAX_CHUNK_SIZE: usize = 32 << 10;

@@ -1,6 +1,6 @@
 //! Checks of whole table files, for offline verification.
 
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use crate::{Index, IndexError, table::block::Block};
 

@@ -17,17 +17,19 @@ use std::{
 
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
+use xalog_platform::{
+    file_system::{File, FileSystem, ReadMode},
+    scheduler::Environment,
+};
 
 use crate::{
     error::{IoContext, LogError, is_resource_exhausted},
-    file_system::{File, FileSystem, ReadMode},
     hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
     pin::Pins,
     reader::SegmentReader,
     recycling::RecyclableFiles,
-    scheduler::Environment,
     segment::{Location, SegmentId},
 };
 

@@ -29,7 +29,7 @@ pub enum LogError {
     Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
     /// Another node has taken over, or the directory may not serve without its mirrors.
     #[error("{0}")]
-    Fenced(String),
+    Superseded(String),
     #[error("the log is closed")]
     Closed,
 }

@@ -15,12 +15,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use xalog_platform::{file_system::File, scheduler::Environment};
 
 use crate::{
     batch::{BLOCK_SIZE, SegmentTag},
     directory::LogDirectory,
     error::{IoContext, LogError},
-    file_system::File,
     head_allocation::ReplicationRole,
     log::{LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE},
     manifest::{Incarnation, Manifest},
@@ -28,7 +28,6 @@ use crate::{
     reader::Batch,
     recovery::{RecoveringLog, TornTail},
     replication::LogTip,
-    scheduler::Environment,
     segment::{Location, LogPosition, SegmentId},
 };
 

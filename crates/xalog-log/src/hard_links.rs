@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
+use xalog_platform::file_system::{File, ReadMode};
+
 use crate::{
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
     error::{IoContext, LogError},
-    file_system::{File, ReadMode},
     segment::SegmentId,
 };
 

@@ -15,6 +15,7 @@ use tokio::{
     sync::{Notify, watch},
     time::Instant,
 };
+use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
     batch::BLOCK_SIZE,
@@ -22,7 +23,6 @@ use crate::{
     epoch_rounds::EpochRounds,
     error::LogError,
     manifest::{Incarnation, StoreId},
-    prefetch::prefetch_for_write,
     queue::{Appended, BatchQueue},
     record::RecordBuffer,
     recovery::LogEnd,
@@ -239,7 +239,7 @@ impl Log {
         let shared = &*self.0;
         // The mutex and the queue span several lines, which the last appender has in its cache.
         prefetch_for_write(&*shared.state);
-        let mut state = crate::spinning::lock_after_spinning(&shared.state);
+        let mut state = xalog_platform::spinning::lock_after_spinning(&shared.state);
         let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
         let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;
         state.pending_bytes += record.get_length() as u64;

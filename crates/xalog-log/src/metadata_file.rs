@@ -5,11 +5,9 @@
 use std::{io, ops::Range, path::Path};
 
 use serde::{Serialize, de::DeserializeOwned};
+use xalog_platform::file_system::{FileSystem, ReadMode};
 
-use crate::{
-    error::{IoContext, LogError},
-    file_system::{FileSystem, ReadMode},
-};
+use crate::error::{IoContext, LogError};
 
 /// The version of everything in a data directory.
 pub const FORMAT_VERSION: u32 = 2;

@@ -5,10 +5,11 @@ use std::{
     sync::Arc,
 };
 
+use xalog_platform::file_system::{File, ReadMode};
+
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
     error::{IoContext, LogError},
-    file_system::{File, ReadMode},
     record::Record,
     segment::{Location, SegmentId},
 };

@@ -7,17 +7,20 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use xalog_platform::{
+    file_system::{File, ReadMode},
+    scheduler::Environment,
+};
+
 use crate::{
     directory::LogDirectory,
     error::{IoContext, LogError},
-    file_system::{File, ReadMode},
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
     reader::{Batch, PREFETCH_SIZE, SegmentReader},
     record::Record,
     replication::LogTip,
-    scheduler::Environment,
     segment::{Location, LogPosition, SegmentId},
 };
 
@@ -166,7 +169,7 @@ impl RecoveringLog {
     /// [`Self::start`], with an incarnation ID that the caller has agreed with mirrors.
     pub fn start_incarnation(self, incarnation: u64) -> Result<Log, LogError> {
         if incarnation <= self.directory.get_manifest().get_incarnation_floor() {
-            return Err(LogError::Fenced(format!(
+            return Err(LogError::Superseded(format!(
                 "another process has started since incarnation {incarnation} was chosen"
             )));
         }

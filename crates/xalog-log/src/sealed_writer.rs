@@ -2,11 +2,12 @@
 
 use std::{mem, path::PathBuf, sync::Arc};
 
+use xalog_platform::file_system::{File, SMALL_WRITE_SIZE};
+
 use crate::{
     batch::BatchBuilder,
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
     error::{IoContext, LogError},
-    file_system::{File, SMALL_WRITE_SIZE},
     record::{Record, RecordBuffer},
     segment::{Location, SegmentId},
 };

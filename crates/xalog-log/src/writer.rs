@@ -8,16 +8,15 @@ use std::{
 
 use futures::future::{BoxFuture, OptionFuture};
 use tokio::time::{Instant, sleep};
+use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
     error::{IoContext, LogError},
-    file_system::File,
     head_allocation::run_allocator,
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
-    thread_priority::ThreadPriority,
 };
 
 /// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.

@@ -3,8 +3,8 @@
 use std::{path::Path, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_log::{
-    Log, LogError, LogOptions, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog, create_log,
+use xalog_log::{Log, LogError, LogOptions, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog, create_log};
+use xalog_platform::{
     simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, SimulatedDisk},
     simulated_scheduler::{SimulatedScheduler, build_runtime},
 };

@@ -3,8 +3,8 @@
 use std::{path::Path, time::Duration};
 
 use tokio::time::sleep;
-use xalog_log::{
-    FollowerLog, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+use xalog_log::{FollowerLog, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };

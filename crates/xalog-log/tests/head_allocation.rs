@@ -3,8 +3,8 @@
 use std::{path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep};
-use xalog_log::{
-    Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_platform::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };

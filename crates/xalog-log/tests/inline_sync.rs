@@ -6,8 +6,9 @@ use tokio::{
     task::yield_now,
     time::{Instant, sleep},
 };
-use xalog_log::{
-    Environment, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log,
+use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_platform::{
+    Environment,
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };

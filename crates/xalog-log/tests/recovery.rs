@@ -8,6 +8,8 @@ use std::{
 use xalog_log::{
     Appended, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog,
     SegmentId, create_log,
+};
+use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk, Writeback},
     simulated_scheduler::SimulatedScheduler,
 };

@@ -7,6 +7,8 @@ use tokio::time::sleep;
 use xalog_log::{
     Log, LogError, LogOptions, LogTip, Manifest, RecordBuffer, RecoveringLog, Replicator, SealedWriter,
     SegmentId, create_log,
+};
+use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use xalog_log::{
     Log, LogError, LogOptions, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, RecordBuffer,
-    RecoveringLog, Replicator, SegmentId, create_log, simulated_disk::SimulatedDisk,
-    simulated_scheduler::SimulatedScheduler,
+    RecoveringLog, Replicator, SegmentId, create_log,
 };
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 
 /// Simulated time, in which the writer does all that it may, and the idle timer runs several times.
 const SETTLING_TIME: Duration = Duration::from_secs(1);

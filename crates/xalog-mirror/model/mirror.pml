@@ -152,7 +152,7 @@ proctype node(byte self) {
   :: d_step {
        !has_crashed[self] && durable_length > 0 && stale_read_length == 0 && !CONTAINS(sent, acknowledged);
        stale_read_length = LENGTH(sent);
-#ifdef WITHOUT_READ_FENCE
+#ifdef WITHOUT_READ_BARRIER
        assert(durable_length < stale_read_length)
 #endif
      }

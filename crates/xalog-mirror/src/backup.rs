@@ -8,7 +8,8 @@ use xalog_engine::{
     mirroring::REPLICA_FILE_NAME,
     ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
 };
-use xalog_log::{Environment, IDENTITY_FILE_NAME};
+use xalog_log::IDENTITY_FILE_NAME;
+use xalog_platform::Environment;
 
 use crate::{
     error::{Result, fail},

@@ -9,7 +9,7 @@ pub enum MirrorError {
     Unreachable(String),
     /// A node with a later epoch has taken over.
     #[error("{0}")]
-    Fenced(String),
+    Superseded(String),
     /// The request is invalid, or the state of its receiver does not permit it.
     #[error("{0}")]
     Refused(String),

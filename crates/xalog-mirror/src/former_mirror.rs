@@ -38,7 +38,7 @@ async fn notify_removal(
     if status.id != member.id || status.membership.version >= membership.version {
         return Ok(());
     }
-    // A fence would replace the membership of the other history, which the operator may want to keep.
+    // A promise would replace the membership of the other history, which the operator may want to keep.
     let manifest = engine.get_log().get_manifest();
     if status.tip.is_some_and(|tip| manifest.incarnations.iter().all(|own| own.id != tip.incarnation)) {
         tracing::error!(
@@ -49,6 +49,6 @@ async fn notify_removal(
     }
     let (store_id, membership) = (engine.get_store_id(), membership.clone());
     let request =
-        Request::Fence { store_id, base_version: membership.version, membership, required_tip: None };
+        Request::Promise { store_id, base_version: membership.version, membership, required_tip: None };
     link.call(request).await.map(drop)
 }

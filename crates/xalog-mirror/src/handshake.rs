@@ -1,5 +1,5 @@
 //! How a session begins: a running node decides whether it may use the directory that now answers at a
-//! mirror's address, and fences it.
+//! mirror's address, and obtains its promise.
 
 use xalog_log::LogTip;
 
@@ -36,7 +36,7 @@ impl Expectation {
 
 impl MirrorSet {
     /// Returns the status of the mirror after its promise. This node's log may then overwrite its copy.
-    pub async fn fence_mirror(&self, address: &str, link: &Link) -> Result<ReplicaStatus> {
+    pub async fn obtain_promise(&self, address: &str, link: &Link) -> Result<ReplicaStatus> {
         let status = link.call_for_status(Request::GetStatus).await?;
         self.check_promise(&status, link.epoch)?;
         let expectation = self
@@ -54,18 +54,19 @@ impl MirrorSet {
         }
         self.check_history(&status)?;
         let is_admitted = self.state.lock().mirrors.get(address).is_some_and(|mirror| mirror.is_admitted);
-        let (request, version) = self.create_fence(is_admitted);
-        let fenced = link.call_for_status(request).await?;
-        if fenced.id != status.id || fenced.tip < status.tip {
+        let (request, version) = self.create_promise_request(is_admitted);
+        let promised = link.call_for_status(request).await?;
+        if promised.id != status.id || promised.tip < status.tip {
             fail!(Unreachable, "it was replaced during the handshake");
         }
         // Another node could append until the promise.
-        self.check_history(&fenced)?;
+        self.check_history(&promised)?;
         self.update_mirror(address, |mirror| {
-            (mirror.id, mirror.stored_version, mirror.is_admitted) = (fenced.id, version, fenced.is_admitted);
-            (mirror.highest_tip, mirror.session_error) = (fenced.tip, None);
+            (mirror.id, mirror.stored_version, mirror.is_admitted) =
+                (promised.id, version, promised.is_admitted);
+            (mirror.highest_tip, mirror.session_error) = (promised.tip, None);
         });
-        Ok(fenced)
+        Ok(promised)
     }
 
     fn check_promise(&self, status: &ReplicaStatus, epoch: u64) -> Result<()> {
@@ -75,7 +76,7 @@ impl MirrorSet {
         }
         if status.promised_epoch >> 32 > epoch >> 32 {
             fail!(
-                Fenced,
+                Superseded,
                 "it follows a node of epoch {}, which replaces epoch {epoch}",
                 status.promised_epoch
             );
@@ -91,7 +92,7 @@ impl MirrorSet {
         }
     }
 
-    /// The mirror at `lost_address` has lost data, and so perhaps a promise to a successor, which fenced
+    /// The mirror at `lost_address` has lost data, and so perhaps a promise to a successor, which has the promise of
     /// every member. Returns whether one of the others is a witness that there is no successor.
     async fn ask_other_members(&self, lost_address: &str, epoch: u64) -> Result<bool> {
         let others: Vec<(String, Option<Expectation>)> = {

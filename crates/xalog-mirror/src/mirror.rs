@@ -11,7 +11,8 @@ use futures::{
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 use xalog_engine::StoreError;
-use xalog_log::{Environment, LogError, MAX_UNCONFIRMED_BATCH_COUNT};
+use xalog_log::{LogError, MAX_UNCONFIRMED_BATCH_COUNT};
+use xalog_platform::Environment;
 
 use crate::{
     error::{MirrorError, Result, fail},
@@ -99,7 +100,7 @@ impl Mirror {
     fn dispatch(&self, Call { epoch, request, data }: Call) -> Reply {
         let status = match request {
             Request::GetStatus => self.get_status(),
-            Request::Fence { store_id, base_version, membership, required_tip } => {
+            Request::Promise { store_id, base_version, membership, required_tip } => {
                 self.update_state(|state| {
                     if let Some(own_id) = state.store_id.filter(|own_id| *own_id != store_id) {
                         fail!(Refused, "the mirror belongs to store {own_id}, not to store {store_id}");
@@ -221,7 +222,7 @@ fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
     if epoch >> 32 > promised_epoch >> 32 || epoch == 0 {
         fail!(Refused, "the mirror has not promised epoch {epoch}");
     }
-    fail!(Fenced, "the mirror follows a node of epoch {promised_epoch}, which replaces epoch {epoch}")
+    fail!(Superseded, "the mirror follows a node of epoch {promised_epoch}, which replaces epoch {epoch}")
 }
 
 fn describe_replica(replica: &Replica, state: &ReplicaState) -> ReplicaStatus {

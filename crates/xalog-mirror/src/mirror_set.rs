@@ -217,7 +217,7 @@ pub struct MirrorSet {
 }
 
 impl MirrorSet {
-    /// `statuses` are the replies to the startup's fences. From here on, no batch is durable without
+    /// `statuses` are the replies to the startup's promise requests. From here on, no batch is durable without
     /// a mirror unless the membership is empty.
     pub fn start(
         node: &Arc<MirroredNode>,
@@ -296,11 +296,11 @@ impl MirrorSet {
         self.state.wait_until(is_copied).await;
     }
 
-    pub fn create_fence(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
+    pub fn create_promise_request(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
         let required_tip = (!keeps_admission).then(|| self.get_tip());
         let membership = self.state.lock().membership.clone();
         let (store_id, version) = (self.engine.get_store_id(), membership.version);
-        (Request::Fence { store_id, base_version: version, membership, required_tip }, version)
+        (Request::Promise { store_id, base_version: version, membership, required_tip }, version)
     }
 
     pub fn add_mirror(self: &Arc<Self>, address: &str, id: u64) -> Result<()> {

@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{
     Engine, EngineOptions, LOG_DIRECTORY_NAME, RecoveryProgress, StoreError, mirroring::StorePin,
 };
-use xalog_log::{Environment, IDENTITY_FILE_NAME, Identity, LogError, StoreId, metadata_file};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, StoreId, metadata_file};
+use xalog_platform::Environment;
 
 use crate::{
     error::{MirrorError, Result, fail},

@@ -3,7 +3,8 @@
 use std::path::Path;
 
 use xalog_engine::mirroring::STALE_PROPERTY;
-use xalog_log::{ACCEPTED_LOSS_PROPERTY, Environment, LogError, LogTip, StoreId};
+use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId};
+use xalog_platform::Environment;
 
 use crate::{
     error::{Result, fail},
@@ -65,7 +66,7 @@ pub fn promote_mirror(
     }
     leave_membership(&mut state);
     let remaining_addresses = drop_members(&mut state, dropped_addresses)?;
-    // The node that is being replaced can go on with any mirror that this one does not fence.
+    // The node that is being replaced can go on with any mirror whose promise this one lacks.
     if !dropped_addresses.is_empty() {
         require_accepted_risk(&dropped_addresses.join(" and "), accepts_split_brain_risk)?;
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
-use xalog_log::{Environment, Identity, Incarnation, Location, LogError, LogTip, StoreId};
+use xalog_log::{Identity, Incarnation, Location, LogError, LogTip, StoreId};
+use xalog_platform::Environment;
 
 use crate::error::{MirrorError, Result};
 pub use crate::{
@@ -18,7 +19,7 @@ pub use crate::{
 pub enum Request {
     GetStatus,
     /// Makes a mirror promise to refuse earlier epochs, and store the membership.
-    Fence {
+    Promise {
         store_id: StoreId,
         /// A new epoch is refused if the mirror has stored a later membership than this one.
         base_version: MembershipVersion,
@@ -221,7 +222,7 @@ impl Link {
         Ok(self.send(request, Bytes::new()).await?.1)
     }
 
-    /// For `GetStatus` and `Fence`.
+    /// For `GetStatus` and `Promise`.
     pub async fn call_for_status(&self, request: Request) -> Result<ReplicaStatus> {
         expect_response!(self.send(request, Bytes::new()), Response::Status(status) => *status)
     }

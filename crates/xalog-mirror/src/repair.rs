@@ -6,8 +6,8 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use xalog_log::{
     Batch, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
-    file_system::ReadMode,
 };
+use xalog_platform::file_system::ReadMode;
 
 use crate::{
     error::{Result, fail},

@@ -14,10 +14,11 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use xalog_engine::ownership::check_store_names_unused;
 use xalog_log::{
-    Environment, FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError,
-    LogTip, MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId,
-    batch::BatchHeader, metadata_file,
+    FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError, LogTip,
+    MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId, batch::BatchHeader,
+    metadata_file,
 };
+use xalog_platform::Environment;
 
 use self::space::{DiscardOffer, SnapshotFiles};
 use crate::{

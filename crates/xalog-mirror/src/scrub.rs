@@ -67,7 +67,7 @@ mod tests {
     use std::{path::Path, sync::Arc};
 
     use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-    use xalog_log::{
+    use xalog_platform::{
         simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
         simulated_scheduler::SimulatedScheduler,
     };

@@ -28,16 +28,16 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 
 impl MirrorSet {
-    /// Returns when the mirror is dropped or this node is fenced.
+    /// Returns when the mirror is dropped or this node is superseded.
     pub async fn run_sessions(self: Arc<Self>, address: String) {
         let session = Session { set: &self, address: &address };
         let is_dropped = |_: &SetState, mirror: &MirrorState| mirror.dropped_at.is_some();
         tokio::select! {
             biased;
             () = session.wait_until(is_dropped) => session.update(|mirror| mirror.confirmed_tip = None),
-            reason = session.repeat_until_fenced() => {
+            reason = session.repeat_until_superseded() => {
                 let message = format!("another node has replaced this one: mirror {address}: {reason}");
-                self.engine.get_log().fail_with(LogError::Fenced(message));
+                self.engine.get_log().fail_with(LogError::Superseded(message));
             }
         }
     }
@@ -86,12 +86,12 @@ impl Session<'_> {
         self.wait_until(move |_, mirror| mirror.confirmed_tip >= Some(tip)).await;
     }
 
-    async fn repeat_until_fenced(&self) -> String {
+    async fn repeat_until_superseded(&self) -> String {
         let (mut last_message, mut needs_snapshot) = (None, false);
         loop {
             let Err(error) = self.run(needs_snapshot).await;
             needs_snapshot = matches!(error, MirrorError::SnapshotNeeded(_));
-            if matches!(error, MirrorError::Fenced(_)) && self.inspect(|mirror| mirror.is_ready) {
+            if matches!(error, MirrorError::Superseded(_)) && self.inspect(|mirror| mirror.is_ready) {
                 return error.to_string();
             }
             let message = Some(error.to_string());
@@ -124,7 +124,7 @@ impl Session<'_> {
 
     async fn run(&self, needs_snapshot: bool) -> Result<Infallible> {
         let (set, link) = (self.set, self.set.connect(self.address)?);
-        let status = set.fence_mirror(self.address, &link).await?;
+        let status = set.obtain_promise(self.address, &link).await?;
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
         let pin = SegmentPin::new(set.engine.get_log().get_directory());
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
@@ -246,7 +246,7 @@ impl Session<'_> {
             .await;
             let version = self.set.state.lock().membership.version;
             if self.inspect(|mirror| mirror.stored_version < version) {
-                let (request, version) = self.set.create_fence(true);
+                let (request, version) = self.set.create_promise_request(true);
                 let status = link.call_for_status(request).await?;
                 if self.inspect(|mirror| mirror.id != status.id) {
                     fail!(Unreachable, "it was replaced");

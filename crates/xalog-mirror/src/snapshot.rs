@@ -13,9 +13,10 @@ use xalog_engine::{
     mirroring::{CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
-    Environment, Identity, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
-    batch::BATCH_HEADER_SIZE, file_system::ReadMode, metadata_file,
+    Identity, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
+    batch::BATCH_HEADER_SIZE, metadata_file,
 };
+use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::error::{MirrorError, Result, fail};
 

@@ -2,7 +2,7 @@
 //! promise are gone, empty or rolled back, the node cannot distinguish a lost disk from a promotion.
 //! It then acknowledges nothing until the operator accepts the risk of a split brain.
 //!
-//! A *witness* is an admitted member that has kept its promises: every successor has to fence it.
+//! A *witness* is an admitted member that has kept its promises: every successor needs its promise.
 
 use xalog_log::{LogDirectory, LogTip, MAX_UNCONFIRMED_BATCH_COUNT};
 
@@ -58,8 +58,8 @@ impl PromiseSurvey {
         }
     }
 
-    /// Whether fencing the mirrors that answered also fences any successor of this node.
-    pub fn can_fence_successor(&self) -> bool {
+    /// Whether promises of the mirrors that answered supersede any successor of this node.
+    pub fn can_supersede_successor(&self) -> bool {
         self.has_every_member_kept_promises || self.has_witness
     }
 }

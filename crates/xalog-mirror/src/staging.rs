@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use xalog_engine::{mirroring::CHECKPOINT_FILE_NAME, ownership::is_table_file_name};
 use xalog_log::{
     GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME, SegmentId,
-    batch::BLOCK_SIZE, file_system::FileSystem, metadata_file,
+    batch::BLOCK_SIZE, metadata_file,
 };
+use xalog_platform::file_system::FileSystem;
 
 use crate::{
     error::{MirrorError, Result, fail},
@@ -289,7 +290,8 @@ impl Staging {
 #[cfg(test)]
 mod tests {
     use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-    use xalog_log::{Location, simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+    use xalog_log::Location;
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 
     use super::*;
     use crate::replica::Replica;

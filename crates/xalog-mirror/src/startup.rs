@@ -1,4 +1,4 @@
-//! Before a mirrored node opens its engine: it hears from every mirror, fences them all, and adopts
+//! Before a mirrored node opens its engine: it hears from every mirror, obtains their promises, and adopts
 //! the most recent copy of the log.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -57,7 +57,7 @@ impl Startup<'_> {
         let mut next_warning_time = Instant::now() + RETRY_DELAY * 5;
         loop {
             match self.attempt_startup().await {
-                Err(MirrorError::Unreachable(reason) | MirrorError::Fenced(reason)) => {
+                Err(MirrorError::Unreachable(reason) | MirrorError::Superseded(reason)) => {
                     // The operator needs the node's address to drop a mirror that it waits for.
                     self.progress.report_locked();
                     if Instant::now() >= next_warning_time {
@@ -162,7 +162,7 @@ impl Startup<'_> {
         let Some((address, reason)) = reasons.first().cloned() else { return Ok(()) };
         let survey = self.survey_promises(base, statuses);
         let describe_mirror = |(address, reason): (String, String)| {
-            // A node that replaces another leaves each mirror that it does not fence to that node.
+            // A node that replaces another leaves each mirror whose promise it lacks to that node.
             let is_drop_safe =
                 survey.as_ref().is_some_and(|survey| survey.has_witness || !base.contains_address(&address));
             AwaitedMirror { address, reason, is_drop_safe }
@@ -286,7 +286,7 @@ impl Startup<'_> {
         let is_risk_accepted =
             self.node.accepts_split_brain_risk() || self.state.list_remaining_addresses().is_empty();
         if is_risk_accepted
-            || self.survey_promises(base, statuses).is_none_or(|survey| survey.can_fence_successor())
+            || self.survey_promises(base, statuses).is_none_or(|survey| survey.can_supersede_successor())
         {
             return Ok(());
         }
@@ -306,7 +306,7 @@ impl Startup<'_> {
         let floor = promises.chain([own_floor, base.version.0, self.state.promised_epoch]).max().unwrap_or(0);
         let environment = &self.replica.files.environment;
         let epoch = Incarnation::generate_id(floor, environment.scheduler.generate_random());
-        // Fencing overwrites a successor's promise, so an old disk stores its epoch only after it has caught up.
+        // A new promise overwrites one to a successor, so an old disk stores its epoch only after it has caught up.
         let mut own_epochs = self.state.own_epochs.clone();
         own_epochs.retain(|own| statuses.values().any(|status| status.promised_epoch == *own));
         own_epochs.push(epoch);
@@ -317,19 +317,19 @@ impl Startup<'_> {
         // The membership changes only once this directory is complete. Otherwise a second attempt
         // would take a new, empty mirror for a member that has lost its records.
         for (address, status) in &mut statuses {
-            let request = Request::Fence {
+            let request = Request::Promise {
                 store_id,
                 base_version: base.version,
                 membership: base.clone(),
                 required_tip: None,
             };
-            let fenced = self.node.connect(address, epoch)?.call_for_status(request).await;
-            match fenced.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
-                fenced if fenced.id == status.id => *status = fenced,
+            let promised = self.node.connect(address, epoch)?.call_for_status(request).await;
+            match promised.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
+                promised if promised.id == status.id => *status = promised,
                 _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
             }
         }
-        // A mirror that lost its disk before the last one was fenced may follow the old node again.
+        // A mirror that lost its disk before the last one promised may follow the old node again.
         for address in statuses.keys().rev().skip(1) {
             let status = self.node.connect(address, 0)?.call_for_status(Request::GetStatus).await;
             if !status.is_ok_and(|status| status.promised_epoch == epoch) {
@@ -384,7 +384,7 @@ impl Startup<'_> {
         let mut state =
             ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() };
         // Dropping every mirror of a stopped node also detaches a copy of its directory, which must
-        // not fence the mirrors of the original.
+        // not take over the mirrors of the original.
         let is_detached = self.state.role == Role::Node
             && statuses.is_empty()
             && self.state.list_remaining_addresses().is_empty();

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME};
-use xalog_log::{Environment, IoContext, LogError, StoreId, metadata_file};
+use xalog_log::{IoContext, LogError, StoreId, metadata_file};
+use xalog_platform::Environment;
 
 /// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
 const MAX_FORMER_MEMBER_COUNT: usize = 8;
@@ -63,7 +64,7 @@ impl Membership {
 pub struct ReplicaState {
     pub role: Role,
     pub id: u64,
-    /// Of a mirror: set by the first node that fences it.
+    /// Of a mirror: set by the first node that obtains its promise.
     pub store_id: Option<StoreId>,
     pub promised_epoch: u64,
     pub membership: Membership,
@@ -142,7 +143,7 @@ impl ReplicaState {
 
 #[cfg(test)]
 mod tests {
-    use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 
     use super::*;
 

@@ -8,13 +8,13 @@ use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
 
 use crate::{
     metrics::Snapshot,
-    node::{Node, Phase, check_store_id},
+    node::{Phase, ServerState, check_store_id},
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
 
 const DEFAULT_BRANCH_LIMIT: usize = 1000;
 
-pub(crate) struct AdminService(pub Arc<Node>);
+pub(crate) struct AdminService(pub Arc<ServerState>);
 
 impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {

@@ -10,13 +10,13 @@ use tonic_health::pb::{
 };
 use xalog_proto::{NodeState, resource_manager_server::SERVICE_NAME};
 
-use crate::node::Node;
+use crate::node::ServerState;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct HealthService(pub Arc<Node>);
+pub(crate) struct HealthService(pub Arc<ServerState>);
 
-async fn check_service(node: &Node, service: &str) -> ServingStatus {
+async fn check_service(node: &ServerState, service: &str) -> ServingStatus {
     match node.get_phase().get_state().await {
         _ if !["", SERVICE_NAME].contains(&service) => ServingStatus::ServiceUnknown,
         NodeState::Serving => ServingStatus::Serving,

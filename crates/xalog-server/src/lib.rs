@@ -5,7 +5,6 @@
 mod admin;
 mod budget;
 mod connection;
-mod fencing;
 mod framing;
 mod health;
 mod listener;
@@ -20,6 +19,7 @@ mod replies;
 mod request_metrics;
 mod resource_manager;
 mod server;
+mod sessions;
 mod status_code;
 mod transport;
 mod unconfirmed_replies;

@@ -3,7 +3,7 @@
 use xalog_engine::EngineStatus;
 use xalog_proto::NodeState;
 
-use crate::node::{Node, Phase};
+use crate::node::{Phase, ServerState};
 
 #[derive(Debug)]
 pub(crate) struct Metric {
@@ -30,7 +30,7 @@ pub(crate) use list_metrics;
 
 impl Snapshot {
     /// Runs off the request threads, because the engine visits every prepared branch and segment.
-    pub async fn collect(node: &Node) -> Self {
+    pub async fn collect(node: &ServerState) -> Self {
         let phase = node.get_phase();
         let state = phase.get_state().await;
         let mut metrics = list_metrics! {

@@ -26,13 +26,13 @@ use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexRes
 use crate::{
     budget::{Budget, Reservation},
     connection::ConnectionInfo,
-    fencing::{Fence, FenceRegistry},
     framing::{decode_stream, encode_stream},
-    node::{Node, OpenEngine},
+    node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::{Call, RequestRecorder},
+    sessions::{SessionGate, SessionRegistry},
     status_code::{convert_to_status, create_error, create_stopping_error},
     unconfirmed_replies::UnconfirmedReplies,
 };
@@ -46,8 +46,8 @@ struct Session {
     client: Arc<str>,
     presence: StreamPresence,
     reply_budget: Arc<Budget>,
-    fence: Arc<Fence>,
-    fences: Arc<FenceRegistry>,
+    gate: Arc<SessionGate>,
+    sessions: Arc<SessionRegistry>,
 }
 
 /// The identity of a request, from its arrival to its response.
@@ -68,12 +68,12 @@ impl Session {
     async fn handle_request(&self, request: Request) -> Reply {
         let refuse = |error| Reply::new(Response::Error(error), 0);
         if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) = &request
-            && let Err(error) = self.fences.start_session(&self.fence, session)
+            && let Err(error) = self.sessions.start_session(&self.gate, session)
         {
             return refuse(error);
         }
         let reply = pin!(self.engine.handle_with_presence(request, &self.client, Some(&self.presence)));
-        self.fence.run_request(reply).await.unwrap_or_else(refuse)
+        self.gate.run_request(reply).await.unwrap_or_else(refuse)
     }
 
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
@@ -89,7 +89,7 @@ struct DurableWaiter {
 type RequestStream = BoxStream<'static, Result<MultiplexRequest, Status>>;
 
 pub(crate) async fn open_stream(
-    State(node): State<Arc<Node>>,
+    State(node): State<Arc<ServerState>>,
     call: axum::extract::Request,
 ) -> axum::response::Response {
     let (parts, body) = call.into_parts();
@@ -127,7 +127,7 @@ struct MultiplexStream {
 
 impl MultiplexStream {
     fn new(
-        node: &Node,
+        node: &ServerState,
         engine: Arc<OpenEngine>,
         connection: ConnectionInfo,
         requests: RequestStream,
@@ -151,8 +151,8 @@ impl MultiplexStream {
                 client: connection.client,
                 presence,
                 reply_budget: Budget::new(&node.pools.replies),
-                fence: Arc::default(),
-                fences: node.fences.clone(),
+                gate: Arc::default(),
+                sessions: node.sessions.clone(),
             }),
         }
     }

@@ -10,9 +10,9 @@ use xalog_mirror::MirroredNode;
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 
 use crate::{
-    fencing::FenceRegistry,
     pools::Pools,
     request_metrics::RequestMetrics,
+    sessions::SessionRegistry,
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
 
@@ -48,7 +48,10 @@ impl Phase {
             Self::Recovering(_) => NodeState::Recovering,
             // Unlike the engine's status, this probe takes no mutex that requests need.
             Self::Serving(engine) => {
-                match engine.handle(Request::GetStoreInfo(Default::default()), &Arc::default()).await.response
+                match engine
+                    .handle_request(Request::GetStoreInfo(Default::default()), &Arc::default())
+                    .await
+                    .response
                 {
                     Response::Error(error) if error.code() == ErrorCode::StaleStore => NodeState::Stale,
                     Response::Error(_) => NodeState::Stopping,
@@ -60,21 +63,21 @@ impl Phase {
     }
 }
 
-pub(crate) struct Node {
+pub(crate) struct ServerState {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
     pub mirroring: Arc<MirroredNode>,
-    pub fences: Arc<FenceRegistry>,
+    pub sessions: Arc<SessionRegistry>,
     pub request_metrics: RequestMetrics,
 }
 
-impl Node {
+impl ServerState {
     pub fn new(mirroring: Arc<MirroredNode>) -> Self {
         Self {
             mirroring,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
-            fences: Arc::default(),
+            sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),
         }
     }

@@ -22,14 +22,14 @@ use xalog_proto::NodeState;
 use crate::{
     listener::BoundedListener,
     metrics::{Metric, Snapshot},
-    node::Node,
+    node::ServerState,
     request_metrics::{Call, LATENCY_BOUNDS_US},
 };
 
 const FILE_DESCRIPTOR_DIVISOR: u64 = 32;
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) async fn serve_http(listener: TcpListener, node: Arc<Node>) -> std::io::Result<()> {
+pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) -> std::io::Result<()> {
     let router = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
     serve_router(listener, router.with_state(node)).await
 }
@@ -38,13 +38,13 @@ pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::
     axum::serve(BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR), router).await
 }
 
-async fn get_health(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
     let state = node.get_phase().get_state().await;
     let code = if state == NodeState::Serving { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     (code, format!("{state:?}\n").to_lowercase())
 }
 
-async fn get_metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn get_metrics(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
     encode_collector(Scrape { snapshot: Snapshot::collect(&node).await, node })
 }
 
@@ -58,7 +58,7 @@ pub(crate) fn encode_collector(collector: impl Collector) -> impl IntoResponse {
 
 struct Scrape {
     snapshot: Snapshot,
-    node: Arc<Node>,
+    node: Arc<ServerState>,
 }
 
 impl fmt::Debug for Scrape {

@@ -7,7 +7,7 @@ use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
     connection::ConnectionInfo,
-    node::Node,
+    node::ServerState,
     pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
@@ -15,13 +15,13 @@ use crate::{
 };
 
 pub(crate) struct ResourceManagerService {
-    node: Arc<Node>,
+    node: Arc<ServerState>,
     /// All unary calls together count as one stream.
     pending_budgets: PendingBudgets,
 }
 
 impl ResourceManagerService {
-    pub fn new(node: Arc<Node>) -> Self {
+    pub fn new(node: Arc<ServerState>) -> Self {
         Self { pending_budgets: PendingBudgets::new(&node.pools), node }
     }
 
@@ -33,7 +33,8 @@ impl ResourceManagerService {
         let call = Call::from(&request);
         let reservation = self.pending_budgets.assign_budget(&mut request).reserve_memory();
         let run_request = async {
-            let (read, handle_request) = (copy_read(&request), |request| engine.handle(request, &client));
+            let (read, handle_request) =
+                (copy_read(&request), |request| engine.handle_request(request, &client));
             wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await
         };
         let stopping = || convert_to_status(create_stopping_error());

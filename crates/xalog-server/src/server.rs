@@ -32,7 +32,7 @@ use crate::{
     framing::receive_unary_request,
     health::HealthService,
     multiplex::open_stream,
-    node::{Node, OpenEngine, Phase},
+    node::{OpenEngine, Phase, ServerState},
     presence::PING_INTERVAL,
     prometheus,
     replies::attach_reservation,
@@ -114,7 +114,7 @@ pub(crate) fn configure_server(tls: Option<TlsOptions>) -> Result<tonic::transpo
     Ok(builder)
 }
 
-fn build_router(node: &Arc<Node>, tls: Option<TlsOptions>) -> Result<Router, ServerError> {
+fn build_router(node: &Arc<ServerState>, tls: Option<TlsOptions>) -> Result<Router, ServerError> {
     let mut builder = configure_server(tls)?
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL + KEEPALIVE_TIMEOUT - PING_INTERVAL));
@@ -149,7 +149,7 @@ struct Recovery {
 }
 
 impl Recovery {
-    fn start(node: &Node, options: &ServerOptions) -> Self {
+    fn start(node: &ServerState, options: &ServerOptions) -> Self {
         let progress = Arc::<RecoveryProgress>::default();
         node.phase.send_replace(Phase::Recovering(progress.clone()));
         let (mirroring, options, shared) = (node.mirroring.clone(), options.engine.clone(), progress.clone());
@@ -190,7 +190,7 @@ pub async fn run_server(
         addresses,
         options.expected_store_id,
     );
-    let node = Arc::new(Node::new(mirroring));
+    let node = Arc::new(ServerState::new(mirroring));
     let router = build_router(&node, options.tls.take())?;
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
@@ -225,7 +225,7 @@ pub async fn run_server(
 
 /// Opens the engine, and again after damage to its index. Returns the failure that ends the process.
 async fn run_engine(
-    node: &Node,
+    node: &ServerState,
     options: &ServerOptions,
     on_locked: impl FnOnce(),
 ) -> Result<Infallible, ServerError> {

@@ -13,7 +13,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tonic::transport::server::Router;
-use xalog_log::thread_priority::{ThreadPriority, set_thread_priority};
+use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 
 use crate::{budget::Pool, connection::Connection, listener::BoundedListener};
 

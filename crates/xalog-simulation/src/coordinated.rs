@@ -16,7 +16,7 @@ use owner::{Booking, Owner};
 use rand::Rng;
 use tokio::time::{sleep, timeout};
 use xalog_coordinator::{Decision, StoreKey, resolver::run_resolver};
-use xalog_log::simulated_scheduler::build_runtime;
+use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::{ForgetRequest, Request, Response, Xid};
 
 use crate::{World, catch_task_panics, requests::*};

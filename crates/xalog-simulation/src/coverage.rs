@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, path::Path};
 
-use xalog_log::simulated_disk::{FaultEffect, InjectedFault};
+use xalog_platform::simulated_disk::{FaultEffect, InjectedFault};
 
 /// Counts by category and name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

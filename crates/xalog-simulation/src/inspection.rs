@@ -7,8 +7,8 @@ use xalog_engine::{
     BranchId, LOG_DIRECTORY_NAME,
     records::{LockedKey, LogRecord, decode_record, unpack_decisions},
 };
-use xalog_log::{
-    LogError, LogOptions, Record, RecoveringLog,
+use xalog_log::{LogError, LogOptions, Record, RecoveringLog};
+use xalog_platform::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{SimulatedScheduler, build_runtime},
 };

@@ -11,11 +11,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use xalog_engine::StoreError;
-use xalog_log::{
-    IDENTITY_FILE_NAME, Identity, LogError, LogTip, metadata_file, simulated_disk::SimulatedDisk,
-    simulated_scheduler::build_runtime,
-};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, metadata_file};
 use xalog_mirror::{Mirror, MirrorError, TransferProgress, accept_data_loss, restore_store};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 
 use self::{
     deployment::{Deployment, LOG_DIRECTORY},

@@ -6,8 +6,8 @@ use anyhow::{Result, bail};
 use rand::{Rng, rngs::SmallRng};
 use tokio::time::sleep;
 use xalog_engine::{Failure, Limits, StoreError};
-use xalog_log::{
-    LogError,
+use xalog_log::LogError;
+use xalog_platform::{
     simulated_disk::{BLOCK_SIZE, Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::BLOCKING_JOB_POINT,
 };

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tokio::time::{Instant, timeout};
 use xalog_engine::{Engine, Reply};
-use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RecoverResponse, Request, Response};
 
 use crate::{
@@ -73,7 +73,7 @@ impl Process<'_> {
     }
 
     async fn handle_request(&self, request: Request) -> Result<Reply> {
-        self.wait_for("a request", self.engine.handle(request, &Arc::from("simulation"))).await
+        self.wait_for("a request", self.engine.handle_request(request, &Arc::from("simulation"))).await
     }
 
     /// Joins all pages into one reply.

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use xalog_log::simulated_disk::{Fault, FaultEffect};
+use xalog_platform::simulated_disk::{Fault, FaultEffect};
 
 use crate::{inspection::LogContents, plan::Plan, world::World};
 

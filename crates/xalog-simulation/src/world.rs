@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 use xalog_engine::{
     Engine, EngineOptions, Failure, LOG_DIRECTORY_NAME, Limits, RecoveryProgress, create_store,
 };
-use xalog_log::{
+use xalog_platform::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };

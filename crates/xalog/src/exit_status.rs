@@ -69,10 +69,10 @@ impl From<&MirrorError> for ExitStatus {
             | MirrorError::SnapshotNeeded(_)
             | MirrorError::DiscardNeeded { .. }
             | MirrorError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
-            MirrorError::Fenced(_)
+            MirrorError::Superseded(_)
             | MirrorError::Incomplete(_)
             | MirrorError::DamagedFile(_)
-            | MirrorError::Store(StoreError::Log(LogError::Corrupted { .. } | LogError::Fenced(_))) => {
+            | MirrorError::Store(StoreError::Log(LogError::Corrupted { .. } | LogError::Superseded(_))) => {
                 Self::DamagedStore
             }
             MirrorError::Store(_) => Self::Failure,
@@ -100,7 +100,7 @@ pub fn find_exit_status(error: &anyhow::Error) -> ExitStatus {
         error.chain().any(|cause| {
             matches!(cause.downcast_ref(), Some(LogError::Corrupted { .. }))
                 // A supervisor must not restart a replaced node, which would take the store back.
-                || matches!(cause.downcast_ref(), Some(Failure::Storage(LogError::Fenced(_))))
+                || matches!(cause.downcast_ref(), Some(Failure::Storage(LogError::Superseded(_))))
                 || matches!(cause.downcast_ref(), Some(StoreError::Log(LogError::Corrupted { .. })))
         })
     };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
-use xalog_prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 
 use super::{KeyUse, Waiter};
 

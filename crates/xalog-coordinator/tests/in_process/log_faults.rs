@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use xalog_coordinator::*;
-use xalog_log::{
+use xalog_platform::{
     Environment,
     simulated_disk::{Fault, SimulatedDisk},
 };

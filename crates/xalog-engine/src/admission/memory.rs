@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crossbeam_utils::CachePadded;
 use xalog_proto::ErrorCode;
 
-use crate::{options::Limits, records::Vote, refusal::Refusal};
+use crate::{options::Limits, records::PrepareRecord, request_error::RequestError};
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
 pub const BRANCH_OVERHEAD: usize = 512;
@@ -57,7 +57,7 @@ impl MemoryCharge {
         byte_count: usize,
         admission: &Admission,
         limits: &Limits,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         let usable_bytes = self.reserved_bytes + if self.is_read { UNRESERVED_READ_BYTES } else { 0 };
         let missing_bytes = (self.used_bytes + byte_count).saturating_sub(usable_bytes);
         if missing_bytes > 0 {
@@ -85,7 +85,7 @@ impl MemoryCharge {
         byte_count: usize,
         admission: &Admission,
         limits: &Limits,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         self.reserved_bytes += byte_count;
         let total_bytes = admission.usage.memory_bytes.fetch_add(byte_count, Relaxed) + byte_count;
         let fits_read_memory = self.is_read
@@ -98,7 +98,7 @@ impl MemoryCharge {
         self.release_bytes(byte_count, admission);
         let message =
             format!("branch memory would be {total_bytes} bytes, which exceeds the limit of {limit}");
-        Err(Refusal::new(ErrorCode::Overloaded, message))
+        Err(RequestError::new(ErrorCode::Overloaded, message))
     }
 
     fn release_bytes(&mut self, byte_count: usize, admission: &Admission) {
@@ -113,7 +113,7 @@ impl MemoryCharge {
     }
 }
 
-fn estimate_vote_memory(vote: &Vote) -> usize {
+fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
     let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
     let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
@@ -125,19 +125,24 @@ fn estimate_vote_memory(vote: &Vote) -> usize {
 
 impl Admission {
     /// Counts a prepared branch in place of the `reserved_bytes` of its workspace.
-    pub fn add_prepared(&self, vote: &Vote, reserved_bytes: usize, max_count: usize) -> Result<(), Refusal> {
+    pub fn add_prepared(
+        &self,
+        vote: &PrepareRecord,
+        reserved_bytes: usize,
+        max_count: usize,
+    ) -> Result<(), RequestError> {
         let count = self.usage.prepared_count.fetch_add(1, Relaxed) + 1;
         if count > max_count {
             self.usage.prepared_count.fetch_sub(1, Relaxed);
             let message =
                 format!("prepared branch count would be {count}, which exceeds the limit of {max_count}");
-            return Err(Refusal::new(ErrorCode::Overloaded, message));
+            return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
         self.usage.memory_bytes.fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Relaxed);
         Ok(())
     }
 
-    pub fn remove_prepared(&self, vote: &Vote) {
+    pub fn remove_prepared(&self, vote: &PrepareRecord) {
         self.usage.prepared_count.fetch_sub(1, Relaxed);
         self.usage.memory_bytes.fetch_sub(estimate_vote_memory(vote), Relaxed);
     }

@@ -14,12 +14,12 @@ pub use self::{
     memory::{Admission, BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
     queue::{AdmissionQueue, AdmissionTicket},
 };
-use crate::{branches::ActiveBranch, engine::Node, refusal::Refusal};
+use crate::{branches::ActiveBranch, engine::Node, request_error::RequestError};
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record
     /// that found no space after its admission would block every later decision.
-    pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), Refusal> {
+    pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), RequestError> {
         let (record_bytes, stores_values) = {
             let workspace = branch.workspace.lock();
             (workspace.byte_count as u64, workspace.has_puts())

@@ -24,7 +24,7 @@ use super::{
     fair_queue::{EntryId, FairQueue},
     write_rate::{Backlog, MAX_UNSYNCED_BYTES, WriteRateLimiter},
 };
-use crate::refusal::Refusal;
+use crate::request_error::RequestError;
 
 /// For each resource. One client gets at most half of what the others leave, as it does of the bytes.
 const MAX_WAITER_COUNT: usize = 8192;
@@ -169,7 +169,7 @@ impl QueueState {
         }
     }
 
-    fn create_refusal(&mut self, resource: Resource, ticket: &AdmissionTicket, reason: &str) -> Refusal {
+    fn create_error(&mut self, resource: Resource, ticket: &AdmissionTicket, reason: &str) -> RequestError {
         let cause = match resource {
             Resource::WriteRate => self.write_rate.describe_limit(),
             Resource::DiskRead => format!("{DISK_READ_SLOT_COUNT} requests are reading the disk"),
@@ -179,7 +179,7 @@ impl QueueState {
         self.retry_jitter = (self.retry_jitter + std::f64::consts::SQRT_2).fract();
         let retry_delay =
             expected_wait.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY).mul_f64(0.5 + self.retry_jitter);
-        let mut refusal = Refusal::new(ErrorCode::Overloaded, format!("{cause}; {reason}"));
+        let mut refusal = RequestError::new(ErrorCode::Overloaded, format!("{cause}; {reason}"));
         refusal.error.retry_after_us = retry_delay.as_micros() as u32;
         refusal
     }
@@ -254,13 +254,16 @@ impl AdmissionQueue {
         ticket: &mut AdmissionTicket,
         request_bytes: usize,
         unsynced_bytes: u64,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         self.dispatch_writes(&mut self.state.lock(), unsynced_bytes);
         self.acquire_permit(Resource::WriteRate, ticket, request_bytes).await.map(drop)
     }
 
     /// The request's operations count as branch memory by now, and so not as bytes of the queue.
-    pub async fn admit_disk_read(&self, mut ticket: AdmissionTicket) -> Result<AdmissionPermit<'_>, Refusal> {
+    pub async fn admit_disk_read(
+        &self,
+        mut ticket: AdmissionTicket,
+    ) -> Result<AdmissionPermit<'_>, RequestError> {
         self.acquire_permit(Resource::DiskRead, &mut ticket, 0).await
     }
 
@@ -287,7 +290,7 @@ impl AdmissionQueue {
         resource: Resource,
         ticket: &mut AdmissionTicket,
         request_bytes: usize,
-    ) -> Result<AdmissionPermit<'_>, Refusal> {
+    ) -> Result<AdmissionPermit<'_>, RequestError> {
         let (entry_id, grant_receiver, arrival_time) = {
             let mut state = self.state.lock();
             if state.has_capacity(resource) {
@@ -297,7 +300,7 @@ impl AdmissionQueue {
             let (list, arrival_time) = (state.get_list(resource), Instant::now());
             list.stall_start_time.get_or_insert(arrival_time);
             if let Err(reason) = list.check_limits(ticket, self.max_bytes) {
-                return Err(state.create_refusal(resource, ticket, &reason));
+                return Err(state.create_error(resource, ticket, &reason));
             }
             if resource == Resource::WriteRate {
                 self.is_limiting_writes.store(true, Relaxed);
@@ -311,7 +314,7 @@ impl AdmissionQueue {
         let permit = AdmissionPermit { queue: self, resource, request_bytes, entry_id: Some(entry_id) };
         if timeout(ticket.max_wait, grant_receiver).await.is_err() {
             let reason = format!("the request was not admitted within {:.0?}", ticket.max_wait);
-            return Err(self.state.lock().create_refusal(resource, ticket, &reason));
+            return Err(self.state.lock().create_error(resource, ticket, &reason));
         }
         ticket.max_wait = ticket.max_wait.saturating_sub(arrival_time.elapsed());
         Ok(permit)

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use xalog_proto::ExecuteRequest;
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
-use crate::{engine::Node, operations::estimate_request_memory, reads::ReadPriority, refusal::Refusal};
+use crate::{
+    engine::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
+};
 
 /// Compaction reports only whether it is behind, so its pressure rises by this much at each update. The
 /// monitor updates every 10 ms under pressure.
@@ -28,7 +30,7 @@ impl Node {
         &self,
         request: &ExecuteRequest,
         client: &str,
-    ) -> Result<ReadPriority, Refusal> {
+    ) -> Result<ReadPriority, RequestError> {
         if !request.branch_token.is_empty() {
             if self.is_throttled() {
                 self.admission_queue.record_write(estimate_request_memory(&request.operations));
@@ -48,7 +50,7 @@ impl Node {
         &self,
         ticket: &mut AdmissionTicket,
         request_bytes: usize,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         tokio::select! {
             biased;
             result = self.admission_queue.admit_write(ticket, request_bytes, self.log.get_pending_bytes()) => result,

@@ -82,7 +82,7 @@ mod tests {
     use super::*;
     use crate::{
         branch_id::BranchId,
-        records::{Access, Vote},
+        records::{Access, PrepareRecord},
     };
 
     #[test]
@@ -109,7 +109,7 @@ mod tests {
             Some(keys.iter().map(|locked| locked.key.to_vec()).collect::<Vec<_>>())
         };
         let keys = [(b"a", Access::Shared), (b"b", Access::Put { length: 3, replaced: None })];
-        let prepare = LogRecord::Prepare(Arc::new(Vote {
+        let prepare = LogRecord::Prepare(Arc::new(PrepareRecord {
             id: BranchId::from_parts(1, b"transaction", b"branch"),
             time_unix_ms: 1 << 40,
             coordinator_context: b"context".to_vec(),

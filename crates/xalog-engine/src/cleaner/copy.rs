@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 use xalog_index::{Entry, IndexError, Key, Value};
-use xalog_log::{Batch, Location, LogError, Record, SegmentId, file_system::ReadMode};
+use xalog_log::{Batch, Location, LogError, Record, SegmentId};
+use xalog_platform::file_system::ReadMode;
 
 use super::{borrowed::decode_prepared_keys, output::Output, policy::Plan};
 use crate::{
@@ -28,8 +29,8 @@ const MAX_LOOKUP_ROW_COUNT: usize = 8192;
 /// A longer batch holds one large record.
 const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
 
-/// The version of a delete whose commit is not known, until [`Copier::date_tombstones`] replaces it.
-const UNDATED_VERSION: u64 = u64::MAX;
+/// The version of a delete whose commit is not known, until [`Copier::assign_tombstone_versions`] replaces it.
+const UNKNOWN_VERSION: u64 = u64::MAX;
 
 const MIN_PAUSE: Duration = Duration::from_millis(1);
 
@@ -171,7 +172,7 @@ impl<'a> Copier<'a> {
                         }
                         // A crash left two copies, and the branch uses the other.
                         Some(_) => {}
-                        None => self.add_writes(&mut rows, &record, &vote.keys, UNDATED_VERSION, None)?,
+                        None => self.add_writes(&mut rows, &record, &vote.keys, UNKNOWN_VERSION, None)?,
                     }
                 }
                 LogRecord::Update { decision, writes } => {
@@ -206,7 +207,7 @@ impl<'a> Copier<'a> {
 
     /// Empties `rows`.
     async fn copy_live_rows(&mut self, rows: &mut Vec<Row<'_>>) -> Result<(), CopyError> {
-        self.date_tombstones(rows);
+        self.assign_tombstone_versions(rows);
         self.node.environment.yield_at("cleaner.before_lookups").await;
         for group in rows.chunks(MAX_LOOKUP_ROW_COUNT) {
             let current_entries = self.look_up_rows(group).await?;
@@ -244,10 +245,10 @@ impl<'a> Copier<'a> {
     /// deletes took effect. If the key is absent at the lookup that follows, a tombstone dated now is right.
     /// An earlier date is not: the decision may have come after the pass's horizon, and the tombstone would
     /// be dropped while a segment of that horizon still has the value.
-    fn date_tombstones(&self, rows: &mut Vec<Row<'_>>) {
+    fn assign_tombstone_versions(&self, rows: &mut Vec<Row<'_>>) {
         let mut applied_sequence = None;
         rows.retain_mut(|Row { entry, .. }| {
-            if *entry != (Entry { version: UNDATED_VERSION, value: Value::Tombstone }) {
+            if *entry != (Entry { version: UNKNOWN_VERSION, value: Value::Tombstone }) {
                 return true;
             }
             entry.version = *applied_sequence.get_or_insert_with(|| {

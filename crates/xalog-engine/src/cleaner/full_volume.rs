@@ -11,7 +11,7 @@ use xalog_log::{LogError, SegmentId, batch::BLOCK_SIZE};
 
 use super::{
     Cleaner,
-    policy::{Candidate, MIN_DEAD_SHARE, SpaceUsage, THOROUGH_PINNED_RATIO, take_victims},
+    policy::{Candidate, FULL_MODE_PINNED_RATIO, MIN_DEAD_SHARE, SpaceUsage, take_victims},
 };
 use crate::engine::Node;
 
@@ -26,7 +26,7 @@ pub struct VolumeState {
     /// What a pass may take, the reserve included, and still leave room for its checkpoint.
     spendable_bytes: u64,
     /// A pass that lost space could leave too little for a merge.
-    is_short: bool,
+    is_space_low: bool,
     can_compact: bool,
     /// Even deletes are refused, so no more dead data is coming.
     is_log_blocked: bool,
@@ -71,7 +71,7 @@ impl VolumeState {
             }
         };
         candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
-        if self.is_short && self.mergeable_entry_count > 0 {
+        if self.is_space_low && self.mergeable_entry_count > 0 {
             // An entry is never larger than its row, so a ratio of 1 needs no estimate.
             let ratio = if self.can_compact { 1.0 } else { index_ratio };
             return (select(candidates, &gains_at(ratio)).unwrap_or_default(), true);
@@ -80,7 +80,7 @@ impl VolumeState {
             .or_else(|| select(candidates, &gains_at(0.0)).filter(|_| self.is_log_blocked));
         let max_pinned_bytes = match self.is_log_blocked {
             true => ROUNDING_BYTES,
-            false => (THOROUGH_PINNED_RATIO * space.live_bytes as f64) as u64,
+            false => (FULL_MODE_PINNED_RATIO * space.live_bytes as f64) as u64,
         };
         // Rewriting the oldest segments frees nothing until all of them are done, so it comes last.
         let victims = victims.or_else(|| {
@@ -113,7 +113,7 @@ impl Node {
         let usable_bytes = self.space.measure_usable_bytes()?;
         Ok(VolumeState {
             spendable_bytes: needs.get_spendable_bytes(usable_bytes),
-            is_short: !needs.permits_index_growth(usable_bytes),
+            is_space_low: !needs.permits_index_growth(usable_bytes),
             can_compact: needs.permits_compaction_step(usable_bytes),
             is_log_blocked: self.log.is_out_of_space(),
             is_checkpoint_due: self.is_checkpoint_due(),

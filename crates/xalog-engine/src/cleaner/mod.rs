@@ -23,12 +23,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xalog_log::{SegmentId, thread_priority::ThreadPriority};
+use xalog_log::SegmentId;
+use xalog_platform::thread_priority::ThreadPriority;
 
 pub use self::policy::measure_space;
 use self::{
     copy::{Copier, CopyError},
-    policy::{Effort, Plan},
+    policy::{CleaningMode, Plan},
 };
 use crate::{
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
@@ -94,9 +95,9 @@ impl Node {
             } else if !self.options.is_cleaner_enabled {
                 Ok(false)
             } else if self.space.is_full() {
-                self.run_pass(Effort::Thorough).await
+                self.run_pass(CleaningMode::Full).await
             } else {
-                self.run_pass(Effort::Normal).await
+                self.run_pass(CleaningMode::Normal).await
             };
             match result {
                 Ok(true) => {}
@@ -121,7 +122,7 @@ impl Node {
                 .segments
                 .values()
                 .any(|usage| usage.availability == Availability::Busy);
-            if !self.run_pass(Effort::Thorough).await? {
+            if !self.run_pass(CleaningMode::Full).await? {
                 if !has_other_pass {
                     break;
                 }
@@ -134,11 +135,11 @@ impl Node {
     }
 
     /// Returns whether there was anything to clean.
-    async fn run_pass(self: &Arc<Self>, effort: Effort) -> Result<bool, StoreError> {
+    async fn run_pass(self: &Arc<Self>, mode: CleaningMode) -> Result<bool, StoreError> {
         self.environment.yield_at("cleaner.before_plan").await;
-        let spending_guard = self.acquire_cleaning_permit().await;
-        let volume = spending_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
-        let Some(plan) = self.plan_pass(effort, volume) else { return Ok(false) };
+        let allocation_guard = self.acquire_cleaning_permit().await;
+        let volume = allocation_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
+        let Some(plan) = self.plan_pass(mode, volume) else { return Ok(false) };
         let result = match self.clean_victims(&plan).await {
             Err(CopyError::DamagedVictim(_, error)) if self.repair_from_mirror(&error).await => Ok(()),
             result => result,

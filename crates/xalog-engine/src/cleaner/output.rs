@@ -3,16 +3,14 @@
 use std::{mem, sync::Arc};
 
 use serde_bytes::Bytes;
-use xalog_log::{
-    Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId,
-    file_system::ReadMode,
-};
+use xalog_log::{Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId};
+use xalog_platform::file_system::ReadMode;
 
 use super::borrowed::{BorrowedRow, EncodedRows};
 use crate::{
     keys::KeyRange,
     records::{
-        Decision, LogRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE, Vote, get_row_size,
+        Decision, LogRecord, PrepareRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE, get_row_size,
         pack_decisions,
     },
     segments::extend_bounds,
@@ -50,7 +48,7 @@ impl RelocatedRecord {
 pub enum Relocation {
     Rows(RelocatedRecord),
     Prepare {
-        vote: Arc<Vote>,
+        vote: Arc<PrepareRecord>,
         source: Location,
         destination: Location,
         payload_offset: u32,
@@ -122,7 +120,7 @@ impl<'a> Output<'a> {
         self.summary.pinned_sequence = self.summary.pinned_sequence.max(sequence);
     }
 
-    pub fn add_prepare(&mut self, vote: Arc<Vote>, record: &Record<'_>) -> Result<(), LogError> {
+    pub fn add_prepare(&mut self, vote: Arc<PrepareRecord>, record: &Record<'_>) -> Result<(), LogError> {
         let destination = self.open_writer()?.append_copy(record)?;
         let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
 

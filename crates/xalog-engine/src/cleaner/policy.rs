@@ -18,7 +18,7 @@ const DEAD_RATIO: f64 = 0.39;
 const MAX_TOLERATED_RATIO: f64 = 0.15;
 /// The oldest segments are rewritten when they keep more tombstones alive than this share of live data.
 const PINNED_RATIO: f64 = 0.05;
-pub(super) const THOROUGH_PINNED_RATIO: f64 = 0.005;
+pub(super) const FULL_MODE_PINNED_RATIO: f64 = 0.005;
 /// New branches are throttled once the log's files exceed live data by this share plus
 /// [`crate::EngineOptions::log_slack_bytes`].
 const BEHIND_RATIO: f64 = 0.46;
@@ -37,11 +37,11 @@ const MIN_PACE_FACTOR: f64 = 3.0;
 const MIN_PACED_WRITE_RATE: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Effort {
+pub enum CleaningMode {
     /// Only as much as the bound on log space requires.
     Normal,
     /// Everything that is worth copying.
-    Thorough,
+    Full,
 }
 
 pub struct Plan {
@@ -205,19 +205,19 @@ pub(super) fn take_victims<'a>(
 fn choose_victims(
     candidates: &mut [Candidate],
     space: &SpaceUsage,
-    effort: Effort,
+    mode: CleaningMode,
     min_horizon: u64,
     output_size: u64,
     slack: u64,
 ) -> Vec<SegmentId> {
     let exceeds =
         |bytes: u64, ratio: f64, slack: u64| bytes as f64 > ratio * space.live_bytes as f64 + slack as f64;
-    let (has_excess_dead, has_excess_pinned) = match effort {
-        Effort::Normal => (
+    let (has_excess_dead, has_excess_pinned) = match mode {
+        CleaningMode::Normal => (
             exceeds(space.dead_bytes, DEAD_RATIO, slack),
             exceeds(space.pinned_bytes, PINNED_RATIO, slack / 2),
         ),
-        Effort::Thorough => (true, exceeds(space.pinned_bytes, THOROUGH_PINNED_RATIO, 0)),
+        CleaningMode::Full => (true, exceeds(space.pinned_bytes, FULL_MODE_PINNED_RATIO, 0)),
     };
     let is_worthwhile = |candidate: &&Candidate| candidate.get_dead_share() >= MIN_DEAD_SHARE;
     let mut victims = Vec::new();
@@ -226,7 +226,7 @@ fn choose_victims(
         take_victims(candidates.iter(), &mut victims, output_size);
     } else if has_excess_dead {
         candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
-        let mut excess_bytes = if effort == Effort::Normal {
+        let mut excess_bytes = if mode == CleaningMode::Normal {
             space.dead_bytes.saturating_sub((DEAD_RATIO * space.live_bytes as f64) as u64)
         } else {
             u64::MAX
@@ -281,7 +281,7 @@ fn compute_tolerated_bytes(
 impl Node {
     /// Chooses victims and marks them busy. Returns `None` if there is nothing to do. `volume` is set
     /// if the volume is full.
-    pub(super) fn plan_pass(&self, effort: Effort, volume: Option<VolumeState>) -> Option<Plan> {
+    pub(super) fn plan_pass(&self, mode: CleaningMode, volume: Option<VolumeState>) -> Option<Plan> {
         // A restart replays the head segments from the checkpoint's onwards.
         let first_replayed = self.checkpointer.get_published().position?.batch.segment;
         let (mut table, shards) = self.state.lock_segments_and_shards();
@@ -325,7 +325,7 @@ impl Node {
             }
         });
         let output_size = self.log.get_target_segment_size();
-        if effort == Effort::Normal && volume.is_none() {
+        if mode == CleaningMode::Normal && volume.is_none() {
             let available_bytes = self.space.get_available_bytes();
             let tolerated_bytes = compute_tolerated_bytes(
                 space.live_bytes,
@@ -335,7 +335,7 @@ impl Node {
             );
             space.dead_bytes = space.dead_bytes.saturating_sub(tolerated_bytes);
         }
-        let requested_victim = (effort == Effort::Thorough).then(|| {
+        let requested_victim = (mode == CleaningMode::Full).then(|| {
             let mut requested = self.cleaner.requested_segments.lock();
             candidates.iter().find_map(|candidate| requested.take(&candidate.segment))
         });
@@ -354,7 +354,7 @@ impl Node {
             (None, None) => choose_victims(
                 &mut candidates,
                 &space,
-                effort,
+                mode,
                 get_min_horizon(&table),
                 output_size,
                 2 * output_size,
@@ -371,7 +371,7 @@ impl Node {
         let excess_bytes = overhead_bytes - DEAD_RATIO * space.live_bytes as f64 - 2.0 * output_size as f64;
         let margin_bytes = UNPACED_RATIO * space.live_bytes as f64 + UNPACED_SLACK;
         let pressure =
-            if effort == Effort::Normal { (excess_bytes / margin_bytes).clamp(0.0, 1.0) } else { 1.0 };
+            if mode == CleaningMode::Normal { (excess_bytes / margin_bytes).clamp(0.0, 1.0) } else { 1.0 };
         if victims.is_empty() || (has_other_pass && pressure < 1.0) {
             return None;
         }

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use xalog_index::{Entry, Generation, Replacement, Value};
-use xalog_log::{Location, LogError, file_system::ReadMode};
+use xalog_log::{Location, LogError};
+use xalog_platform::file_system::ReadMode;
 
 use super::{borrowed::decode_rows, output::Relocation};
 use crate::{
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
     error::StoreError,
-    records::{Vote, get_row_size, list_row_entries, list_writes},
+    records::{PrepareRecord, get_row_size, list_row_entries, list_writes},
 };
 
 /// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.
@@ -125,7 +126,7 @@ impl Node {
     }
 
     /// Returns false if the branch was decided during the pass.
-    fn move_in_doubt_branch(&self, vote: &Vote, source: Location, destination: Location) -> bool {
+    fn move_in_doubt_branch(&self, vote: &PrepareRecord, source: Location, destination: Location) -> bool {
         let mut shard = self.state.branches.lock_shard(&vote.id);
         shard
             .prepared
@@ -140,7 +141,7 @@ impl Node {
     /// Returns the bytes that are live there.
     fn swap_decided_values(
         &self,
-        vote: &Vote,
+        vote: &PrepareRecord,
         old_payload: Location,
         new_payload: Location,
     ) -> Result<i64, StoreError> {

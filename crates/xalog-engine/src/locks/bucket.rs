@@ -1,7 +1,7 @@
 //! The key locks that hash to one cache line.
 //!
 //! Any core locks any key, so each line that two keys share costs a transfer between cores. Here the
-//! mutex, the search and the fences take one line. A lock itself is in memory that its first
+//! mutex, the search and the release sequences take one line. A lock itself is in memory that its first
 //! requester allocated, which other cores read only when they ask for the same key.
 
 use std::hash::BuildHasher;
@@ -9,9 +9,9 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use xalog_index::Key;
-use xalog_log::prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 
-use super::{Fence, LockMode, key_lock::KeyLock};
+use super::{LockMode, ReleaseSequence, key_lock::KeyLock};
 
 const SLOT_COUNT: usize = 3;
 
@@ -37,23 +37,23 @@ impl KeyHash {
 
 /// The newest decisions that released a lock, for each mode of a request that it would have blocked.
 #[derive(Clone, Copy, Default)]
-pub struct Fences {
-    shared_request_fence: Fence,
-    exclusive_request_fence: Fence,
+pub struct ReleaseSequences {
+    shared_request_sequence: ReleaseSequence,
+    exclusive_request_sequence: ReleaseSequence,
 }
 
-impl Fences {
-    pub fn get_fence(&self, requested_mode: LockMode) -> Fence {
+impl ReleaseSequences {
+    pub fn get_release_sequence(&self, requested_mode: LockMode) -> ReleaseSequence {
         match requested_mode {
-            LockMode::Shared => self.shared_request_fence,
-            LockMode::Escrow | LockMode::Exclusive => self.exclusive_request_fence,
+            LockMode::Shared => self.shared_request_sequence,
+            LockMode::Escrow | LockMode::Exclusive => self.exclusive_request_sequence,
         }
     }
 
-    pub fn raise_fence(&mut self, released_mode: LockMode, fence: Fence) {
-        self.exclusive_request_fence = self.exclusive_request_fence.max(fence);
+    pub fn raise_release_sequence(&mut self, released_mode: LockMode, release_sequence: ReleaseSequence) {
+        self.exclusive_request_sequence = self.exclusive_request_sequence.max(release_sequence);
         if released_mode.is_write() {
-            self.shared_request_fence = self.shared_request_fence.max(fence);
+            self.shared_request_sequence = self.shared_request_sequence.max(release_sequence);
         }
     }
 }
@@ -68,7 +68,7 @@ pub struct LockSlots {
 #[derive(Default)]
 pub struct Bucket {
     pub locks: LockSlots,
-    pub fences: Fences,
+    pub release_sequences: ReleaseSequences,
 }
 
 fn rehash_lock(lock: &KeyLock) -> u64 {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
-use super::{Fence, Grant, LockMode, STALLED_HOLD_TIME, wait_queue::WaitQueue};
+use super::{Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, wait_queue::WaitQueue};
 use crate::{branch_id::BranchId, escrow::SharedCounter};
 
 #[derive(Clone, Copy)]
@@ -29,7 +29,7 @@ struct Sharing {
     later_holders: BTreeMap<u64, Holder>,
     grant_numbers: BTreeMap<BranchId, u64>,
     /// Each waits until no holder has a grant number below its own. They are in the order of that number.
-    observers: VecDeque<(u64, oneshot::Sender<Fence>)>,
+    observers: VecDeque<(u64, oneshot::Sender<ReleaseSequence>)>,
 }
 
 pub struct KeyLock {
@@ -154,11 +154,11 @@ impl KeyLock {
         Some(grant)
     }
 
-    pub fn wake_observers(&mut self, fence: Fence) {
+    pub fn wake_observers(&mut self, release_sequence: ReleaseSequence) {
         let Some(sharing) = &mut self.sharing else { return };
         let oldest_number = self.oldest_holder.as_ref().map_or(u64::MAX, |holder| holder.grant_number);
         while let Some((_, sender)) = sharing.observers.pop_front_if(|(number, _)| *number <= oldest_number) {
-            let _ = sender.send(fence);
+            let _ = sender.send(release_sequence);
         }
     }
 }

@@ -26,11 +26,11 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use xalog_index::Key;
-use xalog_log::prefetch::prefetch_for_write;
+use xalog_platform::prefetch::prefetch_for_write;
 
 pub use self::wait_queue::WaitLimit;
 use self::{
-    bucket::{Bucket, Fences, KeyHash},
+    bucket::{Bucket, KeyHash, ReleaseSequences},
     key_lock::{Hold, KeyLock},
     range_table::{KeyView, RangeTable},
     wait_queue::Waiter,
@@ -70,13 +70,13 @@ impl LockMode {
 
 /// A decision releases its locks before it is durable. Whoever then gets a conflicting lock must
 /// not answer until this sequence number is durable, or the answer would reveal the decision.
-pub type Fence = u64;
+pub type ReleaseSequence = u64;
 
-/// Receives the fence when the lock is granted, and an error when its owner's locks are released first.
-pub type Grant = oneshot::Receiver<Fence>;
+/// Receives the release sequence when the lock is granted, and an error when its owner's locks are released first.
+pub type Grant = oneshot::Receiver<ReleaseSequence>;
 
 pub enum Acquisition {
-    Granted(Fence),
+    Granted(ReleaseSequence),
     Queued(Grant),
     Refused,
 }
@@ -91,7 +91,7 @@ pub struct LockTable {
     buckets: Box<[CacheLine]>,
     ranges: RangeTable,
     /// The newest decision that released a range lock.
-    range_release_fence: CachePadded<AtomicU64>,
+    range_release_sequence: CachePadded<AtomicU64>,
 }
 
 impl Default for LockTable {
@@ -117,7 +117,7 @@ impl LockTable {
         Self {
             buckets: (0..bucket_count).map(|_| CacheLine::default()).collect(),
             ranges: RangeTable::default(),
-            range_release_fence: CachePadded::default(),
+            range_release_sequence: CachePadded::default(),
         }
     }
 
@@ -140,15 +140,16 @@ impl LockTable {
     }
 
     /// Must follow the request's check of the range locks.
-    fn get_fence(&self, fences: &Fences, mode: LockMode) -> Fence {
-        let range_fence = if mode.is_write() { self.range_release_fence.load(Ordering::Acquire) } else { 0 };
-        fences.get_fence(mode).max(range_fence)
+    fn get_release_sequence(&self, release_sequences: &ReleaseSequences, mode: LockMode) -> ReleaseSequence {
+        let range_sequence =
+            if mode.is_write() { self.range_release_sequence.load(Ordering::Acquire) } else { 0 };
+        release_sequences.get_release_sequence(mode).max(range_sequence)
     }
 
     /// Whatever the result, the owner must later call [`Self::release_key`].
     pub fn acquire_key(&self, key: &Key, owner: &BranchId, mode: LockMode, limit: WaitLimit) -> Acquisition {
         let hash = KeyHash::from_key(key);
-        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let lock = locks.find_or_insert_lock(hash, key);
         let had_writer = lock.has_writer();
         self.ranges.visit_key(key, had_writer || mode.is_write(), |ranges| {
@@ -157,7 +158,7 @@ impl LockTable {
                 || (mode == LockMode::Escrow && lock.has_stalled_escrow());
             let acquisition = if is_first_in_line && is_compatible(ranges, lock, owner, mode) {
                 lock.add_holder(owner, mode, limit.retry_start_time);
-                Acquisition::Granted(self.get_fence(fences, mode))
+                Acquisition::Granted(self.get_release_sequence(release_sequences, mode))
             } else {
                 let is_upgrade = is_holder(ranges, lock, owner);
                 let ((grant, receiver), retry_start_time) = (oneshot::channel(), limit.retry_start_time);
@@ -174,38 +175,43 @@ impl LockTable {
         })
     }
 
-    fn grant_waiter(&self, fences: &Fences, lock: &mut KeyLock, waiter: Waiter) {
+    fn grant_waiter(&self, release_sequences: &ReleaseSequences, lock: &mut KeyLock, waiter: Waiter) {
         lock.add_holder(&waiter.owner, waiter.mode, waiter.retry_start_time);
         // A waiter that timed out is about to release the key.
-        let _ = waiter.grant.send(self.get_fence(fences, waiter.mode));
+        let _ = waiter.grant.send(self.get_release_sequence(release_sequences, waiter.mode));
     }
 
     /// Grants what the holders and range locks of a key that had a writer now permit.
-    fn grant_waiters(&self, ranges: &mut KeyView<'_>, fences: &Fences, lock: &mut KeyLock) {
+    fn grant_waiters(
+        &self,
+        ranges: &mut KeyView<'_>,
+        release_sequences: &ReleaseSequences,
+        lock: &mut KeyLock,
+    ) {
         while lock
             .waiters
             .front()
             .is_some_and(|waiter| is_compatible(ranges, lock, &waiter.owner, waiter.mode))
         {
             let waiter = lock.waiters.remove_waiter(0);
-            self.grant_waiter(fences, lock, waiter);
+            self.grant_waiter(release_sequences, lock, waiter);
         }
         if !lock.has_writer() {
-            ranges.remove_writer_key(&lock.key, fences.get_fence(LockMode::Shared));
+            ranges.remove_writer_key(&lock.key, release_sequences.get_release_sequence(LockMode::Shared));
         }
     }
 
     /// Grants the queued escrow locks of `key` if its oldest holder has stalled since they were queued.
     pub fn grant_stalled_escrow(&self, key: &Key) {
         let hash = KeyHash::from_key(key);
-        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let Some(lock) = locks.find_lock(hash, key).filter(|lock| lock.has_stalled_escrow()) else { return };
         self.ranges.visit_key(key, true, |ranges| {
             for index in (0..lock.waiters.len()).rev() {
                 let Waiter { owner, mode, .. } = &lock.waiters[index];
                 if *mode == LockMode::Escrow && is_compatible(ranges, lock, owner, *mode) {
                     let waiter = lock.waiters.remove_waiter(index);
-                    self.grant_waiter(fences, lock, waiter);
+                    self.grant_waiter(release_sequences, lock, waiter);
                 }
             }
         });
@@ -227,21 +233,24 @@ impl LockTable {
     /// Waits for the branches that now hold `key` for writing. Takes no lock, so there is nothing to release.
     pub fn observe_writers(&self, key: &Key) -> Acquisition {
         let hash = KeyHash::from_key(key);
-        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let grant = locks.find_lock(hash, key).and_then(KeyLock::add_observer);
-        grant.map_or(Acquisition::Granted(fences.get_fence(LockMode::Shared)), Acquisition::Queued)
+        grant.map_or(
+            Acquisition::Granted(release_sequences.get_release_sequence(LockMode::Shared)),
+            Acquisition::Queued,
+        )
     }
 
     /// Releases the owner's lock on the key and cancels its wait for it.
-    pub fn release_key(&self, key: &Key, owner: &BranchId, fence: Fence) {
+    pub fn release_key(&self, key: &Key, owner: &BranchId, release_sequence: ReleaseSequence) {
         let hash = KeyHash::from_key(key);
-        let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+        let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
         let Some(lock) = locks.find_lock(hash, key) else { return };
         let had_writer = lock.has_writer();
         let was_holder = lock.remove_holder(owner);
         if was_holder {
-            fences.raise_fence(lock.mode, fence);
-            lock.wake_observers(fences.get_fence(LockMode::Shared));
+            release_sequences.raise_release_sequence(lock.mode, release_sequence);
+            lock.wake_observers(release_sequences.get_release_sequence(LockMode::Shared));
         }
         if had_writer {
             // A holder can be waiting only at the front, so a long queue is not searched for it.
@@ -251,7 +260,7 @@ impl LockTable {
             {
                 lock.waiters.remove_waiter(index);
             }
-            self.ranges.visit_key(key, true, |ranges| self.grant_waiters(ranges, fences, lock));
+            self.ranges.visit_key(key, true, |ranges| self.grant_waiters(ranges, release_sequences, lock));
         }
         if lock.is_unused() {
             locks.remove_lock(hash, key);
@@ -265,31 +274,31 @@ impl LockTable {
         range: &KeyRange,
         owner: &BranchId,
         has_key_lock: impl Fn(&Key) -> bool,
-    ) -> Result<Fence, Key> {
+    ) -> Result<ReleaseSequence, Key> {
         self.ranges.visit_range(
             range,
             || self.lock_each_bucket(),
-            |partitions, sweep_fence, needs_split| {
-                Ok(partitions.try_insert_range(range, owner, has_key_lock, needs_split)?.max(sweep_fence))
+            |partitions, sweep_sequence, needs_split| {
+                Ok(partitions.try_insert_range(range, owner, has_key_lock, needs_split)?.max(sweep_sequence))
             },
         )
     }
 
-    /// Returns the keys in `range` that have a writer, and the fence for reading the others.
-    pub fn list_writer_keys(&self, range: &KeyRange) -> (Vec<Key>, Fence) {
+    /// Returns the keys in `range` that have a writer, and the release sequence for reading the others.
+    pub fn list_writer_keys(&self, range: &KeyRange) -> (Vec<Key>, ReleaseSequence) {
         self.ranges.visit_range(
             range,
             || self.lock_each_bucket(),
-            |partitions, sweep_fence, needs_split| {
-                let (keys, fence) = partitions.list_writer_keys(range, needs_split);
-                (keys, fence.max(sweep_fence))
+            |partitions, sweep_sequence, needs_split| {
+                let (keys, release_sequence) = partitions.list_writer_keys(range, needs_split);
+                (keys, release_sequence.max(sweep_sequence))
             },
         )
     }
 
-    pub fn release_ranges(&self, ranges: &[KeyRange], owner: &BranchId, fence: Fence) {
+    pub fn release_ranges(&self, ranges: &[KeyRange], owner: &BranchId, release_sequence: ReleaseSequence) {
         for range in ranges {
-            self.range_release_fence.fetch_max(fence, Ordering::Release);
+            self.range_release_sequence.fetch_max(release_sequence, Ordering::Release);
             let writer_keys = self.ranges.visit_range(
                 range,
                 || self.lock_each_bucket(),
@@ -297,9 +306,10 @@ impl LockTable {
             );
             for key in writer_keys {
                 let hash = KeyHash::from_key(&key);
-                let Bucket { locks, fences } = &mut *self.lock_bucket(hash);
+                let Bucket { locks, release_sequences } = &mut *self.lock_bucket(hash);
                 if let Some(lock) = locks.find_lock(hash, &key).filter(|lock| !lock.waiters.is_empty()) {
-                    self.ranges.visit_key(&key, true, |ranges| self.grant_waiters(ranges, fences, lock));
+                    self.ranges
+                        .visit_key(&key, true, |ranges| self.grant_waiters(ranges, release_sequences, lock));
                 }
             }
         }

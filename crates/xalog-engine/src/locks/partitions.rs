@@ -13,7 +13,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use smallvec::SmallVec;
 use xalog_index::Key;
 
-use super::{Fence, ranges::RangeLocks};
+use super::{ReleaseSequence, ranges::RangeLocks};
 use crate::{branch_id::BranchId, keys::KeyRange};
 
 /// Tests have few keys, and must reach the limit.
@@ -26,7 +26,7 @@ pub struct Partition {
     /// The keys for which an exclusive lock is held or awaited.
     pub writer_keys: BTreeSet<Key>,
     /// The newest decision that released an exclusive lock on a key that has left `writer_keys`.
-    pub fence: Fence,
+    pub release_sequence: ReleaseSequence,
     pub insertion_count: usize,
     /// Those that lay within this partition when they were locked, and still do.
     ranges: RangeLocks,
@@ -111,14 +111,14 @@ impl Partitions {
         self.has_wide_ranges.store(!ranges.is_empty(), Ordering::Release);
     }
 
-    /// Returns the partitions' fence, or a key that prevents the lock.
+    /// Returns the partitions' release sequence, or a key that prevents the lock.
     pub fn try_insert_range(
         &self,
         range: &KeyRange,
         owner: &BranchId,
         has_key_lock: impl Fn(&Key) -> bool,
         needs_split: &mut bool,
-    ) -> Result<Fence, Key> {
+    ) -> Result<ReleaseSequence, Key> {
         let mut partitions = self.lock_range(range, needs_split);
         for partition in &partitions {
             // Yielding to queued writers keeps a stream of scans from starving them. But the writer
@@ -134,15 +134,15 @@ impl Partitions {
             [partition] => partition.ranges.insert(range, owner),
             _ => self.update_wide_ranges(|ranges| ranges.insert(range, owner)),
         }
-        Ok(partitions.iter().map(|partition| partition.fence).max().unwrap_or_default())
+        Ok(partitions.iter().map(|partition| partition.release_sequence).max().unwrap_or_default())
     }
 
-    /// Also returns the partitions' fence.
-    pub fn list_writer_keys(&self, range: &KeyRange, needs_split: &mut bool) -> (Vec<Key>, Fence) {
+    /// Also returns the partitions' release sequence.
+    pub fn list_writer_keys(&self, range: &KeyRange, needs_split: &mut bool) -> (Vec<Key>, ReleaseSequence) {
         let partitions = self.lock_range(range, needs_split);
         let keys =
             partitions.iter().flat_map(|partition| partition.list_writer_keys(range)).cloned().collect();
-        (keys, partitions.iter().map(|partition| partition.fence).max().unwrap_or_default())
+        (keys, partitions.iter().map(|partition| partition.release_sequence).max().unwrap_or_default())
     }
 
     /// Returns the keys in `range` that have a writer.
@@ -172,7 +172,7 @@ impl Partitions {
         let upper = Partition {
             writer_keys: lower.writer_keys.split_off(key),
             ranges: lower.ranges.split_off(key, self.wide_ranges.get_mut()),
-            fence: lower.fence,
+            release_sequence: lower.release_sequence,
             use_count: lower.use_count,
             ..Partition::default()
         };
@@ -200,7 +200,7 @@ impl Partitions {
         }
         lower.writer_keys.extend(upper.writer_keys);
         lower.ranges.append(upper.ranges);
-        lower.fence = lower.fence.max(upper.fence);
+        lower.release_sequence = lower.release_sequence.max(upper.release_sequence);
         lower.use_count += upper.use_count;
     }
 }

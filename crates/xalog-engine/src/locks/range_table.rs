@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use xalog_index::Key;
 
 use super::{
-    Fence, LockMode,
+    LockMode, ReleaseSequence,
     bucket::Bucket,
     partitions::{Partition, Partitions},
 };
@@ -43,7 +43,7 @@ enum Order {
         /// In insertions since the last use.
         lifetime: usize,
         /// The newest decision that had released an exclusive lock at the time of the sweep.
-        fence: Fence,
+        release_sequence: ReleaseSequence,
     },
 }
 
@@ -91,12 +91,12 @@ impl KeyView<'_> {
         }
     }
 
-    /// `fence` covers every decision that released an exclusive lock on `key`.
+    /// `release_sequence` covers every decision that released an exclusive lock on `key`.
     #[inline]
-    pub fn remove_writer_key(&mut self, key: &Key, fence: Fence) {
+    pub fn remove_writer_key(&mut self, key: &Key, release_sequence: ReleaseSequence) {
         if let Some(partition) = self.get_ordered_partition() {
             partition.writer_keys.remove(key);
-            partition.fence = partition.fence.max(fence);
+            partition.release_sequence = partition.release_sequence.max(release_sequence);
         }
     }
 }
@@ -163,14 +163,14 @@ impl RangeTable {
         self.write_state().partitions.split_at(key);
     }
 
-    /// Returns the state with a complete order, and the fence of its sweep.
-    fn try_read_ordered_state(&self) -> Option<(ShardedLockReadGuard<'_, State>, Fence)> {
+    /// Returns the state with a complete order, and the release sequence of its sweep.
+    fn try_read_ordered_state(&self) -> Option<(ShardedLockReadGuard<'_, State>, ReleaseSequence)> {
         let state = self.read_state();
-        let Order::Complete { fence, .. } = state.order else { return None };
+        let Order::Complete { release_sequence, .. } = state.order else { return None };
         if self.unused_insertion_count.load(Ordering::Relaxed) > 0 {
             self.unused_insertion_count.store(0, Ordering::Relaxed);
         }
-        Some((state, fence))
+        Some((state, release_sequence))
     }
 
     fn build_order(&self, buckets: impl Iterator<Item = impl Deref<Target = Bucket>>) {
@@ -183,9 +183,10 @@ impl RangeTable {
         self.is_active.store(true, Ordering::Release);
         drop(state);
 
-        let (mut visit_count, mut fence) = (0, 0);
+        let (mut visit_count, mut release_sequence) = (0, 0);
         for bucket in buckets {
-            fence = bucket.fences.get_fence(LockMode::Shared).max(fence);
+            release_sequence =
+                bucket.release_sequences.get_release_sequence(LockMode::Shared).max(release_sequence);
             visit_count += 1;
             for lock in bucket.locks.list_locks() {
                 visit_count += 1;
@@ -194,25 +195,25 @@ impl RangeTable {
         }
         let mut state = self.write_state();
         self.unused_insertion_count.store(0, Ordering::Relaxed);
-        state.order = Order::Complete { lifetime: LIFETIME_FACTOR * visit_count, fence };
+        state.order = Order::Complete { lifetime: LIFETIME_FACTOR * visit_count, release_sequence };
     }
 
-    /// Calls `visit` with a complete order, the fence of its sweep, and the flag `needs_split`.
+    /// Calls `visit` with a complete order, the release sequence of its sweep, and the flag `needs_split`.
     /// `lock_buckets` locks each bucket in turn, and is used only if the order has lapsed.
     pub fn visit_range<T, B: Iterator<Item: Deref<Target = Bucket>>>(
         &self,
         range: &KeyRange,
         lock_buckets: impl Fn() -> B,
-        visit: impl FnOnce(&Partitions, Fence, &mut bool) -> T,
+        visit: impl FnOnce(&Partitions, ReleaseSequence, &mut bool) -> T,
     ) -> T {
-        let (state, fence) = loop {
+        let (state, release_sequence) = loop {
             match self.try_read_ordered_state() {
                 Some(ordered_state) => break ordered_state,
                 None => self.build_order(lock_buckets()),
             }
         };
         let mut needs_split = false;
-        let result = visit(&state.partitions, fence, &mut needs_split);
+        let result = visit(&state.partitions, release_sequence, &mut needs_split);
         drop(state);
         if needs_split {
             self.split_at(&range.start);

@@ -6,9 +6,9 @@ use xalog_index::Key;
 
 use crate::{branch_id::BranchId, keys::KeyRange};
 
-type Tree = Option<Box<Node>>;
+type Tree = Option<Box<RangeTreeNode>>;
 
-struct Node {
+struct RangeTreeNode {
     range: KeyRange,
     owner: BranchId,
     priority: u32,
@@ -17,7 +17,7 @@ struct Node {
     right: Tree,
 }
 
-impl Node {
+impl RangeTreeNode {
     fn compare_with(&self, range: &KeyRange, owner: &BranchId) -> Ordering {
         (&self.range, &self.owner).cmp(&(range, owner))
     }
@@ -29,7 +29,7 @@ impl Node {
 }
 
 /// Returns the nodes that `compare` finds less and those that it finds greater. Drops an equal one.
-fn split_tree(tree: Tree, compare: &mut impl FnMut(&Node) -> Ordering) -> (Tree, Tree) {
+fn split_tree(tree: Tree, compare: &mut impl FnMut(&RangeTreeNode) -> Ordering) -> (Tree, Tree) {
     let Some(mut node) = tree else { return (None, None) };
     match compare(&node) {
         Ordering::Equal => (node.left, node.right),
@@ -65,7 +65,11 @@ fn join_trees(before: Tree, after: Tree) -> Tree {
     Some(root)
 }
 
-fn find_in_tree<'a>(tree: &'a Tree, key: &[u8], predicate: &impl Fn(&BranchId) -> bool) -> Option<&'a Node> {
+fn find_in_tree<'a>(
+    tree: &'a Tree,
+    key: &[u8],
+    predicate: &impl Fn(&BranchId) -> bool,
+) -> Option<&'a RangeTreeNode> {
     let node = tree.as_ref().filter(|node| key < &node.max_end[..])?;
     if node.range.contains(key) && predicate(&node.owner) {
         return Some(node);
@@ -89,7 +93,7 @@ impl RangeLocks {
         self.insertion_count = self.insertion_count.wrapping_add(1);
         let priority =
             crc32c::crc32c(&self.insertion_count.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes());
-        let node = Node {
+        let node = RangeTreeNode {
             range: range.clone(),
             owner: owner.clone(),
             priority,

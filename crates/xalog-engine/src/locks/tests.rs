@@ -61,11 +61,11 @@ impl Request {
             .map_or(Acquisition::Refused, Acquisition::Granted)
     }
 
-    fn release_lock(&self, locks: &LockTable, owner: &BranchId, fence: Fence) {
+    fn release_lock(&self, locks: &LockTable, owner: &BranchId, release_sequence: ReleaseSequence) {
         if self.is_range {
-            locks.release_ranges(&[self.get_range()], owner, fence);
+            locks.release_ranges(&[self.get_range()], owner, release_sequence);
         } else {
-            locks.release_key(&self.get_range().start, owner, fence);
+            locks.release_key(&self.get_range().start, owner, release_sequence);
         }
     }
 }
@@ -77,10 +77,10 @@ fn count_key_locks(locks: &LockTable) -> usize {
 /// Two buckets overflow all the time, and make the order lapse after a few insertions. Partitions
 /// are split and merged under the locks.
 #[test]
-fn grants_and_fences_match_a_list_of_locks() {
+fn grants_and_release_sequences_match_a_list_of_locks() {
     let (locks, mut random) = (LockTable::with_bucket_count(2), StdRng::seed_from_u64(1));
     let mut held: [Vec<Request>; 6] = Default::default();
-    let mut released: Vec<(Request, Fence)> = Vec::new();
+    let mut released: Vec<(Request, ReleaseSequence)> = Vec::new();
     let (mut sweep_count, mut refusal_count) = (0, 0);
     for step in 1..100_000 {
         let index = random.random_range(0..held.len());
@@ -99,13 +99,15 @@ fn grants_and_fences_match_a_list_of_locks() {
         let has_conflict = held.iter().enumerate().any(|(other_index, other_locks)| {
             other_index != index && other_locks.iter().any(|other| other.conflicts_with(&request))
         });
-        if let Acquisition::Granted(fence) = request.acquire_lock(&locks, &owner, &held[index], false) {
+        if let Acquisition::Granted(release_sequence) =
+            request.acquire_lock(&locks, &owner, &held[index], false)
+        {
             assert!(!has_conflict, "step {step}: {request:?} was granted");
             let mut decisions =
                 released.iter().rev().take(50).filter(|(lock, _)| lock.conflicts_with(&request));
             assert!(
-                decisions.all(|(_, sequence)| *sequence <= fence),
-                "step {step}: fence {fence} is too low"
+                decisions.all(|(_, sequence)| *sequence <= release_sequence),
+                "step {step}: release sequence {release_sequence} is too low"
             );
             held[index].push(request);
             if random.random_bool(0.8) {

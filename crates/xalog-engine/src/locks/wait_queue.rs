@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Deref};
 
 use tokio::{sync::oneshot, time::Instant};
 
-use super::{Fence, LockMode};
+use super::{LockMode, ReleaseSequence};
 use crate::branch_id::BranchId;
 
 /// Bounds the work of one request. A waiter further back is not replaced.
@@ -30,7 +30,7 @@ pub struct Waiter {
     /// The owner already has a weaker lock on the key, so it waits at the front.
     pub is_upgrade: bool,
     pub retry_start_time: Option<Instant>,
-    pub grant: oneshot::Sender<Fence>,
+    pub grant: oneshot::Sender<ReleaseSequence>,
 }
 
 /// Reads go through `Deref`.

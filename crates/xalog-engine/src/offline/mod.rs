@@ -12,9 +12,10 @@ use std::{
 pub use dump::{DumpedKey, DumpedRecord};
 pub use verify::{Fault, Impact, Verification};
 use xalog_log::{
-    Environment, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog,
-    SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
+    IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog, SegmentId,
+    SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
 };
+use xalog_platform::Environment;
 
 use self::read_only::ReadOnly;
 use crate::{

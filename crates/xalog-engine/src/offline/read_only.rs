@@ -2,7 +2,7 @@
 
 use std::{any::Any, io, path::Path, sync::Arc};
 
-use xalog_log::file_system::{File, FileSystem, ReadMode};
+use xalog_platform::file_system::{File, FileSystem, ReadMode};
 
 /// Refuses writes, and ignores the syncs and removals of leftover files that opening a store makes.
 pub struct ReadOnly<T: ?Sized>(pub Arc<T>);

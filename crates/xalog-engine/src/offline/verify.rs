@@ -13,7 +13,8 @@ use std::{
 
 use parking_lot::Mutex;
 use xalog_index::{Entry, Index, IndexError, Key, Value};
-use xalog_log::{Location, LogError, Record, SegmentId, file_system::ReadMode};
+use xalog_log::{Location, LogError, Record, SegmentId};
+use xalog_platform::file_system::ReadMode;
 
 use super::{Item, OfflineStore, get_stored_value};
 use crate::{

@@ -24,7 +24,7 @@ pub use self::{
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
 };
-use crate::refusal::Refusal;
+use crate::request_error::RequestError;
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
@@ -45,7 +45,7 @@ pub struct DiskSpace {
     writable_bytes: CachePadded<AtomicI64>,
     /// The latest segment for which decisions were delayed, and until when.
     decision_delay: Mutex<Option<(SegmentId, Instant)>>,
-    spending_lock: tokio::sync::Mutex<()>,
+    allocation_lock: tokio::sync::Mutex<()>,
 }
 
 impl DiskSpace {
@@ -57,7 +57,7 @@ impl DiskSpace {
             required_bytes: AtomicU64::new(0),
             writable_bytes: CachePadded::default(),
             decision_delay: Mutex::new(None),
-            spending_lock: Default::default(),
+            allocation_lock: Default::default(),
         }
     }
 
@@ -81,7 +81,7 @@ impl DiskSpace {
 
     /// Work that stores no value may use the reserve, but not the log's last spare segments. Those
     /// are for the branches that have already started.
-    pub fn check_write(&self, log: &Log, stores_values: bool) -> Result<(), Refusal> {
+    pub fn check_write(&self, log: &Log, stores_values: bool) -> Result<(), RequestError> {
         if log.is_out_of_space() || (stores_values && self.is_full()) {
             return Err(self.refuse_write(0));
         }
@@ -89,7 +89,12 @@ impl DiskSpace {
     }
 
     /// Admits a record of about `byte_count` bytes.
-    pub fn admit_record(&self, log: &Log, stores_values: bool, byte_count: usize) -> Result<(), Refusal> {
+    pub fn admit_record(
+        &self,
+        log: &Log,
+        stores_values: bool,
+        byte_count: usize,
+    ) -> Result<(), RequestError> {
         self.check_write(log, stores_values)?;
         if stores_values && self.writable_bytes.fetch_sub(byte_count as i64, Relaxed) < byte_count as i64 {
             self.writable_bytes.fetch_add(byte_count as i64, Relaxed);
@@ -99,14 +104,14 @@ impl DiskSpace {
     }
 
     #[cold]
-    pub fn refuse_write(&self, record_bytes: u64) -> Refusal {
+    pub fn refuse_write(&self, record_bytes: u64) -> RequestError {
         let message = format!(
             "the volume is nearly full: {} bytes were free at the last check, and new values need more than {}; \
              free some space or delete rows",
             self.get_available_bytes(),
             self.required_bytes.load(Relaxed) + record_bytes
         );
-        Refusal::new(ErrorCode::StorageFull, message)
+        RequestError::new(ErrorCode::StorageFull, message)
     }
 
     /// Delays a decision that would go to the log's last segment, once for each such segment. A
@@ -128,9 +133,9 @@ impl DiskSpace {
 
     /// On a full volume a cleaning pass or a compaction step holds this lock, from its check of the free
     /// space to its end, so that no two count on the same bytes. Otherwise it returns `None`.
-    pub async fn lock_spending_if_full(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
+    pub async fn lock_allocation_if_full(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
         match self.is_full() {
-            true => Some(self.spending_lock.lock().await),
+            true => Some(self.allocation_lock.lock().await),
             false => None,
         }
     }

@@ -13,9 +13,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use xalog_log::{
-    IoContext, LogError, batch::BLOCK_SIZE, file_system::FileSystem, is_resource_exhausted, is_storage_full,
-};
+use xalog_log::{IoContext, LogError, batch::BLOCK_SIZE, is_resource_exhausted, is_storage_full};
+use xalog_platform::file_system::FileSystem;
 
 pub const RESERVE_FILE_NAME: &str = "reserve";
 /// Covers a file system's metadata for one write.

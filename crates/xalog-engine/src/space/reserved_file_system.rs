@@ -3,10 +3,8 @@
 use std::{any::Any, io, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use xalog_log::{
-    file_system::{File, FileSystem, ReadMode},
-    is_storage_full,
-};
+use xalog_log::is_storage_full;
+use xalog_platform::file_system::{File, FileSystem, ReadMode};
 
 use super::reserve::{Reserve, ReserveFile};
 

@@ -4,7 +4,7 @@
 use std::{path::Path, sync::Arc};
 
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{operation::Kind, *};
 
 pub const DATA_DIRECTORY: &str = "/data";
@@ -93,7 +93,7 @@ impl TestNode {
 
     /// The wall clock continues from its current value plus `step_ms`.
     pub async fn restart_with_clock_step(self, step_ms: i64) -> Self {
-        use xalog_log::scheduler::Scheduler;
+        use xalog_platform::scheduler::Scheduler;
         self.disk.lose_power();
         self.engine.close().await;
         let scheduler = SimulatedScheduler::new(self.disk.get_crash_count());

@@ -14,7 +14,7 @@ use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     FaultKind, RESOLUTION_TIMEOUT,
-    system::{Crash, Node},
+    system::{ChaosNode, Crash},
 };
 use crate::{cluster::LocalNode, process::run_command};
 
@@ -85,13 +85,13 @@ fn damage_log(data_directory: &Path, random: &mut SmallRng) -> Result<()> {
 }
 
 /// Loses the disk of a stopped node, and starts it.
-pub fn restart_with_empty_disk(node: &mut Node) -> Result<()> {
+pub fn restart_with_empty_disk(node: &mut ChaosNode) -> Result<()> {
     fs::remove_dir_all(&node.process.data_directory)?;
     node.process.start()
 }
 
 pub fn inject_mirror_fault(
-    node: &mut Node,
+    node: &mut ChaosNode,
     kind: FaultKind,
     downtime: Duration,
     pause: Duration,

@@ -27,7 +27,7 @@ const VOLUME_SIZE: u64 = 4 << 30;
 
 pub struct System {
     /// Empty if the nodes run elsewhere.
-    pub nodes: Vec<Mutex<Node>>,
+    pub nodes: Vec<Mutex<ChaosNode>>,
     pub proxies: Vec<Mutex<Proxy>>,
     pub coordinators: Vec<Mutex<Coordinator>>,
     /// The proxies' endpoints, through which every client connects.
@@ -37,7 +37,7 @@ pub struct System {
 }
 
 /// The process is declared before its volume, so it ends before the volume is unmounted.
-pub struct Node {
+pub struct ChaosNode {
     pub process: LocalNode,
     volume: Option<PowerLossVolume>,
     index: usize,
@@ -121,7 +121,7 @@ impl System {
     }
 }
 
-impl Node {
+impl ChaosNode {
     pub fn get_hardest_crash(&self) -> Crash {
         if self.volume.is_some() { Crash::PowerLoss } else { Crash::Kill }
     }
@@ -170,7 +170,7 @@ fn start_nodes(
     mirror_count: usize,
     serve_arguments: &[String],
     recorder: &Arc<Recorder>,
-) -> Result<Vec<Node>> {
+) -> Result<Vec<ChaosNode>> {
     let storages =
         (0..count).map(|index| create_storage(options, &format!("node-{index}"), FaultKind::PowerLoss));
     let (data_directories, volumes): (Vec<_>, Vec<_>) = storages.collect::<Result<_>>()?;
@@ -182,7 +182,7 @@ fn start_nodes(
     })?;
     let nodes = cluster.nodes.into_iter().zip(volumes).enumerate();
     Ok(nodes
-        .map(|(index, (process, volume))| Node { process, volume, index, recorder: recorder.clone() })
+        .map(|(index, (process, volume))| ChaosNode { process, volume, index, recorder: recorder.clone() })
         .collect())
 }
 

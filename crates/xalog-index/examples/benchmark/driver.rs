@@ -7,7 +7,7 @@ use std::{
 };
 
 use hdrhistogram::Histogram;
-use xalog_log::file_system::File;
+use xalog_platform::file_system::File;
 
 use crate::{process::get_thread_cpu_seconds, subject::Subject};
 

@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use xalog_log::file_system::File;
+use xalog_platform::file_system::File;
 
 fn read_field(path: &str, name: &str) -> u64 {
     let text = fs::read_to_string(path).unwrap();

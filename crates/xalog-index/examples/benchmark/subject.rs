@@ -10,7 +10,7 @@ use std::{
 };
 
 use xalog_index::{Direction, Entry, Index, IndexOptions, Value};
-use xalog_log::file_system::{OsFileSystem, ReadMode};
+use xalog_platform::file_system::{OsFileSystem, ReadMode};
 
 /// Outcomes with an earlier time are obsolete.
 pub static RELEASE_TIME: AtomicU32 = AtomicU32::new(0);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use xalog_log::prefetch::prefetch_for_read;
+use xalog_platform::prefetch::prefetch_for_read;
 
 use crate::{
     Entry,

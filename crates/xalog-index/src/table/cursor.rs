@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use super::{
     Partition, Root, Table,

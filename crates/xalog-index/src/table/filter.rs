@@ -1,6 +1,6 @@
 //! A blocked Bloom filter: each key sets one bit in each 64-bit word of one cache line.
 
-use xalog_log::prefetch::prefetch_for_read;
+use xalog_platform::prefetch::prefetch_for_read;
 
 const BITS_PER_KEY: usize = 12;
 const LINE_SIZE: usize = 64;

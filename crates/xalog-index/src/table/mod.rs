@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use crossbeam_epoch::Guard;
 use serde::{Deserialize, Serialize};
-use xalog_log::file_system::ReadMode;
+use xalog_platform::file_system::ReadMode;
 
 use self::{
     block::Block,

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_log::simulated_disk::SimulatedDisk;
+use xalog_platform::simulated_disk::SimulatedDisk;
 
 use super::{writer::RunWriter, *};
 use crate::{IndexOptions, Value, padded_key::PaddedKey};

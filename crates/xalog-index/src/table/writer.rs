@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use xalog_log::file_system::{File, SMALL_WRITE_SIZE};
+use xalog_platform::file_system::{File, SMALL_WRITE_SIZE};
 
 use super::{
     FileMetadata, ROOT_MAGIC, StoredPartition, StoredRoot, Table, TableFile,

@@ -2,7 +2,7 @@ use std::path::Path;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use xalog_index::{IndexBuilder, IndexError, IndexState, Key};
-use xalog_log::simulated_disk::{Fault, IoKind, SimulatedDisk};
+use xalog_platform::simulated_disk::{Fault, IoKind, SimulatedDisk};
 
 use crate::support::*;
 

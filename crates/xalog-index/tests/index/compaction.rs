@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use xalog_index::{Entry, Index, IndexOptions};
-use xalog_log::simulated_disk::IoKind;
+use xalog_platform::simulated_disk::IoKind;
 
 use crate::support::*;
 

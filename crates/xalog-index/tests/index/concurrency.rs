@@ -7,7 +7,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{Direction, Entry, Index, IndexOptions, Replacement, Value};
-use xalog_log::file_system::ReadMode::Blocking;
+use xalog_platform::file_system::ReadMode::Blocking;
 
 use crate::support::*;
 

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use xalog_index::{IndexError, IndexOptions, IndexState};
-use xalog_log::{
+use xalog_platform::{
     file_system::ReadMode,
     simulated_disk::{Fault, IoKind, SimulatedDisk},
 };

@@ -5,7 +5,7 @@ use xalog_index::{
     Direction, Entry, Generation, Index, IndexError, IndexOptions, IndexState, Key, KeyUse, PinnedState,
     Replacement, Value,
 };
-use xalog_log::{
+use xalog_platform::{
     file_system::ReadMode,
     simulated_disk::{Fault, IoKind, SimulatedDisk},
 };

@@ -4,7 +4,7 @@ use xalog_index::{
     Direction::{Ascending, Descending},
     IndexError, IndexOptions,
 };
-use xalog_log::{
+use xalog_platform::{
     file_system::ReadMode::{Blocking, CachedOnly},
     simulated_disk::IoKind,
 };

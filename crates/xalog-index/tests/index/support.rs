@@ -1,7 +1,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use xalog_index::{Entry, Index, IndexError, IndexOptions, IndexState, Key, Value};
-use xalog_log::{file_system::ReadMode, simulated_disk::SimulatedDisk};
+use xalog_platform::{file_system::ReadMode, simulated_disk::SimulatedDisk};
 
 pub const DIRECTORY: &str = "/index";
 pub const END_KEY: &[u8] = &[0xff; 64];

@@ -13,7 +13,7 @@ use xalog_coordinator::{
     one_sync::{ResponseResult, Transport, Voter},
 };
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
-use xalog_log::{
+use xalog_platform::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{Delays, SimulatedScheduler},
 };

@@ -15,11 +15,12 @@ use anyhow::{Result, ensure};
 use rand::{Rng, seq::IteratorRandom};
 use tokio::time::{sleep, timeout};
 use xalog_engine::{Engine, EngineOptions, StoreId, create_store};
-use xalog_log::{FollowerLog, scheduler::Scheduler, simulated_disk::SimulatedDisk};
+use xalog_log::FollowerLog;
 use xalog_mirror::{
     Mirror, MirrorError, MirroredNode, accept_data_loss, drop_mirrors_offline, promote_mirror,
     protocol::{Link, Request},
 };
+use xalog_platform::{scheduler::Scheduler, simulated_disk::SimulatedDisk};
 use xalog_proto::{Completion, Response, Xid};
 
 use super::{
@@ -260,7 +261,7 @@ impl<'a> OperatorSchedule<'a> {
             let xid = Xid { global_transaction_id: key.into(), ..Xid::default() };
             let request = build_execute(xid, vec![build_put(&key, b"value")], Completion::Commit);
             let commit = async {
-                let reply = engine.handle(request, &Arc::from("client")).await;
+                let reply = engine.handle_request(request, &Arc::from("client")).await;
                 engine.get_log().wait_until_durable(reply.durable_at).await.ok()?;
                 (!matches!(reply.response, Response::Error(_))).then_some(reply.durable_at)
             };

@@ -14,11 +14,12 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, Reply};
-use xalog_log::{SegmentId, simulated_disk::SimulatedDisk};
+use xalog_log::SegmentId;
 use xalog_mirror::{
     MirroredNode, TransferProgress, back_up_store, promote_mirror,
     protocol::{Link, MirrorPhase, Request},
 };
+use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{ErrorCode, Response};
 
 use super::{
@@ -482,7 +483,7 @@ async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Resul
     let (mut late_replies, mut first_late_sequence) = (Vec::new(), u64::MAX);
     for request in [build_recover(0), build_read(vec![build_get(b"absent", false)])].iter().cycle() {
         let is_late = is_replaced.get();
-        let reply = engine.handle(request.clone(), &Arc::from("probe")).await;
+        let reply = engine.handle_request(request.clone(), &Arc::from("probe")).await;
         if is_late
             && !matches!(&reply.response, Response::Error(error) if error.retryable)
             && late_replies.len() < 4

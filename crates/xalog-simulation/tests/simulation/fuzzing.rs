@@ -10,8 +10,8 @@ use xalog_engine::{
 };
 use xalog_log::{
     Location, LogError, LogOptions, Record, RecordBuffer, RecoveringLog, SealedWriter, SegmentId,
-    simulated_scheduler::{SimulatedScheduler, build_runtime},
 };
+use xalog_platform::simulated_scheduler::{SimulatedScheduler, build_runtime};
 use xalog_proto::{Completion, Response};
 use xalog_simulation::{DATA_DIRECTORY, World, catch_task_panics, requests::*};
 

@@ -6,15 +6,16 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use xalog_engine::{Engine, EngineOptions, create_store};
-use xalog_log::{
-    Environment, MIN_SEGMENT_SIZE,
-    scheduler::Scheduler,
-    simulated_disk::{Fault, SimulatedDisk},
-    simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
-};
+use xalog_log::MIN_SEGMENT_SIZE;
 use xalog_mirror::{
     Mirror, MirrorError, MirroredNode, promote_mirror,
     protocol::{Call, MirrorPhase, Peer, Reply, Request, Transport},
+};
+use xalog_platform::{
+    Environment,
+    scheduler::Scheduler,
+    simulated_disk::{Fault, SimulatedDisk},
+    simulated_scheduler::{Delays, SimulatedScheduler, build_runtime},
 };
 use xalog_proto::{Completion, Operation, Response, Xid};
 use xalog_simulation::{DATA_DIRECTORY, requests::*};

@@ -1,7 +1,7 @@
 //! A rebuild from the log alone, after cleaning has dropped and moved as much as it can.
 
 use xalog_engine::INDEX_DIRECTORY_NAME;
-use xalog_log::simulated_disk::Fault;
+use xalog_platform::simulated_disk::Fault;
 use xalog_proto::Completion;
 use xalog_simulation::{DATA_DIRECTORY, World, clients::run_clients, inspection::LogContents, requests::*};
 

@@ -3,7 +3,8 @@
 use std::{cell::Cell, time::Duration};
 
 use anyhow::{Result, bail};
-use xalog_log::{MIN_SEGMENT_SIZE, simulated_scheduler::Delays};
+use xalog_log::MIN_SEGMENT_SIZE;
+use xalog_platform::simulated_scheduler::Delays;
 use xalog_proto::{Completion, Operation, ReleaseOutcomesRequest, Request, Response};
 use xalog_simulation::{Process, World, clients::run_clients, requests::*};
 

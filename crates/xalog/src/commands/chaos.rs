@@ -17,7 +17,7 @@ use xalog_harness::{
     chaos::{ChaosOptions, FaultKind, HISTORY_FILE_NAME, Nodes, run_chaos, run_coordinator_load},
     history::{History, checker::check_history, read_events},
 };
-use xalog_log::file_system::OsFileSystem;
+use xalog_platform::file_system::OsFileSystem;
 
 use super::{
     bench::{create_count_parser, parse_rate},

@@ -12,7 +12,8 @@ use tokio::{
 };
 use xalog_client::{Client, operation::*};
 use xalog_harness::{cluster::LocalNode, power_loss::PowerLossVolume};
-use xalog_log::{Manifest, file_system::OsFileSystem, metadata_file};
+use xalog_log::{Manifest, metadata_file};
+use xalog_platform::file_system::OsFileSystem;
 use xalog_proto::{ErrorCode, Operation};
 
 use crate::{fixture::*, support::*};

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::task::JoinSet;
 use xalog_client::{Client, operation};
-use xalog_log::file_system::{FileSystem, OsFileSystem};
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use xalog_proto::ReadRequest;
 
 use super::{

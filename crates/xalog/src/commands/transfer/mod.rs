@@ -19,10 +19,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::json;
 use tempfile::NamedTempFile;
 use xalog_client::{Client, ClientError, ClientOptions};
-use xalog_log::{
-    file_system::{FileSystem, OsFileSystem},
-    metadata_file,
-};
+use xalog_log::metadata_file;
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use crate::{

@@ -1,4 +1,4 @@
-//! Shuts out the streams of a transaction manager's previous process.
+//! Revokes the streams of a transaction manager's previous process.
 //!
 //! A recovering manager acts on the states that it reads. A decision of its predecessor that is
 //! still in a socket buffer or in a pending request must not change them afterwards.
@@ -19,7 +19,7 @@ const MAX_OWNER_ID_LENGTH: usize = 64;
 
 /// One stream's session, and whether a later one has replaced it.
 #[derive(Default)]
-pub(crate) struct Fence {
+pub(crate) struct SessionGate {
     session: OnceLock<Session>,
     /// Read-locked during each poll of a request, so a writer knows that none is running.
     later_epoch: RwLock<Option<u64>>,
@@ -31,8 +31,8 @@ fn create_replaced_error(session: &Session, later_epoch: u64) -> Error {
     create_error(ErrorCode::InvalidState, message)
 }
 
-impl Fence {
-    /// Stops polling `request` once the stream is fenced. It is pinned by the caller, because an async
+impl SessionGate {
+    /// Stops polling `request` once the stream is revoked. It is pinned by the caller, because an async
     /// function would hold a large future twice.
     pub async fn run_request<T>(&self, mut request: Pin<&mut impl Future<Output = T>>) -> Result<T, Error> {
         poll_fn(|context| {
@@ -49,35 +49,35 @@ impl Fence {
 
 /// The open streams that have a session. Memory suffices, because no stream outlives the process.
 #[derive(Default)]
-pub(crate) struct FenceRegistry(Mutex<Vec<Weak<Fence>>>);
+pub(crate) struct SessionRegistry(Mutex<Vec<Weak<SessionGate>>>);
 
-impl FenceRegistry {
+impl SessionRegistry {
     /// When this returns, no request of an earlier epoch of the same owner can take effect.
-    pub fn start_session(&self, fence: &Arc<Fence>, session: &Session) -> Result<(), Error> {
+    pub fn start_session(&self, gate: &Arc<SessionGate>, session: &Session) -> Result<(), Error> {
         let length = session.owner_id.len();
         if !(1..=MAX_OWNER_ID_LENGTH).contains(&length) {
             let message = format!("session.owner_id has {length} bytes; expected 1 to {MAX_OWNER_ID_LENGTH}");
             return Err(create_error(ErrorCode::InvalidArgument, message));
         }
-        if fence.session.set(session.clone()).is_err() {
+        if gate.session.set(session.clone()).is_err() {
             return Err(create_error(ErrorCode::InvalidArgument, "the stream already has a session"));
         }
-        let mut fences = self.0.lock();
-        fences.retain(|other| other.strong_count() > 0);
+        let mut gates = self.0.lock();
+        gates.retain(|other| other.strong_count() > 0);
         let mut result = Ok(());
-        for other in fences.iter().filter_map(Weak::upgrade) {
-            let other_session = other.session.get().expect("a registered fence has a session");
+        for other in gates.iter().filter_map(Weak::upgrade) {
+            let other_session = other.session.get().expect("a registered gate has a session");
             if other_session.owner_id != session.owner_id {
                 continue;
             }
             if other_session.epoch < session.epoch {
                 *other.later_epoch.write() = Some(session.epoch);
             } else if other_session.epoch > session.epoch {
-                *fence.later_epoch.write() = Some(other_session.epoch);
+                *gate.later_epoch.write() = Some(other_session.epoch);
                 result = Err(create_replaced_error(session, other_session.epoch));
             }
         }
-        fences.push(Arc::downgrade(fence));
+        gates.push(Arc::downgrade(gate));
         result
     }
 }
@@ -90,20 +90,20 @@ mod tests {
 
     use super::*;
 
-    fn start_stream(registry: &FenceRegistry, owner_id: &[u8], epoch: u64) -> (Arc<Fence>, bool) {
-        let fence = Arc::default();
+    fn start_stream(registry: &SessionRegistry, owner_id: &[u8], epoch: u64) -> (Arc<SessionGate>, bool) {
+        let gate = Arc::default();
         let is_accepted =
-            registry.start_session(&fence, &Session { owner_id: owner_id.into(), epoch }).is_ok();
-        (fence, is_accepted)
+            registry.start_session(&gate, &Session { owner_id: owner_id.into(), epoch }).is_ok();
+        (gate, is_accepted)
     }
 
-    fn can_run_requests(fence: &Fence) -> bool {
-        fence.run_request(pin!(async {})).now_or_never().unwrap().is_ok()
+    fn can_run_requests(gate: &SessionGate) -> bool {
+        gate.run_request(pin!(async {})).now_or_never().unwrap().is_ok()
     }
 
     #[test]
-    fn later_epoch_fences_only_earlier_streams_of_its_owner() {
-        let registry = FenceRegistry::default();
+    fn later_epoch_revokes_only_earlier_streams_of_its_owner() {
+        let registry = SessionRegistry::default();
         let streams = [(b"a", 1), (b"b", 1), (b"a", 2), (b"a", 2), (b"a", 1)]
             .map(|(owner_id, epoch)| start_stream(&registry, owner_id, epoch));
         assert_eq!(streams.each_ref().map(|stream| stream.1), [true, true, true, true, false]);
@@ -115,12 +115,12 @@ mod tests {
     }
 
     #[test]
-    fn pending_request_is_not_resumed_after_the_fence() {
-        let registry = FenceRegistry::default();
-        let (fence, _) = start_stream(&registry, b"a", 1);
+    fn pending_request_is_not_resumed_after_revocation() {
+        let registry = SessionRegistry::default();
+        let (gate, _) = start_stream(&registry, b"a", 1);
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let receiver = pin!(receiver);
-        let mut request = pin!(fence.run_request(receiver));
+        let mut request = pin!(gate.run_request(receiver));
         assert!(request.as_mut().now_or_never().is_none());
         start_stream(&registry, b"a", 2);
         sender.send(()).unwrap();

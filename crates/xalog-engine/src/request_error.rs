@@ -2,15 +2,15 @@
 
 use xalog_proto::{BranchState, Error, ErrorCode};
 
-use crate::{branch_id::BranchId, branches::Known};
+use crate::{branch_id::BranchId, branches::BranchLookup};
 
-pub struct Refusal {
+pub struct RequestError {
     pub error: Box<Error>,
     /// The error reports state, so it may be sent only once the log is durable up to its present end.
     pub reveals_state: bool,
 }
 
-impl Refusal {
+impl RequestError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         use ErrorCode::{
             DataCorrupted, InvalidArgument, LockConflict, Overloaded, StaleStore, StorageFull, Unavailable,
@@ -42,25 +42,25 @@ impl Refusal {
     }
 
     /// The refusal of `action` because the branch is in the state `known`.
-    pub fn from_state(action: &str, id: &BranchId, known: &Known) -> Self {
+    pub fn from_state(action: &str, id: &BranchId, known: &BranchLookup) -> Self {
         let (code, reason) = match known {
-            Known::Unknown => {
+            BranchLookup::Unknown => {
                 (ErrorCode::UnknownXid, "it never started here, or was active when the node restarted".into())
             }
-            Known::Released => (
+            BranchLookup::Released => (
                 ErrorCode::OutcomeReleased,
                 "its transaction is finished and its outcome was released".into(),
             ),
-            Known::Active(_) => (ErrorCode::InvalidState, "it is active".into()),
-            Known::Prepared { .. } => (ErrorCode::InvalidState, "it is prepared".into()),
-            Known::Decided { outcome, is_heuristic, .. } => {
+            BranchLookup::Active(_) => (ErrorCode::InvalidState, "it is active".into()),
+            BranchLookup::Prepared { .. } => (ErrorCode::InvalidState, "it is prepared".into()),
+            BranchLookup::Decided { outcome, is_heuristic, .. } => {
                 let origin = if *is_heuristic { " by an operator's heuristic decision" } else { "" };
                 (ErrorCode::AlreadyDecided, format!("it {}{origin}", outcome.describe()))
             }
         };
         let mut refusal =
             Self::new(code, format!("cannot {action} branch {id}: {reason}")).with_state(known.get_state());
-        refusal.error.heuristic = matches!(known, Known::Decided { is_heuristic: true, .. });
+        refusal.error.heuristic = matches!(known, BranchLookup::Decided { is_heuristic: true, .. });
         refusal
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io::ErrorKind, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use xalog_log::{
+use xalog_platform::{
     file_system::{File, ReadMode},
     scheduler::Scheduler,
     simulated_disk::{BLOCK_SIZE, Fault, IoKind, SECTOR_SIZE, SimulatedDisk, Writeback},

@@ -3,7 +3,7 @@
 //!
 //! ```
 //! use std::path::Path;
-//! use xalog_log::simulated_disk::SimulatedDisk;
+//! use xalog_platform::simulated_disk::SimulatedDisk;
 //!
 //! let disk = SimulatedDisk::new(1);
 //! let file_system = disk.get_file_system();

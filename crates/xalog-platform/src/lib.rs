@@ -1,0 +1,18 @@
+//! The operating system's services behind traits, so that tests can substitute simulated ones:
+//! files, threads and time. Also thread priorities and cache prefetching.
+
+mod descriptor_wait;
+pub mod file_system;
+mod page_loader;
+pub mod prefetch;
+mod random_access_file;
+pub mod scheduler;
+#[cfg(feature = "simulation")]
+pub mod simulated_disk;
+#[cfg(feature = "simulation")]
+pub mod simulated_scheduler;
+pub mod spinning;
+pub mod thread_priority;
+mod writeback;
+
+pub use scheduler::Environment;

@@ -1,0 +1,88 @@
+//! The node's policy for a contended key.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use xalog_proto::{Completion::Prepare, ErrorCode::LockConflict, ExecuteRequest};
+
+use crate::support::*;
+
+fn build_write(name: &str) -> ExecuteRequest {
+    ExecuteRequest {
+        xid: to_xid(name),
+        operations: vec![put("hot", name)],
+        completion: Prepare.into(),
+        ..Default::default()
+    }
+}
+
+fn build_attempt(name: &str, transaction_age_ms: u32, remaining_time_ms: u32) -> ExecuteRequest {
+    ExecuteRequest { transaction_age_ms, remaining_time_ms: Some(remaining_time_ms), ..build_write(name) }
+}
+
+async fn create_holder() -> TestNode {
+    let node = TestNode::create(get_small_options());
+    node.execute(build_write("holder")).await.unwrap();
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn oldest_attempt_is_the_only_waiter_and_the_others_get_successive_turns() {
+    let node = create_holder().await;
+    let attempts =
+        [10, 5, 30, 20, 1].map(|age_ms| node.execute(build_attempt(&age_ms.to_string(), age_ms, 1000)));
+    let (mut results, _) = tokio::join!(biased; join_all(attempts), node.commit("holder"));
+    results.remove(2).unwrap();
+    let errors =
+        results.into_iter().map(Result::unwrap_err).inspect(|error| assert_eq!(error.code(), LockConflict));
+    let delays_us: Vec<_> = errors.map(|error| error.retry_after_us).collect();
+    assert!(0 < delays_us[1] && delays_us[1] < delays_us[2] && delays_us[2] < delays_us[3], "{delays_us:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn attempts_that_cannot_finish_in_time_take_no_turn() {
+    let node = create_holder().await;
+    let attempts = (0..1000).map(|index| node.execute(build_attempt(&index.to_string(), 0, 100)));
+    let delays_us = join_all(attempts).await.into_iter().map(|result| result.unwrap_err().retry_after_us);
+    let max_delay_us = delays_us.max().unwrap();
+    assert!((100_000..150_000).contains(&max_delay_us), "{max_delay_us}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queue_is_bounded_by_default_and_unbounded_with_an_explicit_timeout() {
+    for (lock_timeout_ms, expected_counts) in [(None, 8..100), (Some(60_000), 200..201)] {
+        let node = create_holder().await;
+        let run_writer = async |index: u32| {
+            let name = index.to_string();
+            node.execute(ExecuteRequest { lock_timeout_ms, ..build_write(&name) }).await?;
+            node.commit(&name).await
+        };
+        let (results, _) = tokio::join!(join_all((0..200).map(run_writer)), async {
+            sleep(Duration::from_millis(10)).await;
+            node.commit("holder").await
+        });
+        let commit_count = results.iter().flatten().count();
+        assert!(expected_counts.contains(&commit_count), "{commit_count} with {lock_timeout_ms:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_that_follows_the_advice_needs_few_attempts_and_none_starves() {
+    let (node, start_time) = (TestNode::create(get_small_options()), Instant::now());
+    let run_booking = async |index: u32| {
+        for attempt_count in 1..=20 {
+            let name = format!("{index}/{attempt_count}");
+            match node.execute(build_attempt(&name, start_time.elapsed().as_millis() as u32, 60_000)).await {
+                Err(error) => sleep(Duration::from_micros(error.retry_after_us.into())).await,
+                Ok(_) => {
+                    sleep(Duration::from_millis(2)).await;
+                    return node.commit(&name).await.map(|_| attempt_count).unwrap();
+                }
+            }
+        }
+        panic!("booking {index} starved");
+    };
+    let attempt_count: u32 = join_all((0..500).map(run_booking)).await.into_iter().sum();
+    assert!(attempt_count < 4 * 500, "{attempt_count} attempts");
+}

@@ -1,0 +1,79 @@
+//! Reads that fail because the process lacks memory or file descriptors.
+
+use std::time::Duration;
+
+use xalog_platform::simulated_disk::{Fault, FaultEffect, IoKind};
+use xalog_proto::{Completion::Commit, ErrorCode};
+
+use crate::support::*;
+
+fn exhaust_next_read(node: &TestNode, path_substring: &'static str) {
+    node.disk.schedule_fault(Fault {
+        effect: FaultEffect::Exhaustion,
+        ..Fault::fail_next(IoKind::Read, path_substring)
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_the_log_or_the_index_is_refused_and_reports_no_damage() {
+    for path_substring in ["/log/", ".table"] {
+        let node = TestNode::create(get_small_options());
+        node.start("load", vec![put("key", [1; 20_000])], Commit).await.unwrap();
+        node.engine.write_checkpoint().await.unwrap();
+        let node = node.lose_power().await;
+
+        // Compaction reads the tables too.
+        (0..1000).for_each(|_| exhaust_next_read(&node, path_substring));
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let error = node.read(get("key")).await.map(drop).unwrap_err();
+        node.disk.cancel_faults();
+        assert_eq!((error.code(), error.retryable), (ErrorCode::Overloaded, true), "{error:?}");
+        assert!(error.message.contains(path_substring), "{error:?}");
+        assert_eq!(node.read_value("key").await, Some(vec![1; 20_000]));
+        assert_eq!(node.engine.get_status().damaged_read_count, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cleaner_returns_to_a_segment_that_it_could_not_read() {
+    let node = TestNode::create(get_small_options());
+    exhaust_next_read(&node, "/log/");
+    node.overwrite_other_keys(0, 2_000_000).await;
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    node.engine.clean_log().await.unwrap();
+
+    let faults = node.disk.take_injected_faults();
+    assert_eq!(faults.len(), 1);
+    assert_eq!(node.engine.get_status().damaged_segment_count, 0);
+    assert!(!node.disk.list_files("/data/log").contains(&faults[0].path), "{faults:?} was not cleaned");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cleaner_finishes_a_pass_although_it_cannot_read_the_index_after_the_copy() {
+    let node = TestNode::create(get_small_options());
+    let hold = node.scheduler.hold_point("cleaner.after_publish");
+    for key in ["kept", "replaced"] {
+        node.start(key, vec![put(key, "old")], Commit).await.unwrap();
+    }
+    node.overwrite_other_keys(0, 200_000).await;
+    let cleaning = tokio::spawn({
+        let engine = node.engine.clone();
+        async move { engine.clean_log().await }
+    });
+    while !hold.is_reached() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    // The swap has to look for this write in a table that nothing has read yet.
+    node.start("replacement", vec![put("replaced", "new")], Commit).await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    (0..1000).for_each(|_| exhaust_next_read(&node, ".table"));
+    hold.release();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(!cleaning.is_finished(), "{:?}", cleaning.await);
+    node.disk.cancel_faults();
+    cleaning.await.unwrap().unwrap();
+
+    let node = node.lose_power().await;
+    assert_eq!(node.read_value("kept").await, Some("old".into()));
+    assert_eq!(node.read_value("replaced").await, Some("new".into()));
+}

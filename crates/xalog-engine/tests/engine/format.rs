@@ -1,0 +1,116 @@
+//! A stored copy of each format version must keep opening, with every answer unchanged.
+//!
+//! `XALOG_WRITE_FIXTURE=1` writes the copy of the current version. A released one is never rewritten.
+
+use std::{fs, path::PathBuf};
+
+use xalog_engine::EngineOptions;
+use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
+use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_proto::{
+    Completion::{Commit, Prepare},
+    ErrorCode,
+};
+
+use crate::support::*;
+
+/// The path and content of each file.
+type Files = Vec<(PathBuf, Vec<u8>)>;
+
+fn get_options() -> EngineOptions {
+    EngineOptions { segment_size: MIN_SEGMENT_SIZE, ..get_small_options() }
+}
+
+fn get_fixture_path(version: u32) -> String {
+    format!("{}/tests/fixtures/format-{version}.lz4", env!("CARGO_MANIFEST_DIR"))
+}
+
+/// Leaves every kind of record in the log, both before and after the checkpoint.
+async fn write_fixture() {
+    let node = TestNode::create(get_options());
+    for (round, prefix) in [(0, "old"), (1, "new")] {
+        let name = |suffix| format!("{prefix}/{suffix}");
+        node.start(&name("load"), vec![put(&name("kept"), prefix), put(&name("deleted"), "")], Commit)
+            .await
+            .unwrap();
+        node.start(&name("stock"), vec![increment(&name("counter"), 100)], Commit).await.unwrap();
+        node.start(
+            &name("delete"),
+            vec![delete(&name("deleted")), increment(&name("counter"), -10)],
+            Prepare,
+        )
+        .await
+        .unwrap();
+        let operations = vec![
+            put(&name("pending"), prefix),
+            scan(&name("r1"), &name("r9"), 0),
+            increment(&name("counter"), -60),
+        ];
+        node.start(&name("in doubt"), operations, Prepare).await.unwrap();
+        node.commit(&name("delete")).await.unwrap();
+        node.start(&name("heuristic"), vec![put(&name("undone"), "")], Prepare).await.unwrap();
+        node.roll_back(&name("heuristic"), Some("reason")).await.unwrap();
+        node.release(&name("y"), &name("z")).await.unwrap();
+        if round == 0 {
+            node.overwrite_other_keys(round, 32_000).await;
+            node.engine.clean_log().await.unwrap();
+        }
+    }
+    node.engine.close().await;
+    let paths =
+        ["/data/log", "/data/index"].into_iter().flat_map(|directory| node.disk.list_files(directory));
+    let files: Files = paths.map(|path| (path.clone(), node.disk.read_file(path))).collect();
+    assert!(files.iter().any(|(path, _)| path.to_string_lossy().contains("sealed")));
+    let bytes = lz4_flex::block::compress_prepend_size(&postcard::to_allocvec(&files).unwrap());
+    fs::write(get_fixture_path(FORMAT_VERSION), bytes).unwrap();
+}
+
+fn open_fixture(version: u32) -> TestNode {
+    let bytes =
+        lz4_flex::block::decompress_size_prepended(&fs::read(get_fixture_path(version)).unwrap()).unwrap();
+    let disk = SimulatedDisk::new(1);
+    for (path, content) in postcard::from_bytes::<Files>(&bytes).unwrap() {
+        disk.get_file_system().create_directory(path.parent().unwrap()).unwrap();
+        disk.write_file(path, &content);
+    }
+    TestNode::open(disk.into(), get_options())
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log() {
+    if std::env::var_os("XALOG_WRITE_FIXTURE").is_some() {
+        write_fixture().await;
+    }
+    for version in 1..=FORMAT_VERSION {
+        let from_checkpoint = open_fixture(version);
+        assert!(!from_checkpoint.engine.get_status().recovery.was_rebuilt);
+        for node in [from_checkpoint, open_fixture(version).rebuild().await] {
+            let listed = node.recover(0, Vec::new()).await;
+            assert_eq!((listed.branches.len(), listed.heuristic_branches.len()), (2, 2));
+            for prefix in ["old", "new"] {
+                let name = |suffix| format!("{prefix}/{suffix}");
+                assert_eq!(node.read_value(&name("kept")).await.unwrap(), prefix.as_bytes());
+                assert_eq!(
+                    (node.read_value(&name("deleted")).await, node.read_value(&name("undone")).await),
+                    (None, None)
+                );
+                assert_eq!(
+                    get_code(node.start(&name("gap"), vec![put(&name("r5"), "")], Commit).await),
+                    ErrorCode::LockConflict
+                );
+                assert_eq!(get_code(node.roll_back(&name("delete"), None).await), ErrorCode::AlreadyDecided);
+                assert_eq!(get_code(node.commit(&name("y1")).await), ErrorCode::OutcomeReleased);
+                if version >= 2 {
+                    let sale =
+                        node.start(&name("sale"), vec![increment(&name("counter"), -31)], Commit).await;
+                    assert_eq!(get_code(sale), ErrorCode::LockConflict);
+                }
+                node.commit(&name("in doubt")).await.unwrap();
+                if version >= 2 {
+                    assert_eq!(node.read_counter(&name("counter")).await, 30);
+                }
+                assert_eq!(node.read_value(&name("pending")).await.unwrap(), prefix.as_bytes());
+            }
+        }
+    }
+}

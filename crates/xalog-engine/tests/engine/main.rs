@@ -1,0 +1,24 @@
+//! The engine's tests, in one binary that links once and runs them concurrently.
+//! A test that changes the process's limits or allocator needs its own binary in the parent directory.
+
+mod checkpoint_interval;
+mod cold_reads;
+mod contention;
+mod counters;
+mod evicted_reads;
+mod exhaustion;
+mod format;
+mod full_volume;
+mod large_branch_scans;
+mod memtable_limit;
+mod regressions;
+mod requests;
+mod retention;
+mod reverse_scans;
+mod scan_values;
+mod space;
+mod stress;
+#[path = "../support/mod.rs"]
+mod support;
+mod throttle;
+mod vote_fences;

@@ -1,0 +1,9 @@
+//! The log's tests, in one binary.
+
+mod disk_faults;
+mod follower;
+mod head_allocation;
+mod inline_sync;
+mod recovery;
+mod recycling;
+mod replication;

@@ -1,0 +1,227 @@
+//! `backup`, `restore` and `accept-data-loss`. The simulation covers crashes during them.
+
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use xalog_client::{Client, ClientOptions, operation};
+use xalog_proto::ErrorCode;
+
+use crate::support::*;
+
+struct Fixture {
+    node: TestNode,
+    backup_directory: PathBuf,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let node = TestNode::start_with(&["--segment-size=64KiB"]);
+        Self { backup_directory: node.directory.path().join("backup"), node }
+    }
+
+    fn back_up(&self) -> CommandResult {
+        self.node.run_command(&[
+            "backup",
+            "--json",
+            "--backup-directory",
+            self.backup_directory.to_str().unwrap(),
+        ])
+    }
+
+    /// Points the stopped node at a new directory.
+    fn restore(&mut self, name: &str, flags: &[&str]) -> CommandResult {
+        self.node.process.kill().unwrap();
+        self.node.process.data_directory = self.node.directory.path().join(name);
+        let (source, destination) =
+            (self.backup_directory.to_str().unwrap(), self.node.process.data_directory.to_str().unwrap());
+        run_xalog(
+            &[&["restore", "--backup-directory", source, "--data-directory", destination], flags].concat(),
+        )
+    }
+}
+
+async fn put_rows(client: &Client, value: u8) {
+    for index in 0..100 {
+        try_put(client, &format!("row-{index}"), vec![value; 10_000]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_restored_store_serves_only_after_its_loss_is_accepted() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    prepare_branch(&client, "in-doubt", vec![operation::put("locked", "pending")]).await;
+    prepare_branch(&client, "decided", vec![operation::put("kept", "value")]).await;
+    client.commit(create_commit("decided")).await.unwrap();
+    let kept_point = client.get_history_point();
+    fixture.back_up().assert_success();
+    try_put(&client, "lost", "value").await.unwrap();
+    let restarted_client = fixture.node.crash_and_restart();
+    try_put(&restarted_client, "also lost", "value").await.unwrap();
+    let lost_points = [client.get_history_point(), restarted_client.get_history_point()];
+    drop((client, restarted_client));
+
+    fixture.restore("restored", &[]).assert_success();
+    assert!(fixture.node.process.start().unwrap_err().to_string().contains("accept-data-loss"));
+    fixture
+        .node
+        .process
+        .build_command("accept-data-loss")
+        .output()
+        .map(CommandResult::from)
+        .unwrap()
+        .assert_success();
+    fixture.node.process.start().unwrap();
+    let connect = |known_point| {
+        Client::new(
+            &fixture.node.process.get_endpoint(),
+            ClientOptions { known_point, ..build_client_options() },
+        )
+        .unwrap()
+    };
+    // A client that saw a lost commit is told so, and the store goes on for everyone else.
+    for point in lost_points {
+        assert_refused(try_get(&connect(point), "kept").await, ErrorCode::StaleStore);
+    }
+    let client = connect(kept_point);
+    assert_eq!(try_get(&client, "kept").await.unwrap().as_deref(), Some("value"));
+    assert_eq!(try_get(&client, "lost").await.unwrap(), None);
+    assert_eq!(list_in_doubt(&client).await, ["in-doubt"]);
+    client.commit(create_commit("decided")).await.unwrap();
+    client.commit(create_commit("in-doubt")).await.unwrap();
+    assert_eq!(try_get(&client, "locked").await.unwrap().as_deref(), Some("pending"));
+}
+
+#[tokio::test]
+async fn a_later_backup_copies_the_difference_and_follows_the_cleaner() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    put_rows(&client, b'a').await;
+    fixture.node.run_command(&["clean"]).assert_success();
+    let first = fixture.back_up().parse_json();
+    assert_eq!(first["copied_bytes"], first["total_bytes"]);
+    try_put(&client, "new", "value").await.unwrap();
+    let second = fixture.back_up().parse_json();
+    assert!(
+        second["copied_bytes"].as_u64().unwrap() * 4 < first["total_bytes"].as_u64().unwrap(),
+        "{second}"
+    );
+
+    for value in *b"bcd" {
+        put_rows(&client, value).await;
+    }
+    fixture.node.run_command(&["clean"]).assert_success();
+    fixture.back_up().assert_success();
+    let entries = fs::read_dir(fixture.backup_directory.join("log")).unwrap();
+    assert!(entries.map(|entry| entry.unwrap().metadata().unwrap().len()).sum::<u64>() < 2_000_000);
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    let client = fixture.node.crash_and_restart();
+    assert_eq!(try_get(&client, "row-99").await.unwrap(), Some("d".repeat(10_000)));
+    assert!(fixture.node.process.read_log_tail().lines().last().unwrap().contains("was_rebuilt=false"));
+}
+
+#[tokio::test]
+async fn no_command_overwrites_data_that_its_source_lacks() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    try_put(&client, "first", "value").await.unwrap();
+    fixture.back_up().assert_success();
+    let old_backup = fixture.node.directory.path().join("old-backup");
+    fs::rename(&fixture.backup_directory, &old_backup).unwrap();
+    try_put(&client, "second", "value").await.unwrap();
+    fixture.back_up().assert_success();
+    drop(client);
+
+    let other_node = TestNode::start();
+    other_node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let flag = format!("--backup-directory={}", fixture.backup_directory.display());
+    other_node.run_command(&["backup", &flag]).assert_failure(4, "holds store");
+    fixture.restore("node-0", &[]).assert_failure(4, "holds a node's store");
+    fixture.node.process.data_directory = fixture.backup_directory.clone();
+    assert!(fixture.node.process.start().unwrap_err().to_string().contains("holds a backup"));
+
+    fixture.backup_directory = old_backup;
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    fixture.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    fixture.node.run_command(&["backup", &flag]).assert_failure(4, "which the source lacks");
+}
+
+#[tokio::test]
+async fn damage_in_the_store_fails_the_backup_and_keeps_the_previous_one() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    try_put(&client, "key", "a recognizable value").await.unwrap();
+    fixture.back_up().assert_success();
+    try_put(&client, "later", "value").await.unwrap();
+    let path = fixture.node.process.data_directory.join("log/head-000000000000.segment");
+    let offset = fs::read(&path).unwrap().windows(12).position(|window| window == b"recognizable").unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset as u64).unwrap();
+    fixture.back_up().assert_failure(8, "head-000000000000.segment is damaged");
+
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    let value = try_get(&fixture.node.crash_and_restart(), "key").await.unwrap();
+    assert_eq!(value.as_deref(), Some("a recognizable value"));
+}
+
+#[tokio::test]
+async fn a_sealed_segment_with_a_damaged_header_is_matched_by_content_and_not_by_name() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    try_put(&client, "key", "a recognizable value").await.unwrap();
+    for _ in 0..40 {
+        try_put(&client, "overwritten", vec![7; 20_000]).await.unwrap();
+    }
+    fixture.node.run_command(&["clean"]).assert_success();
+    fixture.back_up().assert_success();
+    fixture.node.process.kill().unwrap();
+    let find_value =
+        |path: &Path| fs::read(path).unwrap().windows(12).position(|bytes| bytes == b"recognizable");
+    let overwrite_bytes = |path: &Path, offset: usize| {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(b"????", offset as u64).unwrap()
+    };
+    let backup_log = fixture.backup_directory.join("log");
+    let name = fs::read_dir(&backup_log)
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap())
+        .find(|name| name.starts_with("sealed") && find_value(&backup_log.join(name)).is_some())
+        .unwrap();
+    overwrite_bytes(&fixture.node.process.data_directory.join("log").join(&name), 0);
+    fixture.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    fixture.back_up().assert_success();
+
+    // Another incarnation's segment of the same name has a valid header and other bytes.
+    overwrite_bytes(&backup_log.join(&name), find_value(&backup_log.join(&name)).unwrap());
+    fixture.back_up().assert_failure(8, &format!("{name} is damaged"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_uses_a_restored_store_only_after_its_loss_is_accepted() {
+    let mut fixture = Fixture::start();
+    fixture.node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    let store_id = fixture.back_up().parse_json()["store_id"].as_str().unwrap().to_owned();
+    let (directory, endpoints) =
+        (fixture.node.directory.path().join("coordinator"), [fixture.node.process.get_endpoint()]);
+    let commit_put = async || {
+        let coordinator =
+            xalog_coordinator::Coordinator::open(&directory, &endpoints, Default::default()).await.unwrap();
+        let branch =
+            xalog_coordinator::Branch { node_index: 0, operations: vec![operation::put("key", "value")] };
+        let result = coordinator.begin().execute_and_commit(vec![branch]).await;
+        coordinator.close().await;
+        result.map(drop)
+    };
+    commit_put().await.unwrap();
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    fixture.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    assert!(commit_put().await.unwrap_err().to_string().contains("xalog resolve --accept-data-loss"));
+
+    let resolve = |store_id| {
+        run_xalog(&["resolve", "--directory", directory.to_str().unwrap(), "--accept-data-loss", store_id])
+    };
+    resolve("0123456789abcdef0123456789abcdef").assert_failure(2, "has no store");
+    resolve(&store_id).assert_success();
+    commit_put().await.unwrap();
+}

@@ -1,0 +1,18 @@
+//! Tests of the commands and the protocol against real processes, in one binary.
+
+mod backup;
+mod bound_branches;
+mod command_line;
+mod duplicate_requests;
+mod flow_control;
+mod grpc;
+mod hard_links;
+mod mirror_reads;
+mod offline;
+mod operations;
+mod serve;
+#[path = "../support/mod.rs"]
+mod support;
+mod tls;
+mod transfer;
+mod unrelated_files;

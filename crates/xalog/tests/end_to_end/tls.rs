@@ -1,0 +1,228 @@
+//! Mutual TLS in the server, the Rust client and the command line.
+
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use futures::StreamExt;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tempfile::TempDir;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_mirror::{
+    MirrorError,
+    grpc::GrpcTransport,
+    protocol::{Call, Request, Transport},
+};
+use xalog_proto::{RecoverRequest, resource_manager_client::ResourceManagerClient};
+
+use crate::support::*;
+
+struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    fn generate() -> Self {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, "test authority");
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        Self(CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap())
+    }
+
+    fn issue_certificate(&self, name: &str) -> TlsOptions {
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &self.0).unwrap();
+        TlsOptions {
+            certificate_pem: certificate.pem().into(),
+            key_pem: key.serialize_pem().into(),
+            ca_pem: self.0.pem().into(),
+        }
+    }
+}
+
+/// Returns the files' directory and the flags that name them.
+fn write_files(tls: &TlsOptions) -> (TempDir, [String; 3]) {
+    let directory = create_directory();
+    let flags = [("certificate", &tls.certificate_pem), ("key", &tls.key_pem), ("ca", &tls.ca_pem)].map(
+        |(name, pem)| {
+            let path = directory.path().join(name);
+            fs::write(&path, pem).unwrap();
+            format!("--tls-{name}={}", path.display())
+        },
+    );
+    (directory, flags)
+}
+
+fn start_node(tls: &TlsOptions) -> TestNode {
+    TestNode::start_with(&write_files(tls).1.each_ref().map(String::as_str))
+}
+
+fn create_client(node: &TestNode, tls: Option<TlsOptions>) -> Client {
+    let options =
+        ClientOptions { tls, wait_for_ready: false, connect_timeout: LONG_TIMEOUT, ..build_client_options() };
+    Client::new(&node.process.get_endpoint(), options).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_clients_with_a_certificate_from_the_authority_are_served() {
+    let authority = Authority::generate();
+    let node = start_node(&authority.issue_certificate("127.0.0.1"));
+    let trusted = authority.issue_certificate("client");
+    let client = create_client(&node, Some(trusted.clone()));
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    try_put(&client, "key", "value").await.unwrap();
+
+    let untrusted =
+        TlsOptions { ca_pem: trusted.ca_pem.clone(), ..Authority::generate().issue_certificate("client") };
+    for tls in [None, Some(untrusted)] {
+        let error = try_put(&create_client(&node, tls), "key", "intruder").await.unwrap_err();
+        assert!(matches!(error, ClientError::NotSent { .. }), "{error}");
+    }
+    let without_certificate = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&trusted.ca_pem));
+    let endpoint = Endpoint::from_shared(format!("https://{}", node.process.get_endpoint())).unwrap();
+    let channel = endpoint.tls_config(without_certificate).unwrap().connect_lazy();
+    assert!(ResourceManagerClient::new(channel).recover(RecoverRequest::default()).await.is_err());
+
+    let (_directory, flags) = write_files(&trusted);
+    let run_command =
+        |arguments: &[&str]| node.run_command(&[arguments, &flags.each_ref().map(String::as_str)].concat());
+    assert_eq!(run_command(&["get", "key"]).assert_success(), "value\n");
+    run_command(&["status"]).assert_success();
+    node.run_command(&["get", "key"]).assert_failure(6, "does it require TLS?");
+}
+
+#[tokio::test]
+async fn a_client_refuses_a_node_with_another_name_or_authority() {
+    let authority = Authority::generate();
+    for tls in
+        [authority.issue_certificate("other-node"), Authority::generate().issue_certificate("127.0.0.1")]
+    {
+        let node = start_node(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
+        let error = try_get(&create_client(&node, Some(authority.issue_certificate("client"))), "key")
+            .await
+            .unwrap_err();
+        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    }
+}
+
+#[test]
+fn unusable_tls_files_are_refused_before_listening() {
+    let authority = Authority::generate();
+    let valid = authority.issue_certificate("127.0.0.1");
+    let other_key_pem = authority.issue_certificate("127.0.0.1").key_pem;
+    for tls in [
+        TlsOptions { key_pem: other_key_pem, ..valid.clone() },
+        TlsOptions { key_pem: b"not PEM".into(), ..valid.clone() },
+        TlsOptions { certificate_pem: Vec::new(), ..valid.clone() },
+        TlsOptions { ca_pem: Vec::new(), ..valid },
+    ] {
+        let (directory, flags) = write_files(&tls);
+        let serve =
+            ["serve", "--data-directory", directory.path().to_str().unwrap(), "--listen", "127.0.0.1:0"];
+        let result = run_xalog(&[&serve[..], &flags.each_ref().map(String::as_str)].concat());
+        assert_eq!(result.stdout, "");
+        result.assert_failure(1, "invalid TLS");
+    }
+}
+
+fn start_mirrored_node() -> TestNode {
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory }
+}
+
+#[tokio::test]
+async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
+    let (_files, flags) = write_files(&Authority::generate().issue_certificate("127.0.0.1"));
+    let mut node = start_mirrored_node();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.kill().unwrap();
+    node.process.mirrors[0].serve_arguments.extend(flags.clone());
+    node.process.mirrors[0].restart().unwrap();
+    node.process.start().unwrap();
+    assert!(node.run_command(&["mirrors"]).assert_success().contains("awaited"));
+
+    node.process.kill().unwrap();
+    fs::remove_dir_all(&node.process.data_directory).unwrap();
+    node.process.serve_arguments.extend(flags.clone());
+    node.process.start().unwrap();
+    let arguments = [&["get", "key"], &flags.each_ref().map(String::as_str)[..]].concat();
+    wait_until("the node serves its mirror's row", async || node.run_command(&arguments).stdout == "value\n")
+        .await;
+}
+
+/// Returns the cluster, whose node is stopped, and the address of its mirror.
+fn start_mirror(tls: &TlsOptions) -> (TestNode, String) {
+    let mut node = start_mirrored_node();
+    node.process.kill().unwrap();
+    let (_files, flags) = write_files(tls);
+    let mirror = &mut node.process.mirrors[0];
+    mirror.serve_arguments.extend(flags);
+    mirror.restart().unwrap();
+    let address = mirror.get_endpoint();
+    (node, address)
+}
+
+async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Result<(), MirrorError> {
+    let options = ClientOptions { tls, connect_timeout: LONG_TIMEOUT, ..build_client_options() };
+    let (send_call, mut replies) = GrpcTransport(options).connect(address)?.open_stream().await?;
+    send_call(Call { epoch: 0, request: Request::GetStatus, data: Default::default() });
+    replies.next().await.unwrap().map(drop)
+}
+
+#[tokio::test]
+async fn a_mirror_accepts_an_append_connection_only_with_a_certificate_from_the_authority() {
+    let authority = Authority::generate();
+    let (_node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let trusted = authority.issue_certificate("node");
+    call_on_append_connection(&address, Some(trusted.clone())).await.unwrap();
+
+    let untrusted = TlsOptions { ca_pem: trusted.ca_pem, ..Authority::generate().issue_certificate("node") };
+    call_on_append_connection(&address, Some(untrusted)).await.unwrap_err();
+
+    let mut socket = TcpStream::connect(&address).unwrap();
+    // The preface, and an empty frame in place of a TLS handshake.
+    socket.write_all(b"xalog appends 1\n\0\0\0\0\0").unwrap();
+    let mut response = Vec::new();
+    // The mirror may reset the connection.
+    let _ = socket.read_to_end(&mut response);
+    assert!(!response.starts_with(b"xalog"), "{response:?}");
+}
+
+#[tokio::test]
+async fn a_node_refuses_an_append_connection_to_a_mirror_with_another_name_or_authority() {
+    let authority = Authority::generate();
+    for tls in [authority.issue_certificate("other"), Authority::generate().issue_certificate("127.0.0.1")] {
+        let (_node, address) = start_mirror(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
+        let result = call_on_append_connection(&address, Some(authority.issue_certificate("node"))).await;
+        assert!(result.unwrap_err().to_string().contains("invalid peer certificate"));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_exceeds_the_socket_buffers_is_mirrored_with_and_without_tls() {
+    let tls = Authority::generate().issue_certificate("127.0.0.1");
+    let (_files, flags) = write_files(&tls);
+    for tls in [None, Some(tls)] {
+        let mut node = start_mirrored_node();
+        node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        if tls.is_some() {
+            node.process.mirrors[0].serve_arguments.extend(flags.clone());
+            node.process.mirrors[0].restart().unwrap();
+            node.process.serve_arguments.extend(flags.clone());
+            node.process.restart().unwrap();
+        }
+        let options = ClientOptions { tls, ..build_client_options() };
+        let connect = |node: &TestNode| Client::new(&node.process.get_endpoint(), options.clone()).unwrap();
+        let value = "0123456789".repeat(800_000);
+        let operations = ["a", "b", "c"].map(|key| operation::put(key, value.clone()));
+        create_branch(&connect(&node), "large").execute_and_commit(operations.into()).await.unwrap();
+
+        node.process.kill().unwrap();
+        fs::remove_dir_all(&node.process.data_directory).unwrap();
+        node.process.start().unwrap();
+        assert!(try_get(&connect(&node), "c").await.unwrap() == Some(value));
+    }
+}

@@ -21,6 +21,8 @@ use crate::workload::{RowCodec, RowKind, SEQUENCE_BITS, Workload, find_hottest_c
 const DESCRIPTION_KEY: &[u8] = b"xb/dataset";
 pub const LOAD_BATCH_BYTES: usize = 512 << 10;
 const SCAN_TASK_ROW_COUNT: usize = 20_000;
+/// A prime above every row count, so multiplying by it permutes the rows.
+const SCATTER_MULTIPLIER: u64 = 0x9e37_79b1_85eb_ca87;
 const TASK_COUNT_PER_NODE: usize = 16;
 /// Bounds the memory of loads and scans over all nodes.
 static TASK_PERMITS: Semaphore = Semaphore::const_new(64);
@@ -34,6 +36,8 @@ pub struct Dataset {
     pub hottest_counter_id: Option<u64>,
     max_row_bytes: usize,
     pub load_batch_bytes: usize,
+    /// The distance between the IDs of consecutively loaded rows, modulo their count.
+    load_stride: u64,
     /// Rows loaded or scanned so far, for progress reports.
     processed_row_count: Arc<AtomicU64>,
 }
@@ -61,6 +65,7 @@ impl Dataset {
             hottest_counter_id: find_hottest_counter(workload, node_index),
             max_row_bytes: workload.key_bytes + workload.value_bytes.max,
             load_batch_bytes: LOAD_BATCH_BYTES,
+            load_stride: if workload.scatters_rows { SCATTER_MULTIPLIER } else { 1 },
             processed_row_count: Arc::default(),
         }
     }
@@ -96,16 +101,18 @@ impl Dataset {
         let batch_row_count = self.load_batch_bytes.div_ceil(self.max_row_bytes);
         for (kind, row_count) in self.row_counts {
             let batches = split_rows(row_count, batch_row_count);
-            run_tasks(batches.map(|rows| self.clone().load_batch(kind, rows)), drop).await?;
+            run_tasks(batches.map(|rows| self.clone().load_batch(kind, rows, row_count)), drop).await?;
         }
         self.session.put_value(DESCRIPTION_KEY, &description).await?;
         self.session.release_outcomes().await?;
         Ok(ScanSummary { row_count: row_counts.iter().sum(), ..ScanSummary::default() })
     }
 
-    async fn load_batch(self, kind: RowKind, rows: Range<u64>) -> Result<()> {
-        let build_put =
-            |row| operation::put(self.codec.build_key(kind, row), self.codec.build_value(kind, row));
+    async fn load_batch(self, kind: RowKind, rows: Range<u64>, row_count: u64) -> Result<()> {
+        let build_put = |position| {
+            let id = (u128::from(position) * u128::from(self.load_stride) % u128::from(row_count)) as u64;
+            operation::put(self.codec.build_key(kind, id), self.codec.build_value(kind, id))
+        };
         self.session.commit_operations(|| rows.clone().map(build_put).collect()).await?;
         self.processed_row_count.fetch_add(rows.end - rows.start, Ordering::Relaxed);
         Ok(())

@@ -15,6 +15,9 @@ pub struct Workload {
     pub seed: u64,
     pub node_count: usize,
     pub keys_per_node: u64,
+    /// Loads the rows out of key order, so that neighbours in the log are far apart in the index.
+    #[serde(default)]
+    pub scatters_rows: bool,
     pub key_bytes: usize,
     pub value_bytes: Bounds,
     pub nodes_per_booking: Bounds,

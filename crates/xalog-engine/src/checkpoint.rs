@@ -19,13 +19,11 @@ use xalog_log::{IoContext, LogError, LogPosition, StoreId, metadata_file};
 use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 
 use crate::{
-    branches::PreparedBranch,
-    counter_recovery::HeldCounters,
+    background::trigger::{Trigger, answer_requests},
     engine::Node,
     error::StoreError,
-    released::ReleasedRanges,
-    segments::SegmentTable,
-    trigger::{Trigger, answer_requests},
+    recovery::counter_recovery::HeldCounters,
+    state::{branches::PreparedBranch, released::ReleasedRanges, segments::SegmentTable},
 };
 
 pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";

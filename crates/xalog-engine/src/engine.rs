@@ -16,22 +16,23 @@ use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::{
     admission::{Admission, AdmissionQueue},
+    background::warm_up::WarmUp,
     checkpoint::{self, Checkpointer},
     cleaner::Cleaner,
-    contention::ContentionPolicy,
     error::{Failure, StoreError},
-    locks::LockTable,
+    locks::{LockTable, contention::ContentionPolicy},
     mirroring::ReadBarrier,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node},
-    released::{OutcomeFilter, ReleasedRanges},
     request_error::RequestError,
-    retention::RetentionClock,
     space::DiskSpace,
-    state::State,
+    state::{
+        State,
+        released::{OutcomeFilter, ReleasedRanges},
+        retention::RetentionClock,
+        stream_presence::StreamPresence,
+    },
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
-    stream_presence::StreamPresence,
-    warm_up::WarmUp,
 };
 
 /// A response, which must not be sent before the log is durable up to `durable_at`, and

@@ -11,13 +11,13 @@ use xalog_log::{
 use xalog_platform::Environment;
 use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
 
-pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, queries::STALE_PROPERTY};
+pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, xa::queries::STALE_PROPERTY};
 use crate::{
     checkpoint::PublishedCheckpoint,
     engine::{Engine, Node, Reply},
     error::{Failure, StoreError},
+    format::records::LogRecord,
     options::EngineOptions,
-    records::LogRecord,
 };
 
 /// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.

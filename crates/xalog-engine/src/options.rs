@@ -124,7 +124,7 @@ impl EngineOptions {
         }
     }
 
-    /// The memory limit of [`crate::liveness::Histories`].
+    /// The memory limit of [`crate::state::liveness::Histories`].
     pub(crate) fn get_history_bytes(&self) -> usize {
         (self.cache_size / 16).min(BASE_HISTORY_BYTES).max(self.cache_size / 64)
     }

@@ -15,14 +15,18 @@ use xalog_proto::ErrorCode;
 
 use crate::{
     admission::AdmissionTicket,
-    branch_id::BranchId,
-    branches::{BranchLookup, BranchShard},
     engine::Node,
     error::StoreError,
-    keys::describe_key,
-    records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
-    released::is_expired,
+    format::{
+        branch_id::BranchId,
+        keys::describe_key,
+        records::{Outcome, VALUE_CHECKSUM_SIZE, verify_value},
+    },
     request_error::RequestError,
+    state::{
+        branches::{BranchLookup, BranchShard},
+        released::is_expired,
+    },
 };
 
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one

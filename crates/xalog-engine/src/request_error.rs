@@ -2,7 +2,7 @@
 
 use xalog_proto::{BranchState, Error, ErrorCode};
 
-use crate::{branch_id::BranchId, branches::BranchLookup};
+use crate::{format::branch_id::BranchId, state::branches::BranchLookup};
 
 pub struct RequestError {
     pub error: Box<Error>,

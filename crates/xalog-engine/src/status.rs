@@ -14,12 +14,14 @@ use xalog_log::{LogStatistics, StoreId};
 use xalog_proto::{BranchState, Xid};
 
 use crate::{
-    branch_id::BranchId,
     cleaner::measure_space,
     engine::Node,
-    keys::{KeyRange, to_user_key},
-    records::{LockedKey, Outcome},
-    segments::Availability,
+    format::{
+        branch_id::BranchId,
+        keys::{KeyRange, to_user_key},
+        records::{LockedKey, Outcome},
+    },
+    state::segments::Availability,
 };
 
 #[derive(Clone, Debug, Default)]

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crossbeam_utils::CachePadded;
 use xalog_proto::ErrorCode;
 
-use crate::{options::Limits, records::PrepareRecord, request_error::RequestError};
+use crate::{format::records::PrepareRecord, options::Limits, request_error::RequestError};
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
 pub const BRANCH_OVERHEAD: usize = 512;
@@ -120,7 +120,7 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     BRANCH_OVERHEAD
         + vote.coordinator_context.len()
         + lock_bytes
-        + vote.list_increments().count() * crate::increment::COUNTER_OVERHEAD
+        + vote.list_increments().count() * crate::operations::increment::COUNTER_OVERHEAD
 }
 
 impl Admission {

@@ -14,7 +14,7 @@ pub use self::{
     memory::{Admission, BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
     queue::{AdmissionQueue, AdmissionTicket},
 };
-use crate::{branches::ActiveBranch, engine::Node, request_error::RequestError};
+use crate::{engine::Node, request_error::RequestError, state::branches::ActiveBranch};
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record

@@ -3,7 +3,7 @@
 use serde_bytes::Bytes;
 use xalog_log::Record;
 
-use crate::records::{LockedKey, LogRecord, RelocatedRow, VALUE_CHECKSUM_SIZE};
+use crate::format::records::{LockedKey, LogRecord, RelocatedRow, VALUE_CHECKSUM_SIZE};
 
 pub type BorrowedRow<'a> = RelocatedRow<&'a Bytes>;
 
@@ -12,7 +12,7 @@ type PrepareHeader<'a> = (u32, &'a Bytes, i64, &'a Bytes, usize);
 const PREPARE_VARIANT: u32 = 0;
 
 /// Replaces `keys` by those of a prepare record. Returns `None` for any other record, and for one whose
-/// keys or payload [`crate::records::decode_record`] would refuse.
+/// keys or payload [`crate::format::records::decode_record`] would refuse.
 pub fn decode_prepared_keys<'a>(record: &Record<'a>, keys: &mut Vec<LockedKey<&'a [u8]>>) -> Option<()> {
     let ((PREPARE_VARIANT, .., key_count), mut rest) =
         postcard::take_from_bytes::<PrepareHeader>(record.metadata).ok()?
@@ -80,7 +80,7 @@ mod tests {
     use xalog_log::LogPosition;
 
     use super::*;
-    use crate::{
+    use crate::format::{
         branch_id::BranchId,
         records::{Access, PrepareRecord},
     };

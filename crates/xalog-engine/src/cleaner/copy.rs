@@ -12,12 +12,14 @@ use super::{borrowed::decode_prepared_keys, output::Output, policy::Plan};
 use crate::{
     engine::Node,
     error::StoreError,
-    keys::{KeyRange, ROW_SPACE, describe_key},
-    liveness::HistoryCursor,
-    records::{
-        Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
-        list_row_entries, list_writes, unpack_decisions,
+    format::{
+        keys::{KeyRange, ROW_SPACE, describe_key},
+        records::{
+            Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
+            list_row_entries, list_writes, unpack_decisions,
+        },
     },
+    state::liveness::HistoryCursor,
 };
 
 /// Lookups that need the disk run this many at a time.

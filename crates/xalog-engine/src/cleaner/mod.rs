@@ -32,11 +32,11 @@ use self::{
     policy::{CleaningMode, Plan},
 };
 use crate::{
+    background::trigger::{Trigger, answer_requests},
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
     error::StoreError,
-    segments::Availability,
-    trigger::{Trigger, answer_requests},
+    state::segments::Availability,
 };
 
 const THREAD_COUNT: usize = 2;

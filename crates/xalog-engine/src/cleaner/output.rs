@@ -8,12 +8,14 @@ use xalog_platform::file_system::ReadMode;
 
 use super::borrowed::{BorrowedRow, EncodedRows};
 use crate::{
-    keys::KeyRange,
-    records::{
-        Decision, LogRecord, PrepareRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE, get_row_size,
-        pack_decisions,
+    format::{
+        keys::KeyRange,
+        records::{
+            Decision, LogRecord, PrepareRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE,
+            get_row_size, pack_decisions,
+        },
     },
-    segments::extend_bounds,
+    state::segments::extend_bounds,
 };
 
 const ROWS_RECORD_SIZE: usize = 64 << 10;

@@ -8,8 +8,10 @@ use xalog_log::{Manifest, SegmentId};
 use super::full_volume::VolumeState;
 use crate::{
     engine::Node,
-    released::OutcomeFilter,
-    segments::{Availability, SegmentTable, SegmentUsage},
+    state::{
+        released::OutcomeFilter,
+        segments::{Availability, SegmentTable, SegmentUsage},
+    },
 };
 
 /// Cleaning starts when dead data exceeds this share of live data.

@@ -12,7 +12,7 @@ use crate::{
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
     engine::Node,
     error::StoreError,
-    records::{PrepareRecord, get_row_size, list_row_entries, list_writes},
+    format::records::{PrepareRecord, get_row_size, list_row_entries, list_writes},
 };
 
 /// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.

@@ -6,7 +6,7 @@ use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
 use super::{Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, wait_queue::WaitQueue};
-use crate::{branch_id::BranchId, escrow::SharedCounter};
+use crate::{format::branch_id::BranchId, locks::escrow::SharedCounter};
 
 #[derive(Clone, Copy)]
 pub struct Hold {

@@ -8,6 +8,9 @@
 //! request locks no bucket, and usually one partition.
 //! See `journal/lock-table.md`.
 
+pub mod contention;
+pub mod escrow;
+
 mod bucket;
 mod key_lock;
 mod partitions;
@@ -35,7 +38,10 @@ use self::{
     range_table::{KeyView, RangeTable},
     wait_queue::Waiter,
 };
-use crate::{branch_id::BranchId, escrow::SharedCounter, keys::KeyRange};
+use crate::{
+    format::{branch_id::BranchId, keys::KeyRange},
+    locks::escrow::SharedCounter,
+};
 
 /// About the number of locks that a saturated node holds.
 const BUCKET_COUNT: usize = 4096;
@@ -48,7 +54,7 @@ pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
 pub enum LockMode {
     #[default]
     Shared,
-    /// Shared among increments; see [`crate::escrow`].
+    /// Shared among increments; see [`crate::locks::escrow`].
     Escrow,
     Exclusive,
 }

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use xalog_index::Key;
 
 use super::{ReleaseSequence, ranges::RangeLocks};
-use crate::{branch_id::BranchId, keys::KeyRange};
+use crate::format::{branch_id::BranchId, keys::KeyRange};
 
 /// Tests have few keys, and must reach the limit.
 const MAX_PARTITION_COUNT: usize = if cfg!(test) { 6 } else { 64 };

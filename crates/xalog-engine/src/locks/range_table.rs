@@ -27,7 +27,7 @@ use super::{
     bucket::Bucket,
     partitions::{Partition, Partitions},
 };
-use crate::{branch_id::BranchId, keys::KeyRange};
+use crate::format::{branch_id::BranchId, keys::KeyRange};
 
 /// Each partition adds to the shared count of insertions in steps of this size.
 const INSERTION_STEP: usize = 32;

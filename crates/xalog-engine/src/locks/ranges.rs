@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use xalog_index::Key;
 
-use crate::{branch_id::BranchId, keys::KeyRange};
+use crate::format::{branch_id::BranchId, keys::KeyRange};
 
 type Tree = Option<Box<RangeTreeNode>>;
 
@@ -160,7 +160,7 @@ mod tests {
             } else {
                 assert_eq!(locks.remove(&range, &owner), expected.remove(&(range, owner.clone())));
             }
-            let key = crate::keys::to_row_key(&[random.random_range(0..44)]);
+            let key = crate::format::keys::to_row_key(&[random.random_range(0..44)]);
             assert_eq!(
                 locks.find_owner(&key, |candidate| *candidate == owner).is_some(),
                 expected.iter().any(|(range, candidate)| range.contains(&key) && *candidate == owner)

@@ -127,7 +127,7 @@ fn grants_and_release_sequences_match_a_list_of_locks() {
 fn range_lock_blocks_and_then_wakes_a_writer_after_the_order_has_lapsed() {
     let locks = LockTable::with_bucket_count(2);
     let [scanner, writer] = [1, 2].map(BranchId::from_read_number);
-    let (range, other_key) = (KeyRange::from_user_keys(b"a", b"c"), crate::keys::to_row_key(b"z"));
+    let (range, other_key) = (KeyRange::from_user_keys(b"a", b"c"), crate::format::keys::to_row_key(b"z"));
     locks.try_acquire_range(&range, &scanner, |_| false).unwrap();
     for _ in 0..100 {
         locks.acquire_key(&other_key, &writer, LockMode::Exclusive, WaitLimit::NO_WAIT);

@@ -5,12 +5,12 @@ use std::{collections::VecDeque, ops::Deref};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{LockMode, ReleaseSequence};
-use crate::branch_id::BranchId;
+use crate::format::branch_id::BranchId;
 
 /// Bounds the work of one request. A waiter further back is not replaced.
 const MAX_SEARCH_LENGTH: usize = 64;
 
-/// On what terms a request waits; see [`crate::contention`].
+/// On what terms a request waits; see [`crate::locks::contention`].
 #[derive(Clone, Copy)]
 pub struct WaitLimit {
     /// The most exclusive requests that may be waiting, this one included. With 0, no request waits.

@@ -6,12 +6,14 @@ use xalog_proto::{BranchState, Xid};
 
 use super::{Item, OfflineStore, get_stored_value};
 use crate::{
-    branches::Heuristic,
-    keys::{ROW_SPACE, to_user_key},
-    records::{
-        Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
-        get_payload_location, list_row_entries, list_writes, unpack_decisions, verify_value,
+    format::{
+        keys::{ROW_SPACE, to_user_key},
+        records::{
+            Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
+            get_payload_location, list_row_entries, list_writes, unpack_decisions, verify_value,
+        },
     },
+    state::branches::Heuristic,
 };
 
 #[derive(Default)]

@@ -19,12 +19,11 @@ use xalog_platform::Environment;
 
 use self::read_only::ReadOnly;
 use crate::{
-    branches::BranchTable,
     error::StoreError,
+    format::records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
     options::EngineOptions,
-    records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay_tail},
-    state::State,
+    state::{State, branches::BranchTable},
 };
 
 /// A locked store, with as much of its recovery done in memory as its damage permits.

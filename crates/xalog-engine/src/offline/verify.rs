@@ -20,12 +20,14 @@ use super::{Item, OfflineStore, get_stored_value};
 use crate::{
     checkpoint::CHECKPOINT_FILE_NAME,
     error::StoreError,
-    keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-    reads::read_stored_value,
-    records::{
-        Decision, LogRecord, get_payload_location, list_row_entries, list_writes, unpack_decisions,
-        verify_value,
+    format::{
+        keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
+        records::{
+            Decision, LogRecord, get_payload_location, list_row_entries, list_writes, unpack_decisions,
+            verify_value,
+        },
     },
+    reads::read_stored_value,
 };
 
 const SCAN_PAGE_SIZE: usize = 10_000;

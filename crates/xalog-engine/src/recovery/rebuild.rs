@@ -14,20 +14,21 @@ use xalog_log::{IoContext, Location, LogDirectory, LogError, ReadError, Record, 
 use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
-    branches::{BranchTable, PreparedBranch},
     checkpoint::remove_checkpoint,
-    counter_recovery::HeldCounters,
     error::StoreError,
-    options::EngineOptions,
-    records::{
+    format::records::{
         Decision, LockedKey, LogRecord, Outcome, decode_record, get_payload_location, get_row_size,
         list_row_entries, list_writes, unpack_decisions,
     },
-    recovery::{RecoveredState, RecoveryProgress},
-    released::{OutcomeFilter, ReleasedRanges},
-    retention::RetentionClock,
-    segments::SegmentTable,
-    state::State,
+    options::EngineOptions,
+    recovery::{RecoveredState, RecoveryProgress, counter_recovery::HeldCounters},
+    state::{
+        State,
+        branches::{BranchTable, PreparedBranch},
+        released::{OutcomeFilter, ReleasedRanges},
+        retention::RetentionClock,
+        segments::SegmentTable,
+    },
 };
 
 const PAIRING_DIRECTORY_NAME: &str = "rebuild";

@@ -1,6 +1,16 @@
 //! The state that is derived from the log, and the effect of each record on it. Requests and
 //! replay apply records through the same functions.
 
+pub mod branches;
+mod lazy_order_map;
+pub mod liveness;
+pub mod released;
+pub mod retention;
+pub mod scan_gaps;
+pub mod segments;
+pub mod stream_presence;
+pub mod workspace;
+
 use std::sync::Arc;
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
@@ -9,11 +19,15 @@ use xalog_index::{Entry, Index, Key, KeyUse, MAX_PREFETCHED_KEY_COUNT, Value};
 use xalog_log::{Location, SegmentId};
 
 use crate::{
-    branches::{AllShards, BranchShard, BranchTable, PreparedBranch},
-    keys::KeyRange,
-    records::{Decision, LockedKey, get_row_size, list_writes},
-    released::ReleasedRanges,
-    segments::SegmentTable,
+    format::{
+        keys::KeyRange,
+        records::{Decision, LockedKey, get_row_size, list_writes},
+    },
+    state::{
+        branches::{AllShards, BranchShard, BranchTable, PreparedBranch},
+        released::ReleasedRanges,
+        segments::SegmentTable,
+    },
 };
 
 pub struct State {

@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use xalog_index::{Direction, Key};
 
 use crate::{
-    keys::{KeyRange, to_successor},
-    range_set::RangeSet,
-    workspace::KeyState,
+    format::{
+        keys::{KeyRange, to_successor},
+        range_set::RangeSet,
+    },
+    state::workspace::KeyState,
 };
 
 /// Each gap contains at least this many keys of the workspace. Fewer are cheaper to skip than another

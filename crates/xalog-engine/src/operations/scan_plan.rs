@@ -4,14 +4,14 @@ use itertools::{EitherOrBoth, Itertools};
 use xalog_index::{Direction, Entry, Index, Key, ScanPage, ScanWitness, Value};
 
 use crate::{
-    escrow::COUNTER_LENGTH,
-    keys::KeyRange,
-    locks::LockMode,
-    operations::OperationExecutor,
+    format::keys::KeyRange,
+    locks::{LockMode, escrow::COUNTER_LENGTH},
+    operations::{OperationExecutor, scan_values::PlannedRow},
     request_error::RequestError,
-    scan_gaps::{MIN_GAP_KEY_COUNT, ScanGaps},
-    scan_values::PlannedRow,
-    workspace::{KeyState, Workspace},
+    state::{
+        scan_gaps::{MIN_GAP_KEY_COUNT, ScanGaps},
+        workspace::{KeyState, Workspace},
+    },
 };
 
 const MAX_PAGE_ROW_COUNT: usize = 1024;

@@ -7,7 +7,7 @@ use xalog_index::Key;
 use xalog_proto::ErrorCode;
 
 use crate::{
-    keys::describe_key,
+    format::keys::describe_key,
     locks::{Acquisition, Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, WaitLimit},
     operations::OperationExecutor,
     request_error::RequestError,

@@ -5,7 +5,7 @@ use std::{cmp::Ordering, fmt, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use xalog_proto::Xid;
 
-use crate::{keys::OUTCOME_SPACE, request_error::RequestError};
+use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
 
 const MAX_PART_LENGTH: usize = 64;
 /// The key space and the format ID.

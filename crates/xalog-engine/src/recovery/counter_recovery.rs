@@ -11,13 +11,15 @@ use xalog_log::{Location, LogDirectory, LogError};
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
-    branches::PreparedBranch,
     error::StoreError,
-    escrow::CommittedValue,
-    increment::parse_counter,
-    keys::describe_key,
+    format::{
+        keys::describe_key,
+        records::{Access, LockedKey, PrepareRecord, ReplacedValue, list_writes},
+    },
+    locks::escrow::CommittedValue,
+    operations::increment::parse_counter,
     reads::{ReadFailure, read_stored_value},
-    records::{Access, LockedKey, PrepareRecord, ReplacedValue, list_writes},
+    state::branches::PreparedBranch,
 };
 
 #[derive(Default, Serialize, Deserialize)]

@@ -12,9 +12,11 @@ use xalog_proto::{Bytes, KeyValue};
 
 use crate::{
     engine::Node,
-    keys::to_user_key,
+    format::{
+        keys::to_user_key,
+        records::{VALUE_CHECKSUM_SIZE, verify_value},
+    },
     reads::ReadFailure,
-    records::{VALUE_CHECKSUM_SIZE, verify_value},
 };
 
 /// Copying this many unused bytes costs less than another system call.

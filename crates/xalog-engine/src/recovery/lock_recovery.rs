@@ -8,14 +8,12 @@ use std::{
 
 use crate::{
     admission::Admission,
-    branches::{BranchTable, PreparedBranch},
     checkpoint::EncodedBranches,
-    counter_recovery::HeldCounters,
     error::StoreError,
-    keys::describe_key,
+    format::{keys::describe_key, records::PrepareRecord},
     locks::{Acquisition, LockTable, WaitLimit},
-    records::PrepareRecord,
-    recovery::RecoveredState,
+    recovery::{RecoveredState, counter_recovery::HeldCounters},
+    state::branches::{BranchTable, PreparedBranch},
 };
 
 #[derive(Default)]

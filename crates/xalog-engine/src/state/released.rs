@@ -5,7 +5,7 @@ use std::sync::Arc;
 use xalog_index::{Entry, Value};
 use xalog_proto::COORDINATOR_FORMAT_ID;
 
-use crate::{branch_id::get_transaction_key, range_set::RangeSet, records::Decision};
+use crate::format::{branch_id::get_transaction_key, range_set::RangeSet, records::Decision};
 
 /// Ranges of transaction keys.
 pub type ReleasedRanges = RangeSet;

@@ -1,5 +1,12 @@
 //! Runs the operations of one request under strict two-phase locking.
 
+pub mod increment;
+mod lock_wait;
+mod scan;
+mod scan_locks;
+mod scan_plan;
+mod scan_values;
+
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -9,15 +16,16 @@ use xalog_proto::{Add, Check, ErrorCode, Get, Operation, OperationResult, operat
 
 use crate::{
     admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
-    branch_id::BranchId,
-    contention::WaitTerms,
     engine::Node,
-    keys::{describe_key, to_row_key},
-    locks::LockMode,
+    format::{
+        branch_id::BranchId,
+        keys::{describe_key, to_row_key},
+        records::ReplacedValue,
+    },
+    locks::{LockMode, contention::WaitTerms},
     reads::ReadPriority,
-    records::ReplacedValue,
     request_error::RequestError,
-    workspace::Workspace,
+    state::workspace::Workspace,
 };
 
 /// A long request lets other tasks run after this many operations.

@@ -5,7 +5,10 @@ use xalog_index::{Key, KeyUse, MAX_PREFETCHED_KEY_COUNT};
 use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 use xalog_proto::{Operation, operation::Kind};
 
-use crate::{branch_id::BranchId, engine::Node, keys::to_row_key, records::PrepareRecord};
+use crate::{
+    engine::Node,
+    format::{branch_id::BranchId, keys::to_row_key, records::PrepareRecord},
+};
 
 impl Node {
     /// Covers the leading `operations`, and the outcome of `id`.

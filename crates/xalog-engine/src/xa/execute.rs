@@ -15,19 +15,22 @@ use xalog_proto::{
 
 use crate::{
     admission::MemoryCharge,
-    branch_id::BranchId,
-    branches::{ActiveBranch, BranchLookup, BranchShard, PreparedBranch},
-    contention::WaitTerms,
     engine::{Node, Reply},
-    escrow::SharedCounter,
+    format::{
+        branch_id::BranchId,
+        records::{LogRecord, Outcome, PrepareRecord, encode_record},
+    },
+    locks::{contention::WaitTerms, escrow::SharedCounter},
     operations::{OperationExecutor, stores_values},
     reads::ReadPriority,
-    records::{LogRecord, Outcome, PrepareRecord, encode_record},
     request_error::RequestError,
     space::MIN_LARGE_RECORD_SIZE,
-    stream_presence::StreamPresence,
-    update::Update,
-    workspace::Workspace,
+    state::{
+        branches::{ActiveBranch, BranchLookup, BranchShard, PreparedBranch},
+        stream_presence::StreamPresence,
+        workspace::Workspace,
+    },
+    xa::update::Update,
 };
 
 const DEFAULT_BRANCH_TIMEOUT_MS: u32 = 60_000;

@@ -9,15 +9,19 @@ use xalog_proto::{
 };
 
 use crate::{
-    branch_id::BranchId,
-    branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
     engine::{Node, Reply},
-    keys::KeyRange,
+    format::{
+        branch_id::BranchId,
+        keys::KeyRange,
+        records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
+    },
     reads::ReadPriority,
-    records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
     request_error::RequestError,
-    update::Update,
-    vote_fence::{ConditionalRollback, take_fence},
+    state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
+    xa::{
+        update::Update,
+        vote_fence::{ConditionalRollback, take_fence},
+    },
 };
 
 const MAX_REASON_LENGTH: usize = 1 << 10;

@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use xalog_log::{Location, SegmentId};
 
 use crate::{
-    branches::AllShards,
-    liveness::{Commit, Histories, SegmentHistory},
-    records::{ReplacedValue, SegmentSummary},
+    format::records::{ReplacedValue, SegmentSummary},
+    state::{
+        branches::AllShards,
+        liveness::{Commit, Histories, SegmentHistory},
+    },
 };
 
 const MAX_FORWARDING_COUNT: usize = 8192;
@@ -199,7 +201,7 @@ impl SegmentTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::branches::BranchTable;
+    use crate::state::branches::BranchTable;
 
     #[test]
     fn a_history_takes_no_commit_after_a_pass_has_started() {

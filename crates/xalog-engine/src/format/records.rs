@@ -11,10 +11,13 @@ use xalog_index::{Entry, Key, Value};
 use xalog_log::{Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::BranchState;
 
-use crate::{branch_id::BranchId, escrow::COUNTER_LENGTH, locks::LockMode};
+use crate::{
+    format::branch_id::BranchId,
+    locks::{LockMode, escrow::COUNTER_LENGTH},
+};
 pub use crate::{
-    escrow::{CommittedValue, Reservation},
-    keys::{KeyRange, ROW_SPACE},
+    format::keys::{KeyRange, ROW_SPACE},
+    locks::escrow::{CommittedValue, Reservation},
 };
 
 pub const VALUE_CHECKSUM_SIZE: u32 = 4;
@@ -138,7 +141,7 @@ pub struct PreparedIncrement {
 pub struct ReplacedValue {
     pub segment: SegmentId,
     pub length: u32,
-    /// Not logged. The cleaner relies on every write of a row to name it; see [`crate::liveness`].
+    /// Not logged. The cleaner relies on every write of a row to name it; see [`crate::state::liveness`].
     #[serde(skip)]
     pub offset: Option<NonZeroU32>,
 }

@@ -8,13 +8,15 @@ use xalog_index::Key;
 use xalog_proto::{BranchState, ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
 
 use crate::{
-    branch_id::BranchId,
-    branches::{BranchLookup, BranchShard},
     engine::Node,
-    keys::HEURISTIC_SPACE,
-    records::{Access, LockedKey},
+    format::{
+        branch_id::BranchId,
+        keys::HEURISTIC_SPACE,
+        records::{Access, LockedKey},
+    },
     request_error::RequestError,
-    update::Update,
+    state::branches::{BranchLookup, BranchShard},
+    xa::update::Update,
 };
 
 /// The second byte of a heuristic decision's key is its outcome.

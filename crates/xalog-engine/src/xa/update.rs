@@ -5,10 +5,12 @@ use xalog_index::Key;
 use xalog_log::{Appended, RecordBuffer};
 
 use crate::{
-    branches::{BranchShard, PreparedBranch},
     engine::Node,
-    escrow::{CommittedValue, Reservation, SharedCounter},
-    records::{Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes},
+    format::records::{
+        Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
+    },
+    locks::escrow::{CommittedValue, Reservation, SharedCounter},
+    state::branches::{BranchShard, PreparedBranch},
 };
 
 /// A granted reservation, with its key and its counter.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use xalog_index::Key;
 
-use crate::keys::KeyRange;
+use crate::format::keys::KeyRange;
 
 /// Maps start to end. The ranges neither overlap nor touch. Checkpoints store this type.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -6,12 +6,16 @@ use xalog_index::Direction;
 use xalog_proto::{KeyValue, OperationResult, Scan};
 
 use crate::{
-    keys::{KeyRange, to_user_key},
-    operations::OperationExecutor,
-    range_set::RangeSet,
+    format::{
+        keys::{KeyRange, to_user_key},
+        range_set::RangeSet,
+    },
+    operations::{
+        OperationExecutor,
+        scan_plan::{ScanPlan, ScanQuery},
+        scan_values::PlannedRow,
+    },
     request_error::RequestError,
-    scan_plan::{ScanPlan, ScanQuery},
-    scan_values::PlannedRow,
 };
 
 /// Values that miss the cache are read this many to one hand-off to a blocking thread.

@@ -6,14 +6,18 @@ use xalog_index::Key;
 
 use crate::{
     admission::{Admission, MemoryCharge},
-    branch_id::BranchId,
-    escrow::{CommittedValue, Reservation, SharedCounter},
-    keys::KeyRange,
-    locks::{LockMode, LockTable},
-    range_set::RangeSet,
-    records::{Access, LockedKey, PreparedIncrement, ReplacedValue},
-    scan_gaps::ScanGaps,
-    update::HeldIncrement,
+    format::{
+        branch_id::BranchId,
+        keys::KeyRange,
+        range_set::RangeSet,
+        records::{Access, LockedKey, PreparedIncrement, ReplacedValue},
+    },
+    locks::{
+        LockMode, LockTable,
+        escrow::{CommittedValue, Reservation, SharedCounter},
+    },
+    state::scan_gaps::ScanGaps,
+    xa::update::HeldIncrement,
 };
 
 #[derive(Default)]

@@ -22,15 +22,17 @@ use xalog_platform::spinning::lock_after_spinning;
 use xalog_proto::{BranchFilter, BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
-    branch_id::BranchId,
-    escrow::SharedCounter,
-    keys::HEURISTIC_SPACE,
-    lazy_order_map::LazyOrderMap,
-    records::{HeuristicDetails, Outcome, PrepareRecord},
-    segments::UsageChanges,
-    stream_presence::StreamPresence,
-    update::HeldIncrement,
-    workspace::Workspace,
+    format::{
+        branch_id::BranchId,
+        keys::HEURISTIC_SPACE,
+        records::{HeuristicDetails, Outcome, PrepareRecord},
+    },
+    locks::escrow::SharedCounter,
+    state::{
+        lazy_order_map::LazyOrderMap, segments::UsageChanges, stream_presence::StreamPresence,
+        workspace::Workspace,
+    },
+    xa::update::HeldIncrement,
 };
 
 const SHARD_COUNT: usize = 256;
@@ -179,7 +181,7 @@ pub struct BranchShard {
     pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
     pub prepared: LazyOrderMap<BranchId, PreparedBranch>,
     pub heuristics: BTreeMap<BranchId, Heuristic>,
-    /// The prepared branches that have a fence row; see [`crate::vote_fence`].
+    /// The prepared branches that have a fence row; see [`crate::xa::vote_fence`].
     pub fenced_ids: BTreeSet<BranchId>,
     /// Kept here so that a request takes no global mutex for them.
     pub usage_changes: UsageChanges,

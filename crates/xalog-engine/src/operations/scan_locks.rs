@@ -3,7 +3,7 @@
 use xalog_index::Key;
 
 use crate::{
-    keys::{KeyRange, to_user_key},
+    format::keys::{KeyRange, to_user_key},
     locks::{Acquisition, LockMode},
     operations::OperationExecutor,
     request_error::RequestError,

@@ -1,5 +1,10 @@
 //! Opening a store: the checkpoint, then the log's tail, then the locks.
 
+pub mod counter_recovery;
+mod lock_recovery;
+pub mod ownership;
+mod rebuild;
+
 use std::{
     mem,
     path::Path,
@@ -19,25 +24,30 @@ use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
     admission::AdmissionQueue,
-    branches::{BranchTable, Heuristic, PreparedBranch},
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
-    counter_recovery::HeldCounters,
     engine::Node,
     error::StoreError,
-    keys::HEURISTIC_SPACE,
-    lock_recovery::{RestoredLocks, recover_with_locks},
+    format::{
+        keys::HEURISTIC_SPACE,
+        records::{HeuristicDetails, LogRecord, PrepareRecord, decode_record, get_payload_location},
+    },
     mirroring::check_standalone,
     options::EngineOptions,
-    ownership::{check_store_names_unused, find_entry},
-    queries::STALE_PROPERTY,
     reads::{ReadFailure, read_stored_value},
-    rebuild::rebuild_state,
-    records::{HeuristicDetails, LogRecord, PrepareRecord, decode_record, get_payload_location},
-    retention::RetentionClock,
+    recovery::{
+        counter_recovery::HeldCounters,
+        lock_recovery::{RestoredLocks, recover_with_locks},
+        ownership::{check_store_names_unused, find_entry},
+        rebuild::rebuild_state,
+    },
     space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
-    state::State,
+    state::{
+        State,
+        branches::{BranchTable, Heuristic, PreparedBranch},
+        retention::RetentionClock,
+    },
     status::RecoveryReport,
-    vote_fence::parse_fence_key,
+    xa::{queries::STALE_PROPERTY, vote_fence::parse_fence_key},
 };
 
 pub const LOG_DIRECTORY_NAME: &str = "log";

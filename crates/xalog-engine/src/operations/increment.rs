@@ -1,16 +1,20 @@
-//! The `Increment` operation. [`crate::escrow`] has its rules.
+//! The `Increment` operation. [`crate::locks::escrow`] has its rules.
 
 use xalog_index::Key;
 use xalog_proto::{ErrorCode, Increment};
 
 use crate::{
-    escrow::{COUNTER_LENGTH, CommittedValue, Reservation, ReserveError},
-    keys::describe_key,
-    locks::LockMode,
+    format::{
+        keys::describe_key,
+        records::{ReplacedValue, get_counter_write_size},
+    },
+    locks::{
+        LockMode,
+        escrow::{COUNTER_LENGTH, CommittedValue, Reservation, ReserveError},
+    },
     operations::OperationExecutor,
-    records::{ReplacedValue, get_counter_write_size},
     request_error::RequestError,
-    workspace::EscrowHold,
+    state::workspace::EscrowHold,
 };
 
 /// Estimated bytes of a counter that one branch holds alone.

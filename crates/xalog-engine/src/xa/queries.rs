@@ -11,11 +11,11 @@ use xalog_proto::{
 };
 
 use crate::{
-    branch_id::BranchId,
-    branches::{BranchLookup, ListedBranch},
     engine::{Node, Reply},
+    format::branch_id::BranchId,
     reads::ReadPriority,
     request_error::RequestError,
+    state::branches::{BranchLookup, ListedBranch},
 };
 
 const DEFAULT_PAGE_SIZE: usize = 1000;

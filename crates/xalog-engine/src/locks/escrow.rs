@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::records::ReplacedValue;
+use crate::format::records::ReplacedValue;
 
 pub const COUNTER_LENGTH: u32 = 8;
 /// Every decision wakes all waiting increments, so their number bounds its work.

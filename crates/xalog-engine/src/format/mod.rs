@@ -1,0 +1,6 @@
+//! The encodings of keys, XIDs and log records.
+
+pub mod branch_id;
+pub mod keys;
+pub mod range_set;
+pub mod records;

@@ -1,18 +1,14 @@
 //! One module for each subcommand, with its `Arguments` and its `run` function.
 
 mod backup;
-mod bench;
-mod bench_storage;
 mod branches;
-mod chaos;
-mod cluster;
 mod completions;
 mod daemon;
 mod decisions;
-mod demo;
 mod dump;
+#[cfg(feature = "harness")]
+mod harness;
 mod init;
-mod local_nodes;
 mod maintenance;
 mod mirror;
 mod recover;
@@ -20,7 +16,6 @@ mod resolve;
 mod rows;
 mod serve;
 mod status;
-mod storm;
 mod transfer;
 mod verify;
 
@@ -66,13 +61,9 @@ pub enum Command {
     Dump(dump::Arguments),
     Import(transfer::import::Arguments),
     Export(transfer::export::Arguments),
-    Storm(storm::Arguments),
-    Chaos(chaos::Arguments),
-    ChaosCoordinator(chaos::CoordinatorArguments),
-    Cluster(cluster::Arguments),
-    Demo(demo::Arguments),
-    Bench(Box<bench::Arguments>),
-    BenchStorage(bench_storage::Arguments),
+    #[cfg(feature = "harness")]
+    #[command(flatten)]
+    Harness(harness::Command),
     Completions(completions::Arguments),
 }
 
@@ -107,13 +98,8 @@ impl Command {
             Self::Dump(arguments) => block_on(async { dump::run(arguments) }),
             Self::Import(arguments) => transfer::import::run(arguments),
             Self::Export(arguments) => transfer::export::run(arguments),
-            Self::Storm(arguments) => storm::run(arguments),
-            Self::Chaos(arguments) => chaos::run(arguments),
-            Self::ChaosCoordinator(arguments) => chaos::run_coordinator(arguments),
-            Self::Cluster(arguments) => cluster::run(arguments),
-            Self::Demo(arguments) => demo::run(arguments),
-            Self::Bench(arguments) => bench::run(*arguments),
-            Self::BenchStorage(arguments) => bench_storage::run(arguments),
+            #[cfg(feature = "harness")]
+            Self::Harness(command) => command.run(),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

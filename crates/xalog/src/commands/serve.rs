@@ -45,6 +45,7 @@ pub struct Arguments {
     #[arg(default_value = ByteSize(EngineOptions::default().segment_size).to_string())]
     segment_size: u64,
     /// Size of index tables. `xalog bench-storage many-files` sets it to imitate a large store
+    #[cfg(feature = "harness")]
     #[arg(long, hide = true, value_parser = parse_size, default_value_t = EngineOptions::default().index_table_size)]
     index_table_size: u64,
     /// Memory for the index, and up to a fifth of it for small values; the operating system caches the rest.
@@ -104,6 +105,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         sync_poll_interval: arguments.sync_poll_interval,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
+        #[cfg(feature = "harness")]
         index_table_size: arguments.index_table_size,
         outcome_retention: arguments.outcome_retention,
         ..EngineOptions::default()

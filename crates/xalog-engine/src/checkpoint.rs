@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_index::{IndexState, PinnedState};
-use xalog_log::{IoContext, LogError, LogPosition, StoreId, metadata_file};
+use xalog_log::{IoAction, IoContext, LogError, LogPosition, StoreId, metadata_file};
 use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 
 use crate::{
@@ -132,9 +132,9 @@ pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -
     let path = index_directory.join(CHECKPOINT_FILE_NAME);
     match file_system.remove_file(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        result => result.with_path("delete", &path)?,
+        result => result.with_path(IoAction::Delete, &path)?,
     }
-    file_system.sync_directory(index_directory).with_path("sync", index_directory)
+    file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)
 }
 
 impl Node {

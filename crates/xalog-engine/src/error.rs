@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use xalog_index::IndexError;
-use xalog_log::LogError;
+use xalog_log::{IoAction, LogError};
 
 /// Why a store cannot be created or opened, or why background work failed.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -24,7 +24,7 @@ impl From<IndexError> for StoreError {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::Io { path, source } => {
-                Self::Log(LogError::Io { action: "access", path, cause: Arc::new(source) })
+                Self::Log(LogError::Io { action: IoAction::Access, path, cause: Arc::new(source) })
             }
             error => Self::IndexDamaged(error.to_string()),
         }

@@ -6,7 +6,8 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::IndexState;
 use xalog_log::{
-    IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file,
+    IoAction, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
+    metadata_file,
 };
 use xalog_platform::Environment;
 use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
@@ -30,7 +31,8 @@ pub(crate) fn check_standalone(
     log_directory: &Path,
     options: &EngineOptions,
 ) -> Result<(), LogError> {
-    let names = environment.file_system.list_directory(log_directory).with_path("list", log_directory)?;
+    let names =
+        environment.file_system.list_directory(log_directory).with_path(IoAction::List, log_directory)?;
     if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
         let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
         return Err(LogError::Superseded(message));

@@ -23,7 +23,7 @@ use xalog_platform::{
 };
 
 use crate::{
-    error::{IoContext, LogError, is_resource_exhausted},
+    error::{IoAction, IoContext, LogError, is_resource_exhausted},
     hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
@@ -49,10 +49,10 @@ pub enum ReadError {
 /// Creates an empty log in `directory`, which must be missing or empty.
 pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId, LogError> {
     let file_system = &*environment.file_system;
-    file_system.create_directory(directory).with_path("create", directory)?;
+    file_system.create_directory(directory).with_path(IoAction::Create, directory)?;
     let _lock = lock_directory(file_system, directory)?;
     // An interrupted creation leaves a manifest at most, because the identity is written last.
-    let names = file_system.list_directory(directory).with_path("list", directory)?;
+    let names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
     if names.iter().any(|name| name != MANIFEST_FILE_NAME && !name.ends_with(".tmp")) {
         return Err(LogError::NotEmpty(directory.into()));
     }
@@ -87,7 +87,7 @@ fn lock_directory(file_system: &dyn FileSystem, path: &Path) -> Result<Box<dyn A
     match file_system.lock_directory(path) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(LogError::InUse(path.into())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Err(LogError::NoStore(path.into())),
-        result => result.with_path("lock", path),
+        result => result.with_path(IoAction::Lock, path),
     }
 }
 
@@ -127,8 +127,8 @@ impl LogDirectory {
         let file_system = &*environment.file_system;
         let lock = lock_directory(file_system, path)?;
         // After a process crash, the newest manifest may be named only in the page cache.
-        file_system.sync_directory(path).with_path("sync", path)?;
-        let names = file_system.list_directory(path).with_path("list", path)?;
+        file_system.sync_directory(path).with_path(IoAction::Sync, path)?;
+        let names = file_system.list_directory(path).with_path(IoAction::List, path)?;
         let files: BTreeSet<SegmentId> =
             names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
         let missing = |name: &str| LogError::from_corruption(&path.join(name), 0u64, "file is missing");
@@ -274,7 +274,7 @@ impl LogDirectory {
             self.discard_file(old_segment);
             self.discard_file(segment);
         }
-        result.with_path("recycle", &old_path)
+        result.with_path(IoAction::Recycle, &old_path)
     }
 
     pub(crate) fn allocate_sealed_id(&self) -> SegmentId {
@@ -283,7 +283,7 @@ impl LogDirectory {
 
     /// Lists a sealed segment whose file is complete and synced.
     pub(crate) fn add_sealed_segment(&self, segment: SegmentId, length: u32) -> Result<(), LogError> {
-        self.environment.file_system.sync_directory(&self.path).with_path("sync", &self.path)?;
+        self.environment.file_system.sync_directory(&self.path).with_path(IoAction::Sync, &self.path)?;
         self.update_manifest(|manifest| {
             manifest.segments.insert(segment, length);
             manifest.next_sealed_number = manifest.next_sealed_number.max(segment.get_number() + 1);
@@ -337,7 +337,7 @@ impl LogDirectory {
     pub(crate) fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {
         self.open_segments.remove(&segment);
         let path = self.get_segment_path(segment);
-        self.environment.file_system.remove_file(&path).with_path("delete", &path)
+        self.environment.file_system.remove_file(&path).with_path(IoAction::Delete, &path)
     }
 
     /// Deletes a file that was never listed. If that fails, the next startup deletes it.
@@ -349,7 +349,7 @@ impl LogDirectory {
 
     pub fn open_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
         let path = self.get_segment_path(segment);
-        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
         SegmentReader::new(file, path, segment, self.identity.salt)
     }
 
@@ -385,9 +385,9 @@ impl LogDirectory {
         }
         match result {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(ReadError::WouldBlock),
-            Err(error) if is_resource_exhausted(&error) => {
-                Err(error).with_path("read", &self.get_segment_path(segment)).map_err(ReadError::Failed)
-            }
+            Err(error) if is_resource_exhausted(&error) => Err(error)
+                .with_path(IoAction::Read, &self.get_segment_path(segment))
+                .map_err(ReadError::Failed),
             Err(error) => {
                 let path = self.get_segment_path(segment);
                 Err(ReadError::Failed(LogError::from_corruption(&path, location.offset, error)))

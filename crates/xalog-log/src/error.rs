@@ -1,5 +1,5 @@
 use std::{
-    io,
+    fmt, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -9,6 +9,35 @@ use rustix::io::Errno;
 /// Whether the process or the machine lacks file descriptors or memory, which says nothing about the file.
 pub fn is_resource_exhausted(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// The operation that an I/O error interrupted. Its lowercase name is the verb of the error message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoAction {
+    Access,
+    Allocate,
+    Copy,
+    Create,
+    Delete,
+    Evict,
+    Extend,
+    Inspect,
+    Install,
+    List,
+    Lock,
+    Open,
+    Read,
+    Recycle,
+    Rename,
+    Sync,
+    Truncate,
+    Write,
+}
+
+impl fmt::Display for IoAction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -26,7 +55,7 @@ pub enum LogError {
     #[error("corruption in {} at offset {offset}: {reason}", .path.display())]
     Corrupted { path: PathBuf, offset: u64, reason: String },
     #[error("cannot {action} {}: {cause}", .path.display())]
-    Io { action: &'static str, path: PathBuf, cause: Arc<io::Error> },
+    Io { action: IoAction, path: PathBuf, cause: Arc<io::Error> },
     /// Another node has taken over, or the directory may not serve without its mirrors.
     #[error("{0}")]
     Superseded(String),
@@ -56,11 +85,11 @@ pub fn is_storage_full(error: &io::Error) -> bool {
 
 /// Adds the action and the path to an I/O error.
 pub trait IoContext<T> {
-    fn with_path(self, action: &'static str, path: &Path) -> Result<T, LogError>;
+    fn with_path(self, action: IoAction, path: &Path) -> Result<T, LogError>;
 }
 
 impl<T> IoContext<T> for io::Result<T> {
-    fn with_path(self, action: &'static str, path: &Path) -> Result<T, LogError> {
+    fn with_path(self, action: IoAction, path: &Path) -> Result<T, LogError> {
         self.map_err(|cause| LogError::Io { action, path: path.into(), cause: Arc::new(cause) })
     }
 }

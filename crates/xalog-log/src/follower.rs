@@ -20,7 +20,7 @@ use xalog_platform::{file_system::File, scheduler::Environment};
 use crate::{
     batch::{BLOCK_SIZE, SegmentTag},
     directory::LogDirectory,
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     head_allocation::ReplicationRole,
     log::{LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE},
     manifest::{Incarnation, Manifest},
@@ -142,8 +142,8 @@ impl FollowerLog {
         if tips.len() > 1 {
             self.record_group(start, end_offset)?;
         }
-        file.write_at(bytes, start.offset.into()).with_path("write", &path)?;
-        file.sync().with_path("sync", &path)?;
+        file.write_at(bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
+        file.sync().with_path(IoAction::Sync, &path)?;
         let mut last = previous;
         for tip in tips {
             if tip.incarnation != last.incarnation {
@@ -214,12 +214,12 @@ impl FollowerLog {
                     let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, u32::MAX);
                 }));
                 let file = directory.open_head_for_writing(segment)?;
-                let file_length = file.get_length().with_path("open", &path)?;
+                let file_length = file.get_length().with_path(IoAction::Open, &path)?;
                 (file, file_length)
             }
         };
         if file_length < length {
-            file.allocate(length).with_path("allocate", &path)?;
+            file.allocate(length).with_path(IoAction::Allocate, &path)?;
             file_length = length;
         }
         Ok(self.head.insert((segment, file, file_length)).1.clone())
@@ -235,11 +235,11 @@ impl FollowerLog {
         if let Some(file) = &self.group_file
             && !file_system.is_hard_linked(&path)
         {
-            file.write_at(&bytes, 0).with_path("write", &path)?;
-            return file.sync().with_path("sync", &path);
+            file.write_at(&bytes, 0).with_path(IoAction::Write, &path)?;
+            return file.sync().with_path(IoAction::Sync, &path);
         }
         metadata_file::replace(file_system, &path, &bytes)?;
-        self.group_file = Some(file_system.open_for_writing(&path).with_path("open", &path)?);
+        self.group_file = Some(file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?);
         Ok(())
     }
 }
@@ -266,9 +266,9 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
     let successor = segment.get_successor();
     if manifest.segments.contains_key(&segment) {
         let path = directory.get_segment_path(segment);
-        let file = file_system.open_for_writing(&path).with_path("open", &path)?;
-        file.sync().with_path("sync", &path)?;
-        file.drop_cache().with_path("evict", &path)?;
+        let file = file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
+        file.sync().with_path(IoAction::Sync, &path)?;
+        file.drop_cache().with_path(IoAction::Evict, &path)?;
         let mut reader = directory.open_reader(segment)?;
         let has_later_batch = reader.read_header(end_offset)?.is_some()
             || (manifest.segments.contains_key(&successor)
@@ -284,9 +284,9 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
     }
     match file_system.remove_file(&group_path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.with_path("delete", &group_path),
+        result => result.with_path(IoAction::Delete, &group_path),
     }?;
-    file_system.sync_directory(directory.get_path()).with_path("sync", directory.get_path())
+    file_system.sync_directory(directory.get_path()).with_path(IoAction::Sync, directory.get_path())
 }
 
 impl LogDirectory {

@@ -6,7 +6,7 @@ use std::{io, sync::atomic::Ordering};
 
 use crate::{
     directory::LogDirectory,
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     log::Log,
     segment::SegmentId,
 };
@@ -30,10 +30,10 @@ impl LogDirectory {
     pub(crate) fn check_free_space(&self, length: u64) -> Result<(), LogError> {
         let (path, floor) = (self.get_path(), self.free_space_floor.load(Ordering::Relaxed));
         if floor > 0
-            && self.environment.file_system.get_available_bytes(path).with_path("inspect", path)?
+            && self.environment.file_system.get_available_bytes(path).with_path(IoAction::Inspect, path)?
                 < length + floor
         {
-            return Err(io::Error::from(io::ErrorKind::StorageFull)).with_path("extend", path);
+            return Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(IoAction::Extend, path);
         }
         Ok(())
     }

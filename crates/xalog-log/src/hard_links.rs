@@ -9,7 +9,7 @@ use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     segment::SegmentId,
 };
 
@@ -27,15 +27,15 @@ impl LogDirectory {
         let (file_system, path) = (&*self.environment.file_system, self.get_segment_path(segment));
         if file_system.is_hard_linked(&path) {
             self.replace_with_copy(segment)
-                .with_path("copy the hard-linked file", &path)
+                .with_path(IoAction::Copy, &path)
                 .inspect_err(|_| self.discard_file(COPY_SEGMENT))?;
             self.record_replaced_file(segment);
             // The rename has happened, so even ENOSPC must not read as "no effect".
             let result = file_system.sync_directory(self.get_path());
-            result.map_err(std::io::Error::other).with_path("sync", self.get_path())?;
+            result.map_err(std::io::Error::other).with_path(IoAction::Sync, self.get_path())?;
             tracing::info!(path = %path.display(), "replaced a hard-linked segment by a copy");
         }
-        file_system.open_for_writing(&path).with_path("open", &path)
+        file_system.open_for_writing(&path).with_path(IoAction::Open, &path)
     }
 
     /// Writes every block. A reflink or a hole would make later appends need free space.

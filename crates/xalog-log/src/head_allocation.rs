@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::{
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     log::Shared,
     segment::SegmentId,
 };
@@ -146,7 +146,7 @@ impl LogDirectory {
                 }
                 None => self.create_zero_filled_file(&path, length as usize, pace_fill).await?,
             }
-            file_system.sync_directory(self.get_path()).with_path("sync", self.get_path())?;
+            file_system.sync_directory(self.get_path()).with_path(IoAction::Sync, self.get_path())?;
             self.update_manifest(|manifest| {
                 manifest.segments.insert(segment, length);
                 manifest.next_head_number += 1;
@@ -165,13 +165,13 @@ impl LogDirectory {
         length: usize,
         pace_fill: impl Fn(usize) -> F,
     ) -> Result<(), LogError> {
-        let file = self.environment.file_system.create_file(path).with_path("create", path)?;
-        file.allocate(length as u64).with_path("allocate", path)?;
+        let file = self.environment.file_system.create_file(path).with_path(IoAction::Create, path)?;
+        file.allocate(length as u64).with_path(IoAction::Allocate, path)?;
         let (zeros, mut offset) = (vec![0; BACKGROUND_WRITE_SIZE.min(length)], 0);
         while offset < length {
             let size = pace_fill(offset).await.ok_or(LogError::Closed)?.min(length - offset);
-            file.write_at(&zeros[..size], offset as u64).with_path("write", path)?;
-            file.sync().with_path("sync", path)?;
+            file.write_at(&zeros[..size], offset as u64).with_path(IoAction::Write, path)?;
+            file.sync().with_path(IoAction::Sync, path)?;
             offset += size;
         }
         Ok(())

@@ -27,7 +27,7 @@ mod writer;
 
 pub use directory::{LogDirectory, ReadError, create_log};
 pub use epoch_rounds::EpochRounds;
-pub use error::{IoContext, LogError, is_resource_exhausted, is_storage_full};
+pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
 pub use manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId};

@@ -7,7 +7,7 @@ use std::{io, ops::Range, path::Path};
 use serde::{Serialize, de::DeserializeOwned};
 use xalog_platform::file_system::{FileSystem, ReadMode};
 
-use crate::error::{IoContext, LogError};
+use crate::error::{IoAction, IoContext, LogError};
 
 /// The version of everything in a data directory.
 pub const FORMAT_VERSION: u32 = 2;
@@ -62,10 +62,10 @@ pub fn read<T: DeserializeOwned>(file_system: &dyn FileSystem, path: &Path) -> R
 pub fn read_bytes(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Vec<u8>>, LogError> {
     let file = match file_system.open_for_reading(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.with_path("open", path)?,
+        result => result.with_path(IoAction::Open, path)?,
     };
-    let mut bytes = vec![0; file.get_length().with_path("read", path)? as usize];
-    file.read_at(&mut bytes, 0, ReadMode::Blocking).with_path("read", path)?;
+    let mut bytes = vec![0; file.get_length().with_path(IoAction::Read, path)? as usize];
+    file.read_at(&mut bytes, 0, ReadMode::Blocking).with_path(IoAction::Read, path)?;
     Ok(Some(bytes))
 }
 
@@ -73,11 +73,11 @@ pub fn read_bytes(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Ve
 /// leaves the old content; after any other, a crash may leave either.
 pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
     let temporary_path = path.with_extension("tmp");
-    let file = file_system.create_file(&temporary_path).with_path("create", &temporary_path)?;
-    file.write_at(bytes, 0).with_path("write", &temporary_path)?;
-    file.sync().with_path("sync", &temporary_path)?;
-    file_system.rename_file(&temporary_path, path).with_path("rename", &temporary_path)?;
+    let file = file_system.create_file(&temporary_path).with_path(IoAction::Create, &temporary_path)?;
+    file.write_at(bytes, 0).with_path(IoAction::Write, &temporary_path)?;
+    file.sync().with_path(IoAction::Sync, &temporary_path)?;
+    file_system.rename_file(&temporary_path, path).with_path(IoAction::Rename, &temporary_path)?;
     let directory = path.parent().expect("a file path has a parent");
     // The rename has happened, so even ENOSPC must not read as "no effect".
-    file_system.sync_directory(directory).map_err(io::Error::other).with_path("sync", directory)
+    file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)
 }

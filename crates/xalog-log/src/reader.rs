@@ -9,7 +9,7 @@ use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     record::Record,
     segment::{Location, SegmentId},
 };
@@ -89,7 +89,7 @@ pub struct SegmentReader {
 
 impl SegmentReader {
     pub fn new(file: Arc<dyn File>, path: PathBuf, segment: SegmentId, salt: u64) -> Result<Self, LogError> {
-        let file_length = file.get_length().with_path("read", &path)?.min(u32::MAX.into()) as usize;
+        let file_length = file.get_length().with_path(IoAction::Read, &path)?.min(u32::MAX.into()) as usize;
         Ok(Self {
             file,
             path,
@@ -140,7 +140,7 @@ impl SegmentReader {
                     (offset + kept_length) as u64,
                     ReadMode::Blocking,
                 )
-                .with_path("read", &self.path)?;
+                .with_path(IoAction::Read, &self.path)?;
             self.buffered_length = new_length;
         }
         Ok(Some(offset - self.buffer_offset))

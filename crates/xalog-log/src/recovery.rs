@@ -14,7 +14,7 @@ use xalog_platform::{
 
 use crate::{
     directory::LogDirectory,
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
@@ -190,7 +190,8 @@ impl LogDirectory {
         let path = self.get_segment_path(location.segment);
         let file = self.open_head_for_writing(location.segment)?;
         let mut bytes = vec![0; length as usize];
-        file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking).with_path("read", &path)?;
+        file.read_at(&mut bytes, location.offset.into(), ReadMode::Blocking)
+            .with_path(IoAction::Read, &path)?;
         let copy_path =
             path.with_extension(format!("{}-{:08x}.torn", location.offset, crc32c::crc32c(&bytes)));
         let saved_to = match metadata_file::replace(file_system, &copy_path, &bytes) {
@@ -200,8 +201,8 @@ impl LogDirectory {
         };
         tracing::warn!(path = %path.display(), offset = location.offset, length, saved_to, "cut off an incomplete batch at the end of the log");
         bytes.fill(0);
-        file.write_at(&bytes, location.offset.into()).with_path("write", &path)?;
-        file.sync().with_path("sync", &path)
+        file.write_at(&bytes, location.offset.into()).with_path(IoAction::Write, &path)?;
+        file.sync().with_path(IoAction::Sync, &path)
     }
 }
 
@@ -223,13 +224,13 @@ fn open_synced_file(
     segment: SegmentId,
 ) -> Result<(Arc<dyn File>, bool), LogError> {
     let path = directory.get_segment_path(segment);
-    let file = directory.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+    let file = directory.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
     // A batch in the next segment proves that this one is synced to its end.
     let successor = segment.get_successor();
     let is_last = !(manifest.segments.contains_key(&successor) && is_segment_used(directory, successor)?);
     if is_last {
-        file.sync().with_path("sync", &path)?;
-        file.drop_cache().with_path("evict", &path)?;
+        file.sync().with_path(IoAction::Sync, &path)?;
+        file.drop_cache().with_path(IoAction::Evict, &path)?;
     }
     Ok((file, is_last))
 }

@@ -7,7 +7,7 @@ use xalog_platform::file_system::{File, SMALL_WRITE_SIZE};
 use crate::{
     batch::BatchBuilder,
     directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     record::{Record, RecordBuffer},
     segment::{Location, SegmentId},
 };
@@ -33,13 +33,13 @@ impl SealedWriter {
         let file = match surplus_file {
             Some((old_segment, _)) if directory.is_hard_linked(old_segment) => {
                 directory.delete_file(old_segment)?;
-                file_system.create_file(&path).with_path("create", &path)
+                file_system.create_file(&path).with_path(IoAction::Create, &path)
             }
             Some((old_segment, _)) => {
                 directory.recycle_file(old_segment, segment)?;
-                file_system.open_for_writing(&path).with_path("open", &path)
+                file_system.open_for_writing(&path).with_path(IoAction::Open, &path)
             }
-            None => file_system.create_file(&path).with_path("create", &path),
+            None => file_system.create_file(&path).with_path(IoAction::Create, &path),
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
@@ -87,7 +87,7 @@ impl SealedWriter {
         // A number can be reused after a restart, so copies are compared by incarnation as well.
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
         let bytes = batch.finish(self.directory.identity.salt, incarnation);
-        self.file.write_at(&bytes, start.offset.into()).with_path("write", &self.path)?;
+        self.file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &self.path)?;
         if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
             self.batch = BatchBuilder::new(end, 0, bytes);
         }
@@ -96,7 +96,7 @@ impl SealedWriter {
             return Ok(());
         }
         self.synced_length = end.offset;
-        self.file.sync().with_path("sync", &self.path)
+        self.file.sync().with_path(IoAction::Sync, &self.path)
     }
 
     /// Syncs the segment and lists it in the manifest. Returns its length.
@@ -104,9 +104,9 @@ impl SealedWriter {
         self.batch.ends_segment = true;
         let length = self.get_length() as u32;
         // A recycled file may be longer. The last batch's sync makes the new length durable.
-        if self.file.get_length().with_path("inspect", &self.path)? > length.into() {
+        if self.file.get_length().with_path(IoAction::Inspect, &self.path)? > length.into() {
             let file_system = &self.directory.environment.file_system;
-            file_system.truncate_file(&self.path, length.into()).with_path("truncate", &self.path)?;
+            file_system.truncate_file(&self.path, length.into()).with_path(IoAction::Truncate, &self.path)?;
         }
         self.write_batch()?;
         let result = self.directory.add_sealed_segment(self.get_segment(), length);

@@ -12,7 +12,7 @@ use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
-    error::{IoContext, LogError},
+    error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
     log::{Shared, WriterState},
     replication::LogTip,
@@ -41,7 +41,7 @@ impl HeadFile {
     fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
         let file = shared.directory.open_head_for_writing(segment)?;
-        Ok(Self { segment, length: file.get_length().with_path("open", &path)?, path, file })
+        Ok(Self { segment, length: file.get_length().with_path(IoAction::Open, &path)?, path, file })
     }
 }
 
@@ -61,8 +61,8 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     let start = batch.start;
     let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
     let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
-    file.write_at(&bytes, start.offset.into()).with_path("write", &path)?;
-    file.sync().with_path("sync", &path)
+    file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
+    file.sync().with_path(IoAction::Sync, &path)
 }
 
 pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
@@ -163,7 +163,7 @@ async fn open_next_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile,
 /// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
 async fn extend_head(shared: &Shared, head: &mut HeadFile, length: u64) -> Result<(), LogError> {
     loop {
-        match head.file.allocate(length).with_path("allocate", &head.path) {
+        match head.file.allocate(length).with_path(IoAction::Allocate, &head.path) {
             Err(error) if error.is_storage_full() && !shared.is_closing() => {
                 shared.is_out_of_space.store(true, Ordering::Relaxed);
                 sleep(TIMER_INTERVAL).await;
@@ -203,13 +203,13 @@ pub(crate) async fn write_batch(
     }
     yield_at("log.before_write").await;
     let start_time = Instant::now();
-    head.file.write_at(&bytes, offset.into()).with_path("write", &head.path)?;
+    head.file.write_at(&bytes, offset.into()).with_path(IoAction::Write, &head.path)?;
     if is_inline && shared.should_poll_sync() {
         let range = offset.into()..end_offset;
-        head.file.write_back_range(range, shared.sync_poll_interval).with_path("sync", &head.path)?;
+        head.file.write_back_range(range, shared.sync_poll_interval).with_path(IoAction::Sync, &head.path)?;
     }
     yield_at("log.before_sync").await;
-    head.file.sync().with_path("sync", &head.path)?;
+    head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);

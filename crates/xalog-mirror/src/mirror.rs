@@ -11,7 +11,7 @@ use futures::{
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 use xalog_engine::StoreError;
-use xalog_log::{LogError, MAX_UNCONFIRMED_BATCH_COUNT};
+use xalog_log::{IoAction, LogError, MAX_UNCONFIRMED_BATCH_COUNT};
 use xalog_platform::Environment;
 
 use crate::{
@@ -91,7 +91,7 @@ impl Mirror {
     fn record_failure(&self, error: &MirrorError) {
         if let MirrorError::Store(StoreError::Log(cause @ LogError::Io { action, .. })) = error
             && !cause.is_storage_full()
-            && !matches!(*action, "open" | "read")
+            && !matches!(action, IoAction::Open | IoAction::Read)
         {
             let _ = self.failure.set(error.clone());
         }

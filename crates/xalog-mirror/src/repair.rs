@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedReceiver;
 use xalog_log::{
-    Batch, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
+    Batch, IoAction, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
@@ -46,9 +46,9 @@ fn overwrite_batch(
         return Ok(false);
     }
     let path = directory.get_segment_path(location.segment);
-    let file = set.node.environment.file_system.open_for_writing(&path).with_path("open", &path)?;
-    file.write_at(batch.bytes, location.offset.into()).with_path("write", &path)?;
-    file.sync().and_then(|()| file.drop_cache()).with_path("sync", &path)?;
+    let file = set.node.environment.file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
+    file.write_at(batch.bytes, location.offset.into()).with_path(IoAction::Write, &path)?;
+    file.sync().and_then(|()| file.drop_cache()).with_path(IoAction::Sync, &path)?;
     Ok(true)
 }
 

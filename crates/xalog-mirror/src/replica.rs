@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use xalog_engine::ownership::check_store_names_unused;
 use xalog_log::{
-    FollowerLog, IDENTITY_FILE_NAME, Identity, IoContext, Location, LogDirectory, LogError, LogTip,
+    FollowerLog, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip,
     MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId, batch::BatchHeader,
     metadata_file,
 };
@@ -52,7 +52,7 @@ fn open_log(files: &StoreFiles) -> Result<Content, LogError> {
     match FollowerLog::open(&files.environment, &files.log_directory, checkpoint) {
         Ok(log) => Ok(Content::Intact(log)),
         Err(LogError::NoStore(_)) => Ok(Content::Empty),
-        Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: "read", .. }))
+        Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: IoAction::Read, .. }))
             if !error.is_resource_exhausted() =>
         {
             Ok(Content::Damaged(error))
@@ -72,13 +72,13 @@ impl Replica {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(LogError::NoStore(data_directory.into()))
             }
-            result => result.with_path("lock", data_directory),
+            result => result.with_path(IoAction::Lock, data_directory),
         }?;
         let files = Arc::new(StoreFiles::new(environment, data_directory));
         // After a process crash, a promise or an installation may be named only in the page cache.
         match file_system.sync_directory(&files.log_directory) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result.with_path("sync", &files.log_directory)?,
+            result => result.with_path(IoAction::Sync, &files.log_directory)?,
         }
         let replica = Self {
             staging: Staging::new(files.clone()),
@@ -100,7 +100,10 @@ impl Replica {
 
     /// [`Self::open`] for a directory that may be missing.
     pub fn create(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
-        environment.file_system.create_directory(data_directory).with_path("create", data_directory)?;
+        environment
+            .file_system
+            .create_directory(data_directory)
+            .with_path(IoAction::Create, data_directory)?;
         let replica = Self::open(environment, data_directory)?;
         // A valid checkpoint shows that the files are derived from a log that was lost.
         if replica.is_empty() && replica.files.read_checkpoint().is_none() {
@@ -410,5 +413,5 @@ impl Replica {
 /// volume must not read as an error without effect.
 fn convert_to_final_error(error: crate::MirrorError) -> crate::MirrorError {
     let cause = Arc::new(io::Error::other(error));
-    LogError::Io { action: "install", path: "a snapshot".into(), cause }.into()
+    LogError::Io { action: IoAction::Install, path: "a snapshot".into(), cause }.into()
 }

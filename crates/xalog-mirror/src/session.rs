@@ -52,7 +52,13 @@ async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) ->
         };
         let status = status?;
         if status.promised_epoch != link.epoch || (status.tip != Some(tip) && sender.lock().is_idle()) {
-            fail!(Unreachable, "its log or its promise has changed");
+            fail!(
+                Unreachable,
+                "it has promised epoch {} and tip {:?}; expected epoch {} and tip {tip:?}",
+                status.promised_epoch,
+                status.tip,
+                link.epoch
+            );
         }
     }
 }

@@ -13,7 +13,7 @@ use xalog_engine::{
     mirroring::{CHECKPOINT_FILE_NAME, CheckpointHeader},
 };
 use xalog_log::{
-    Identity, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
+    Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
     batch::BATCH_HEADER_SIZE, metadata_file,
 };
 use xalog_platform::{Environment, file_system::ReadMode};
@@ -117,7 +117,7 @@ impl StoreFiles {
 
     pub fn get_length(&self, path: &Path) -> Result<u64, LogError> {
         let file = self.environment.file_system.open_for_reading(path);
-        file.and_then(|file| file.get_length()).with_path("open", path)
+        file.and_then(|file| file.get_length()).with_path(IoAction::Open, path)
     }
 
     pub fn open_segment(
@@ -126,7 +126,7 @@ impl StoreFiles {
         segment: SegmentId,
         salt: u64,
     ) -> Result<SegmentReader, LogError> {
-        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
         SegmentReader::new(file, path, segment, salt)
     }
 
@@ -136,8 +136,8 @@ impl StoreFiles {
             fail!(Refused, "length is {length}, which exceeds the limit of {MAX_CHUNK_SIZE}");
         }
         let mut bytes = vec![0; length as usize];
-        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
-        match file.read_at(&mut bytes, offset, ReadMode::Blocking).with_path("read", &path) {
+        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+        match file.read_at(&mut bytes, offset, ReadMode::Blocking).with_path(IoAction::Read, &path) {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.is_resource_exhausted() => Err(error.into()),
             Err(_) => Err(MirrorError::DamagedFile(name.into())),

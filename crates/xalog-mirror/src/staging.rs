@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xalog_engine::{mirroring::CHECKPOINT_FILE_NAME, ownership::is_table_file_name};
 use xalog_log::{
-    GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME, SegmentId,
-    batch::BLOCK_SIZE, metadata_file,
+    GROUP_FILE_NAME, IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, MANIFEST_FILE_NAME,
+    SegmentId, batch::BLOCK_SIZE, metadata_file,
 };
 use xalog_platform::file_system::FileSystem;
 
@@ -76,12 +76,12 @@ impl Staging {
     }
 
     pub fn sync_directories(&self) -> Result<(), LogError> {
-        let sync = |path| self.get_file_system().sync_directory(path).with_path("sync", path);
+        let sync = |path| self.get_file_system().sync_directory(path).with_path(IoAction::Sync, path);
         self.list_directories().into_iter().try_for_each(sync)
     }
 
     pub fn create_directories(&self) -> Result<(), LogError> {
-        let create = |path| self.get_file_system().create_directory(path).with_path("create", path);
+        let create = |path| self.get_file_system().create_directory(path).with_path(IoAction::Create, path);
         self.list_directories().into_iter().try_for_each(create)
     }
 
@@ -99,9 +99,10 @@ impl Staging {
             Some(length) if offset <= length => file_system.open_for_writing(&path),
             _ => fail!(Refused, "{} lacks the bytes before offset {offset}", entry.name),
         };
-        let file = file.with_path("open", &path)?;
+        let file = file.with_path(IoAction::Open, &path)?;
         let end_offset = offset + bytes.len() as u64;
-        let result = file.write_at(bytes, offset).and_then(|()| file.sync()).with_path("write", &path);
+        let result =
+            file.write_at(bytes, offset).and_then(|()| file.sync()).with_path(IoAction::Write, &path);
         if result.is_ok() && end_offset < entry.length {
             self.partial_lengths.lock().insert(path, end_offset);
             return Ok(());
@@ -116,7 +117,7 @@ impl Staging {
                 return Err(MirrorError::DamagedFile(entry.name.clone()));
             }
         }
-        Ok(file_system.rename_file(&path, &staged_path).with_path("rename", &path)?)
+        Ok(file_system.rename_file(&path, &staged_path).with_path(IoAction::Rename, &path)?)
     }
 
     /// Deletes the staged files that are not among `files`, and so belong to an abandoned snapshot.
@@ -130,7 +131,8 @@ impl Staging {
     pub fn measure_files(&self, is_selected: impl Fn(&str) -> bool) -> Result<u64> {
         let mut byte_count = 0;
         for directory in self.list_directories() {
-            let mut names = self.get_file_system().list_directory(directory).with_path("read", directory)?;
+            let mut names =
+                self.get_file_system().list_directory(directory).with_path(IoAction::Read, directory)?;
             names.sort_unstable();
             // The open log may rename a file meanwhile.
             let measure = |name: &String| self.files.get_length(&directory.join(name)).unwrap_or(0);
@@ -141,12 +143,14 @@ impl Staging {
 
     pub fn delete_files(&self, is_unused: impl Fn(&Path, &str) -> bool) -> Result<()> {
         for directory in self.list_directories() {
-            let mut names = self.get_file_system().list_directory(directory).with_path("list", directory)?;
+            let mut names =
+                self.get_file_system().list_directory(directory).with_path(IoAction::List, directory)?;
             names.sort_unstable();
             for name in names {
                 let path = directory.join(&name);
                 if is_unused(&path, &name) {
-                    ignore_not_found(self.get_file_system().remove_file(&path)).with_path("delete", &path)?;
+                    ignore_not_found(self.get_file_system().remove_file(&path))
+                        .with_path(IoAction::Delete, &path)?;
                 }
             }
         }
@@ -160,19 +164,19 @@ impl Staging {
     /// Durably marks the copy as incomplete until the next installation.
     pub fn mark_incomplete(&self) -> Result<(), LogError> {
         let (path, directory) = (self.get_incomplete_path(), &self.files.log_directory);
-        self.get_file_system().create_file(&path).with_path("create", &path)?;
+        self.get_file_system().create_file(&path).with_path(IoAction::Create, &path)?;
         // The file exists, so even ENOSPC must not read as "no effect".
         self.get_file_system()
             .sync_directory(directory)
             .map_err(io::Error::other)
-            .with_path("sync", directory)
+            .with_path(IoAction::Sync, directory)
     }
 
     pub fn is_marked_incomplete(&self) -> Result<bool, LogError> {
         let path = self.get_incomplete_path();
         match self.get_file_system().open_for_reading(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            result => result.map(|_| true).with_path("open", &path),
+            result => result.map(|_| true).with_path(IoAction::Open, &path),
         }
     }
 
@@ -207,7 +211,7 @@ impl Staging {
     pub fn rename_files(&self, installation: &Installation) -> Result<()> {
         let rename = |source: &Path, destination: &Path| {
             ignore_not_found(self.get_file_system().rename_file(source, destination))
-                .with_path("rename", source)
+                .with_path(IoAction::Rename, source)
         };
         for file in &installation.staged_files {
             rename(&self.get_staged_path(file)?, &self.files.get_path(&file.name)?)?;
@@ -216,7 +220,7 @@ impl Staging {
         if installation.snapshot.checkpoint.is_some() {
             rename(&path.with_extension("staged"), &path)?;
         } else {
-            ignore_not_found(self.get_file_system().remove_file(&path)).with_path("delete", &path)?;
+            ignore_not_found(self.get_file_system().remove_file(&path)).with_path(IoAction::Delete, &path)?;
         }
         Ok(self.sync_directories()?)
     }
@@ -282,8 +286,8 @@ impl Staging {
         })?;
         self.sync_directories()?;
         let (path, directory) = (self.get_install_path(), &self.files.log_directory);
-        self.get_file_system().remove_file(&path).with_path("delete", &path)?;
-        Ok(self.get_file_system().sync_directory(directory).with_path("sync", directory)?)
+        self.get_file_system().remove_file(&path).with_path(IoAction::Delete, &path)?;
+        Ok(self.get_file_system().sync_directory(directory).with_path(IoAction::Sync, directory)?)
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME};
-use xalog_log::{IoContext, LogError, StoreId, metadata_file};
+use xalog_log::{IoAction, IoContext, LogError, StoreId, metadata_file};
 use xalog_platform::Environment;
 
 /// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
@@ -135,7 +135,7 @@ impl ReplicaState {
     pub fn write(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
         let (file_system, log_directory) =
             (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
-        file_system.create_directory(&log_directory).with_path("create", &log_directory)?;
+        file_system.create_directory(&log_directory).with_path(IoAction::Create, &log_directory)?;
         let bytes = metadata_file::encode(&(self, &self.former_members, &self.own_epochs));
         metadata_file::replace(file_system, &get_path(data_directory), &bytes)
     }

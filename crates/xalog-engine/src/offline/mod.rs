@@ -12,8 +12,8 @@ use std::{
 pub use dump::{DumpedKey, DumpedRecord};
 pub use verify::{Fault, Impact, Verification};
 use xalog_log::{
-    IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog, SegmentId,
-    SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
+    IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog,
+    SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
 };
 use xalog_platform::Environment;
 
@@ -120,9 +120,9 @@ impl OfflineStore {
         let path = self.directory.get_segment_path(segment);
         let to_damage =
             |offset: u32, reason: String| Item::Damage(LogError::from_corruption(&path, offset, reason));
-        let file = self.environment.file_system.open_for_reading(&path).with_path("open", &path)?;
+        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
         // Cached pages would hide damage on the device.
-        file.drop_cache().with_path("evict", &path)?;
+        file.drop_cache().with_path(IoAction::Evict, &path)?;
         let mut reader = SegmentReader::new(file, path.clone(), segment, self.directory.get_identity().salt)?;
         let file_length = reader.get_file_length() as u32;
         let listed_length = self.directory.get_manifest().segments[&segment];

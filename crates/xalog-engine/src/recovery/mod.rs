@@ -17,8 +17,8 @@ use std::{
 use tokio::{sync::SetOnce, time::Instant};
 use xalog_index::Index;
 use xalog_log::{
-    IDENTITY_FILE_NAME, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest, Record,
-    RecoveringLog, SegmentId, StoreId, create_log,
+    IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
+    Record, RecoveringLog, SegmentId, StoreId, create_log,
 };
 use xalog_platform::{Environment, file_system::ReadMode};
 
@@ -248,7 +248,7 @@ pub(crate) fn read_checkpoint(
         Err(error) => return Err(StoreError::IndexDamaged(error.to_string())),
     };
     // After a process crash it may be named only in the page cache, yet it permits deletions.
-    environment.file_system.sync_directory(index_directory).with_path("sync", index_directory)?;
+    environment.file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)?;
     if checkpoint.store_id != manifest.store_id {
         return Err(StoreError::IndexDamaged(format!(
             "{} belongs to store {}",

@@ -6,7 +6,7 @@ use std::{
 };
 
 pub use xalog_index::is_table_file_name;
-use xalog_log::{IoContext, LogError};
+use xalog_log::{IoAction, IoContext, LogError};
 use xalog_platform::file_system::FileSystem;
 
 use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, space::RESERVE_FILE_NAME};
@@ -22,7 +22,7 @@ pub fn find_entry(
 ) -> Result<Option<PathBuf>, LogError> {
     let names = match file_system.list_directory(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.with_path("list", directory)?,
+        result => result.with_path(IoAction::List, directory)?,
     };
     Ok(names.into_iter().filter(|name| is_match(name)).min().map(|name| directory.join(name)))
 }

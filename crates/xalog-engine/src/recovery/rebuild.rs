@@ -10,7 +10,9 @@ use std::{
 };
 
 use xalog_index::{Entry, Index, IndexBuilder, Key, Value};
-use xalog_log::{IoContext, Location, LogDirectory, LogError, ReadError, Record, RecoveringLog, SegmentId};
+use xalog_log::{
+    IoAction, IoContext, Location, LogDirectory, LogError, ReadError, Record, RecoveringLog, SegmentId,
+};
 use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
@@ -237,7 +239,7 @@ pub(crate) fn rebuild_state(
     progress.is_rebuilding.store(total_bytes > 0, Ordering::Relaxed);
 
     let pairing_directory = index_directory.join(PAIRING_DIRECTORY_NAME);
-    file_system.create_directory(&pairing_directory).with_path("create", &pairing_directory)?;
+    file_system.create_directory(&pairing_directory).with_path(IoAction::Create, &pairing_directory)?;
     // A crash from here on leaves no checkpoint, so the next start rebuilds again.
     remove_checkpoint(&**file_system, index_directory)?;
     directory.delete_unused_files()?;

@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use xalog_log::{IoContext, LogError, batch::BLOCK_SIZE, is_resource_exhausted, is_storage_full};
+use xalog_log::{IoAction, IoContext, LogError, batch::BLOCK_SIZE, is_resource_exhausted, is_storage_full};
 use xalog_platform::file_system::FileSystem;
 
 pub const RESERVE_FILE_NAME: &str = "reserve";
@@ -52,7 +52,7 @@ impl Reserve {
 
     /// Adopts the existing files. The caller must hold the store's lock.
     pub fn load_files(&self) -> Result<(), LogError> {
-        self.files.iter().try_for_each(|file| file.load().with_path("open", &file.path))
+        self.files.iter().try_for_each(|file| file.load().with_path(IoAction::Open, &file.path))
     }
 
     /// The file on the volume of `path`.
@@ -88,7 +88,7 @@ impl Reserve {
 
     fn measure_minimum(&self, measure: fn(&ReserveFile) -> io::Result<u64>) -> Result<u64, LogError> {
         self.files.iter().try_fold(u64::MAX, |minimum, file| {
-            Ok(minimum.min(measure(file).with_path("inspect", file.get_directory())?))
+            Ok(minimum.min(measure(file).with_path(IoAction::Inspect, file.get_directory())?))
         })
     }
 
@@ -96,7 +96,7 @@ impl Reserve {
     pub(super) fn grow_to(&self, length: u64, write_bytes: u64) -> Result<(), LogError> {
         for file in &self.files {
             let _guard = file.change_lock.lock();
-            file.allocate(length).with_path("allocate", &file.path)?;
+            file.allocate(length).with_path(IoAction::Allocate, &file.path)?;
             file.target_length.fetch_max(length, Ordering::Relaxed);
             file.covered_write_bytes.fetch_max(write_bytes, Ordering::Relaxed);
         }
@@ -107,7 +107,7 @@ impl Reserve {
     pub(super) fn refill_to(&self, length: u64) -> Result<(), LogError> {
         self.files.iter().try_for_each(|file| {
             file.target_length.fetch_max(length, Ordering::Relaxed);
-            file.refill().with_path("allocate", &file.path)
+            file.refill().with_path(IoAction::Allocate, &file.path)
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use tokio::time::sleep;
-use xalog_log::{FollowerLog, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{FollowerLog, IoAction, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::{
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
@@ -75,7 +75,7 @@ async fn a_spare_segment_is_not_created_again_after_a_failed_directory_sync() {
             let file_length = reopened.get_directory().open_reader(*segment).unwrap().get_file_length();
             assert_eq!(file_length, *listed_length as usize, "the length of {segment}");
         }
-        assert!(matches!(error, LogError::Io { action: "sync", .. }), "{error}");
+        assert!(matches!(error, LogError::Io { action: IoAction::Sync, .. }), "{error}");
     }
 }
 

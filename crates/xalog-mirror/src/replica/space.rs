@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use xalog_engine::ownership::is_table_file_name;
-use xalog_log::{IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
+use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
 
 use super::{Content, Replica};
 use crate::{
@@ -48,7 +48,7 @@ impl Replica {
 
     fn measure_free_bytes(&self) -> Result<u64> {
         let path = &self.files.log_directory;
-        Ok(self.files.environment.file_system.get_available_bytes(path).with_path("read", path)?)
+        Ok(self.files.environment.file_system.get_available_bytes(path).with_path(IoAction::Read, path)?)
     }
 
     /// Frees enough to write `byte_count` bytes and install `snapshot`, if the copy can stay complete.

@@ -4,6 +4,7 @@ mod support;
 
 use std::{fs::File, path::Path, time::Duration};
 
+use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{get, put, to_xid};
 use tokio::{sync::Mutex, time::timeout};
@@ -46,7 +47,7 @@ async fn check_row(engine: &Engine, index: u64) {
 /// The runtime needs descriptors too, so it exists only while the lock is held.
 fn run_with_store(test: impl AsyncFnOnce(&Path)) {
     let _guard = DESCRIPTOR_LOCK.blocking_lock();
-    let directory = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
     runtime.block_on(async {
         create_store(&Environment::from_os(), directory.path()).unwrap();
@@ -65,6 +66,13 @@ fn a_store_with_more_segments_than_file_descriptors_serves_every_row() {
             check_row(&engine, index).await;
         }
         assert!(engine.get_status().segment_count >= OPEN_FILE_LIMIT);
+        // A read whose bytes are cached needs no other thread, whether or not its descriptor is.
+        let is_read_inline = |index: &u64| {
+            let request = ReadRequest { operations: vec![get(&index.to_string())], lock_timeout_ms: None };
+            engine.handle_request(Request::Read(request), &"test".into()).now_or_never().is_some()
+        };
+        let inline_count = (0..OPEN_FILE_LIMIT).filter(is_read_inline).count();
+        assert!(inline_count > 2 * OsFileSystem.get_max_cached_file_count(), "{inline_count}");
         engine.write_checkpoint().await.unwrap();
         engine.close().await;
     });

@@ -75,7 +75,7 @@ pub struct IndexOptions {
     pub block_size: usize,
     /// A table is synced after this many bytes, so that no single sync occupies the device for long.
     pub sync_interval: u64,
-    /// Limit on cached file handles.
+    /// Limit on cached file handles. [`xalog_platform::file_system::FileSystem`] has one too.
     pub max_open_files: usize,
 }
 
@@ -105,7 +105,7 @@ impl Default for IndexOptions {
             // With its last record and its trailer, a block then fits an allocator's 2 KiB size class.
             block_size: 1950,
             sync_interval: 2 << 20,
-            max_open_files: 256,
+            max_open_files: usize::MAX,
         }
     }
 }

@@ -41,9 +41,8 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, mut options: IndexOptions) -> Self {
-        options.max_open_files = options.max_open_files.min(file_system.get_max_cached_file_count());
-        let file_limit = options.max_open_files.max(1);
+    pub fn new(file_system: Arc<dyn FileSystem>, directory: &Path, options: IndexOptions) -> Self {
+        let file_limit = options.max_open_files.min(file_system.get_max_cached_file_count()).max(1);
         // The default hasher and shard count vary between processes, and with them the order of I/O.
         let file_cache_options = OptionsBuilder::new()
             .shards(1)
@@ -115,10 +114,7 @@ impl Storage {
         if let Some(file) = self.open_files.get(&number) {
             return Ok(file);
         }
-        if mode == ReadMode::CachedOnly {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        let file = self.file_system.open_for_reading(&self.get_path(number))?;
+        let file = self.file_system.open_in_mode(&self.get_path(number), mode)?;
         self.open_files.insert(number, Arc::clone(&file));
         Ok(file)
     }

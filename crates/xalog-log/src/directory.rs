@@ -33,7 +33,6 @@ use crate::{
     segment::{Location, SegmentId},
 };
 
-const MAX_OPEN_FILE_COUNT: usize = 8192;
 /// Background writes are synced in pieces of this size, so that a log sync never queues behind more.
 pub(crate) const BACKGROUND_WRITE_SIZE: usize = 1 << 20;
 
@@ -160,7 +159,7 @@ impl LogDirectory {
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
-            open_segments: Cache::new(MAX_OPEN_FILE_COUNT.min(file_system.get_max_cached_file_count())),
+            open_segments: Cache::new(file_system.get_max_cached_file_count()),
             removal_count: AtomicU64::new(0),
             replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
@@ -354,9 +353,9 @@ impl LogDirectory {
     }
 
     /// Only a listed segment enters the cache, so a removal's eviction is final.
-    fn open_segment(&self, segment: SegmentId) -> io::Result<Arc<dyn File>> {
+    fn open_segment(&self, segment: SegmentId, mode: ReadMode) -> io::Result<Arc<dyn File>> {
         let replacement_count = self.replacement_count.load(Ordering::SeqCst);
-        let file = self.environment.file_system.open_for_reading(&self.get_segment_path(segment))?;
+        let file = self.environment.file_system.open_in_mode(&self.get_segment_path(segment), mode)?;
         let manifest = self.manifest.read();
         if !manifest.segments.contains_key(&segment) {
             return Err(io::ErrorKind::NotFound.into());
@@ -373,11 +372,7 @@ impl LogDirectory {
     pub fn read_at(&self, location: Location, buffer: &mut [u8], mode: ReadMode) -> Result<(), ReadError> {
         let segment = location.segment;
         let removal_count = self.removal_count.load(Ordering::SeqCst);
-        let file = match self.open_segments.get(&segment) {
-            Some(file) => Ok(file),
-            None if mode == ReadMode::CachedOnly => return Err(ReadError::WouldBlock),
-            None => self.open_segment(segment),
-        };
+        let file = self.open_segments.get(&segment).map_or_else(|| self.open_segment(segment, mode), Ok);
         let result = file.and_then(|file| file.read_at(buffer, location.offset.into(), mode));
         let may_be_removed = result.is_err() || self.removal_count.load(Ordering::SeqCst) != removal_count;
         if may_be_removed && !self.manifest.read().segments.contains_key(&segment) {

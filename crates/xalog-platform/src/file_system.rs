@@ -13,7 +13,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use rustix::{
-    fs::{Advice, AtFlags, CWD, FallocateFlags, StatxFlags},
+    fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, ResolveFlags, StatxFlags},
     io::{Errno, ReadWriteFlags},
     process::{Resource, getrlimit},
 };
@@ -36,6 +36,8 @@ pub const SMALL_WRITE_SIZE: usize = 128 << 10;
 const MAX_FREED_SIZE: u64 = 2 << 20;
 /// Segments and index tables each take one in this many file descriptors. Connections take half.
 const FILE_DESCRIPTOR_DIVISOR: u64 = 8;
+/// The segments of 12 TB. An open file takes about 1.5 KiB of kernel memory, with its inode.
+const MAX_CACHED_FILE_COUNT: usize = 1 << 18;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_SIZE: u64 = 512;
 
@@ -78,6 +80,17 @@ pub trait FileSystem: Send + Sync {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Opens a file for reads at random offsets, without read-ahead.
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+    /// [`Self::open_for_reading`], or `None` if that would fail or wait for the device.
+    fn open_if_cached(&self, _path: &Path) -> Option<Arc<dyn File>> {
+        None
+    }
+    /// For a file that a cache of descriptors lacks. Another thread would cost far more than the open.
+    fn open_in_mode(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<dyn File>> {
+        match mode {
+            ReadMode::Blocking => self.open_for_reading(path),
+            ReadMode::CachedOnly => self.open_if_cached(path).ok_or(io::ErrorKind::WouldBlock.into()),
+        }
+    }
     /// Opens an existing file for reading and writing.
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>>;
     /// Handles that are still open may no longer read the contents.
@@ -110,7 +123,7 @@ pub trait FileSystem: Send + Sync {
     }
     /// The most files that one cache may keep open, so that other opens do not fail.
     fn get_max_cached_file_count(&self) -> usize {
-        usize::MAX
+        MAX_CACHED_FILE_COUNT
     }
     /// Takes this thread's latest read that failed in [`ReadMode::CachedOnly`]. The future loads its
     /// range into the cache without blocking a thread, and returns whether it did.
@@ -199,6 +212,11 @@ fn convert_free_blocks(block_count: u64, block_size: u64) -> u64 {
     block_count.cast_signed().saturating_mul(block_size.cast_signed()).max(0).cast_unsigned()
 }
 
+fn disable_read_ahead(file: fs::File) -> io::Result<Arc<dyn File>> {
+    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+    Ok(Arc::new(RandomAccessFile(Arc::new(file))))
+}
+
 fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
     let intermediate_lengths = (length..file.metadata()?.len()).step_by(MAX_FREED_SIZE as usize).skip(1);
     let lengths: Vec<u64> = [length].into_iter().chain(intermediate_lengths).collect();
@@ -217,9 +235,19 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::open(path)?;
-        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-        Ok(Arc::new(RandomAccessFile(Arc::new(file))))
+        disable_read_ahead(fs::File::open(path)?)
+    }
+
+    fn open_if_cached(&self, path: &Path) -> Option<Arc<dyn File>> {
+        // Linux before 5.12 refuses the flag.
+        let file = rustix::fs::openat2(
+            CWD,
+            path,
+            OFlags::RDONLY | OFlags::CLOEXEC,
+            Mode::empty(),
+            ResolveFlags::CACHED,
+        );
+        disable_read_ahead(file.ok()?.into()).ok()
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -293,9 +321,8 @@ impl FileSystem for OsFileSystem {
     }
 
     fn get_max_cached_file_count(&self) -> usize {
-        getrlimit(Resource::Nofile)
-            .current
-            .map_or(usize::MAX, |limit| (limit / FILE_DESCRIPTOR_DIVISOR) as usize)
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        MAX_CACHED_FILE_COUNT.min((descriptor_limit / FILE_DESCRIPTOR_DIVISOR) as usize)
     }
 
     fn take_missed_read(&self) -> Option<BoxFuture<'static, bool>> {

@@ -32,6 +32,10 @@ impl FileSystem for ReservedFileSystem {
         self.file_system.open_for_reading(path)
     }
 
+    fn open_if_cached(&self, path: &Path) -> Option<Arc<dyn File>> {
+        self.file_system.open_if_cached(path)
+    }
+
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         Ok(self.wrap_file(path, self.file_system.open_for_writing(path)?))
     }

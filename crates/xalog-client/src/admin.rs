@@ -40,6 +40,11 @@ impl AdminClient {
         self.convert_result(self.stub.clone().list_branches(call).await)
     }
 
+    pub async fn get_transaction(&self, xid: Xid) -> Result<GetTransactionResponse, ClientError> {
+        let call = self.create_call(GetTransactionRequest { xid: Some(xid) }, Some(self.request_timeout));
+        self.convert_result(self.stub.clone().get_transaction(call).await)
+    }
+
     /// Has no timeout, but fails if the node stops answering pings.
     pub async fn write_checkpoint(&self) -> Result<NodeStatus, ClientError> {
         self.convert_result(

@@ -1,13 +1,15 @@
-//! Decides a transaction of an earlier epoch that has no decision in the log.
+//! The rule that decides a transaction from its participants' states. Recovery, resolvers, restores and
+//! `xalog transaction` all use it.
 //!
-//! The log may be an old copy, so the absence of a commit record proves nothing until the
+//! A decision log may be an old copy, so the absence of a commit record proves nothing until the
 //! participants confirm it. `docs/coordinator.md` has the safety argument.
 
 use std::fmt;
 
 use xalog_proto::BranchState;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Decision {
     Commit,
     Rollback,
@@ -19,10 +21,19 @@ impl fmt::Display for Decision {
     }
 }
 
+/// What makes a transaction committed.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CommitRule {
+    /// Presumed abort.
+    LoggedDecision,
+    /// The transaction is marked.
+    AllVotes,
+}
+
 /// What one participant's state proves about the transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Evidence {
-    /// Only a logged commit decision leads here.
+    /// Only a committed transaction leads here.
     Committed,
     /// The participant never voted, was rolled back, or had its outcome released. A commit needs
     /// every vote, and its outcomes are released only when no branch is in doubt any more.
@@ -49,18 +60,22 @@ impl Evidence {
 
 /// Takes one item per participant, `None` for one that has not answered. Returns `None` while a
 /// missing answer could change the decision.
-pub(crate) fn infer_decision(answers: impl Iterator<Item = Option<Evidence>> + Clone) -> Option<Decision> {
+pub(crate) fn infer_decision(
+    commit_rule: CommitRule,
+    answers: impl Iterator<Item = Option<Evidence>> + Clone,
+) -> Option<Decision> {
     let contains = |expected: Option<Evidence>| answers.clone().any(|answer| answer == expected);
+    let is_commit_the_only_atomic_decision = || {
+        contains(Some(Evidence::Heuristic(Decision::Commit)))
+            && !contains(Some(Evidence::Heuristic(Decision::Rollback)))
+    };
     if contains(Some(Evidence::Committed)) {
         Some(Decision::Commit)
     } else if contains(Some(Evidence::NotCommitted)) {
         Some(Decision::Rollback)
     } else if contains(None) {
         None
-    } else if contains(Some(Evidence::Heuristic(Decision::Commit)))
-        && !contains(Some(Evidence::Heuristic(Decision::Rollback)))
-    {
-        // Every participant voted yes and either decision is open. Only this one is atomic.
+    } else if commit_rule == CommitRule::AllVotes || is_commit_the_only_atomic_decision() {
         Some(Decision::Commit)
     } else {
         Some(Decision::Rollback)
@@ -85,7 +100,11 @@ mod tests {
             (&[Some(Heuristic(Commit)), Some(Heuristic(Rollback)), Some(Inconclusive)], Some(Rollback)),
         ];
         for (answers, expected) in cases {
-            assert_eq!(infer_decision(answers.iter().copied()), expected, "{answers:?}");
+            assert_eq!(
+                infer_decision(CommitRule::LoggedDecision, answers.iter().copied()),
+                expected,
+                "{answers:?}"
+            );
         }
     }
 }

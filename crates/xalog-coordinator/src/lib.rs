@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+pub mod assessment;
 mod branches;
 mod coordinator;
 mod decision;

@@ -22,6 +22,7 @@ use crate::{
     Decision, FORMAT_ID, StoreKey,
     decision::{Acknowledgement, build_decision_request},
     id::decode_marked_context,
+    inquiry::{CommitRule, Evidence, infer_decision},
 };
 
 const ROLLBACK_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -161,16 +162,22 @@ impl MarkedTransaction {
                 extract_proof(&result).ok_or(Some(voter.store))
             });
         }
-        let (mut vote_count, mut missing_stores) = (0, Vec::new());
+        let (mut evidence, mut missing_stores) = (Vec::new(), Vec::new());
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Proof::Outcome(decision)) => return Ok(decision),
-                Ok(Proof::Release) => return Ok(Decision::Rollback),
-                Ok(Proof::Vote) => vote_count += 1,
+                Ok(Proof::Outcome(Decision::Commit)) => evidence.push(Evidence::Committed),
+                Ok(Proof::Outcome(Decision::Rollback) | Proof::Release) => {
+                    evidence.push(Evidence::NotCommitted)
+                }
+                Ok(Proof::Vote) => evidence.push(Evidence::Inconclusive),
                 Err(store) => missing_stores.extend(store),
             }
+            let padded_evidence = (0..self.voters.len()).map(|index| evidence.get(index).copied());
+            if let Some(decision) = infer_decision(CommitRule::AllVotes, padded_evidence) {
+                return Ok(decision);
+            }
         }
-        if vote_count == self.voters.len() { Ok(Decision::Commit) } else { Err(missing_stores) }
+        Err(missing_stores)
     }
 
     /// Sends `decision` once to every participant. A branch that it misses is found by the next scan.

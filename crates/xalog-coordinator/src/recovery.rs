@@ -18,7 +18,7 @@ use crate::{
     decision::{Acknowledgement, build_decision_request},
     decision_log::Record,
     id::{TransactionId, decode_context},
-    inquiry::{Evidence, infer_decision},
+    inquiry::{CommitRule, Evidence, infer_decision},
     one_sync::MarkedTransaction,
     release::ReleasedRanges,
     store::Store,
@@ -217,7 +217,7 @@ impl<'a> RecoveryWorker<'a> {
             Progress::Answered(evidence) => Some(evidence),
             _ => None,
         });
-        let Some(decision) = infer_decision(answers) else { return false };
+        let Some(decision) = infer_decision(CommitRule::LoggedDecision, answers) else { return false };
         if decision == Decision::Commit {
             let xid = self.shared.id.encode_xid(id);
             tracing::warn!(%xid, "the log has no decision, but a participant has committed; committing");

@@ -33,6 +33,7 @@ use crate::{
         stream_presence::StreamPresence,
     },
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
+    xa::commit_hold::CommitHolds,
 };
 
 /// A response, which must not be sent before the log is durable up to `durable_at`, and
@@ -64,6 +65,7 @@ pub(crate) struct Node {
     pub space: DiskSpace,
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
+    pub commit_holds: CommitHolds,
     pub warm_up: WarmUp,
     pub retention_clock: RetentionClock,
     pub counters: Counters,
@@ -175,6 +177,9 @@ impl Node {
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
     ) -> Result<Reply, RequestError> {
+        if self.commit_holds.may_hold_request(&request) {
+            Box::pin(self.commit_holds.wait_for_release()).await;
+        }
         if self.is_stopped() {
             return Err(self.refuse_stopped());
         }

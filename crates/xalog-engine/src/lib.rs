@@ -34,5 +34,6 @@ pub use options::{EngineOptions, Limits};
 pub use recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store, ownership};
 pub use state::stream_presence::StreamPresence;
 pub use status::{BranchSummary, EngineStatus, LockSummary, LockTarget, RecoveryReport};
+pub use xa::commit_hold::CommitHold;
 pub use xalog_log::StoreId;
 pub use xalog_platform::Environment;

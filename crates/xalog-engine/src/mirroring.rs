@@ -19,10 +19,14 @@ use crate::{
     error::{Failure, StoreError},
     format::records::LogRecord,
     options::EngineOptions,
+    xa::commit_hold::CommitHold,
 };
 
 /// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
 pub const REPLICA_FILE_NAME: &str = "replica";
+/// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations
+/// below 2^63 until 2094.
+pub const ACCEPTED_LOSS_ORIGIN_UNIX_S: i64 = 1_767_225_600;
 const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
@@ -54,6 +58,8 @@ pub struct StorePin {
     /// The file's content. `None` from a rebuild until the next checkpoint.
     pub checkpoint: Option<Vec<u8>>,
     pub segments: SegmentPin,
+    /// Set while a fleet backup chooses the tip up to which it copies these files.
+    pub commit_hold: Option<CommitHold>,
     _tables: Arc<PublishedCheckpoint>,
 }
 
@@ -183,6 +189,6 @@ impl Engine {
         let segments = SegmentPin::new(node.log.get_directory());
         // The segments that a checkpoint needs are removed only after the next one is published.
         let is_current = Arc::ptr_eq(&published, &node.checkpointer.get_published());
-        Ok(is_current.then_some(StorePin { checkpoint, segments, _tables: published }))
+        Ok(is_current.then_some(StorePin { checkpoint, segments, commit_hold: None, _tables: published }))
     }
 }

@@ -4,6 +4,7 @@ pub mod bench;
 pub mod chaos;
 pub mod cluster;
 pub mod demo;
+pub mod fleet_backup;
 pub mod history;
 pub mod interrupts;
 pub mod machine;

@@ -6,6 +6,7 @@ mod append_connection;
 mod append_stream;
 mod backup;
 mod condition;
+mod cut_restore;
 mod error;
 mod former_mirror;
 pub mod grpc;
@@ -31,7 +32,8 @@ mod tls;
 mod transfer;
 
 pub use append_connection::AppendServer;
-pub use backup::{back_up_store, restore_store};
+pub use backup::{StoreBackup, back_up_store, restore_store};
+pub use cut_restore::{StoreCut, restore_cut};
 pub use error::MirrorError;
 pub use mirror::Mirror;
 pub use node::MirroredNode;

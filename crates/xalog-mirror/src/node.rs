@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{
     Engine, EngineOptions, LOG_DIRECTORY_NAME, RecoveryProgress, StoreError, mirroring::StorePin,
 };
-use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, StoreId, metadata_file};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, StoreId, metadata_file};
 use xalog_platform::Environment;
 
 use crate::{
@@ -39,6 +39,7 @@ use crate::{
 const LEASE_DURATION: Duration = Duration::from_secs(60);
 /// How long a backup or a new mirror waits for a node that is starting.
 const STARTUP_WAIT: Duration = Duration::from_secs(5);
+const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// One incarnation of the store.
@@ -69,13 +70,13 @@ impl OpenStore {
         loop {
             let (engine, files) = (self.engine.clone(), self.files.clone());
             let job = move || {
-                let Some(mut pin) = engine.pin_store()? else { return Ok(None) };
+                let Some(pin) = engine.pin_store()? else { return Ok(None) };
                 let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
                 let snapshot = files.describe_store(
                     log.get_identity(),
                     manifest,
                     log.get_tip(),
-                    pin.checkpoint.take(),
+                    pin.checkpoint.clone(),
                 )?;
                 Ok(Some((pin, snapshot)))
             };
@@ -86,12 +87,15 @@ impl OpenStore {
         }
     }
 
+    /// A failover must not take back a record of the backup, and a replaced node must make none.
+    async fn confirm_tip(&self, tip: LogTip) -> Result<()> {
+        let sequence = if self.set.get().is_some() { self.engine.request_batch() } else { tip.sequence };
+        Ok(self.engine.get_log().wait_until_durable(sequence).await?)
+    }
+
     async fn open_lease(self: &Arc<Self>) -> Result<Response> {
         let (pin, snapshot) = self.pin_snapshot().await?;
-        // A failover must not take back a record of the backup, and a replaced node must make none.
-        let sequence =
-            if self.set.get().is_some() { self.engine.request_batch() } else { snapshot.tip.sequence };
-        self.engine.get_log().wait_until_durable(sequence).await?;
+        self.confirm_tip(snapshot.tip).await?;
         let lease = self.files.environment.scheduler.generate_random();
         self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
         let store = Arc::downgrade(self);
@@ -109,15 +113,44 @@ impl OpenStore {
         Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
     }
 
+    /// Renews the lease.
+    fn with_pin<T>(&self, lease: u64, action: impl FnOnce(&mut StorePin) -> T) -> Result<T> {
+        let mut leases = self.leases.lock();
+        let Some((pin, expiry)) = leases.get_mut(&lease) else {
+            fail!(Unreachable, "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}")
+        };
+        *expiry = Instant::now() + LEASE_DURATION;
+        Ok(action(pin))
+    }
+
     fn renew_lease(&self, lease: u64) -> Result<()> {
-        match self.leases.lock().get_mut(&lease) {
-            Some((_, expiry)) => *expiry = Instant::now() + LEASE_DURATION,
-            None => fail!(
-                Unreachable,
-                "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}"
-            ),
+        self.with_pin(lease, |_| ())
+    }
+
+    fn hold_commits(&self, lease: u64, timeout: Duration) -> Result<()> {
+        if timeout > MAX_HOLD_TIMEOUT {
+            fail!(
+                Refused,
+                "the hold timeout is {timeout:?}, which exceeds the limit of {MAX_HOLD_TIMEOUT:?}"
+            );
         }
-        Ok(())
+        self.with_pin(lease, |pin| pin.commit_hold = Some(self.engine.hold_commits(timeout)))
+    }
+
+    /// The pin keeps every later head segment, so only the tip is read under the hold, without any I/O.
+    async fn take_cut(&self, lease: u64) -> Result<Response> {
+        let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
+        let (identity, tip) = (self.engine.get_log().get_identity(), self.engine.get_log().get_tip());
+        let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
+            fail!(Unreachable, "the node resumed commits before the cut; try again, or raise --hold-timeout")
+        };
+        let (manifest, checkpoint) =
+            self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
+        let files = self.files.clone();
+        let job = move || files.describe_store(identity, manifest, tip, checkpoint);
+        let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
+        self.confirm_tip(tip).await?;
+        Ok(Response::Cut { snapshot, hold_duration })
     }
 
     fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
@@ -403,6 +436,8 @@ impl MirroredNode {
                 self.drop_mirror(store.as_deref(), address, accepts_split_brain_risk)?
             }
             Request::OpenSnapshot => return Ok((require_store()?.open_lease().await?, Bytes::new())),
+            Request::HoldCommits { timeout } => require_store()?.hold_commits(call.epoch, timeout)?,
+            Request::TakeCut => return Ok((require_store()?.take_cut(call.epoch).await?, Bytes::new())),
             Request::CloseSnapshot => drop(require_store()?.leases.lock().remove(&call.epoch)),
             request @ Request::ReadFile { .. } => {
                 let store = require_store()?;

@@ -2,20 +2,18 @@
 
 use std::path::Path;
 
-use xalog_engine::mirroring::STALE_PROPERTY;
+use xalog_engine::mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, STALE_PROPERTY};
 use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId};
 use xalog_platform::Environment;
 
 use crate::{
+    cut_restore::has_unresolved_cut,
     error::{Result, fail},
     mirror::open_in_role,
     replica::Replica,
     split_brain::require_accepted_risk,
     state::{ReplicaState, Role},
 };
-
-/// 2026-01-01. Counting from here keeps incarnations below 2^63 until 2094.
-const COUNTER_ORIGIN_UNIX_S: i64 = 1_767_225_600;
 
 pub fn create_mirror(environment: &Environment, data_directory: &Path) -> Result<()> {
     if ReplicaState::read(environment, data_directory)?.is_some() {
@@ -111,8 +109,14 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
         fail!(Refused, "{data_directory:?} holds a backup; `xalog restore` makes a data directory from it");
     }
     let (directory, tip) = replica.require_log()?;
+    if has_unresolved_cut(&directory.get_manifest()) {
+        fail!(
+            Refused,
+            "{data_directory:?} is part of an unfinished fleet restore; run `xalog restore` again"
+        );
+    }
     let clock_counter =
-        (environment.scheduler.get_unix_time_ms() / 1000 - COUNTER_ORIGIN_UNIX_S).max(0) as u64;
+        (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
     let counter = clock_counter.max((directory.get_manifest().get_incarnation_floor() >> 32) + 1);
     directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
     directory.set_property(STALE_PROPERTY, None)?;

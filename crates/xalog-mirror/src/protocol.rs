@@ -1,7 +1,7 @@
 //! The messages, and the transport that carries them. A transport may lose, delay, duplicate and
 //! reorder calls. Only the calls of one stream keep their order.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
@@ -78,6 +78,12 @@ pub enum Request {
     DiscardCopy {
         token: u64,
     },
+    /// For a lease: delays the node's votes and commits until `TakeCut`, `CloseSnapshot` or the timeout.
+    HoldCommits {
+        timeout: Duration,
+    },
+    /// Extends the lease's snapshot to the current tip, and ends the hold. Fails if that has ended already.
+    TakeCut,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +99,10 @@ pub enum Response {
     MissingFiles(Vec<FileEntry>),
     Mirrors(Vec<MirrorSummary>),
     AvailableBytes(u64),
+    Cut {
+        snapshot: Box<Snapshot>,
+        hold_duration: Duration,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -244,6 +254,11 @@ impl Link {
     pub async fn open_snapshot(&self) -> Result<(Snapshot, u64)> {
         let reply = self.send(Request::OpenSnapshot, Bytes::new());
         expect_response!(reply, Response::Snapshot { snapshot, lease } => (*snapshot, lease))
+    }
+
+    pub async fn take_cut(&self) -> Result<(Snapshot, Duration)> {
+        let reply = self.send(Request::TakeCut, Bytes::new());
+        expect_response!(reply, Response::Cut { snapshot, hold_duration } => (*snapshot, hold_duration))
     }
 
     pub async fn list_missing_files(&self, snapshot: &Snapshot) -> Result<Vec<FileEntry>> {

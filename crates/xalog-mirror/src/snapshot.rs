@@ -66,6 +66,7 @@ pub struct SnapshotSummary {
     pub incarnation: u64,
     pub last_sequence: u64,
     pub total_bytes: u64,
+    pub has_checkpoint: bool,
 }
 
 impl Snapshot {
@@ -75,6 +76,7 @@ impl Snapshot {
             incarnation: self.tip.incarnation,
             last_sequence: self.tip.sequence,
             total_bytes: self.files.iter().map(|file| file.length).sum(),
+            has_checkpoint: self.checkpoint.is_some(),
         }
     }
 }

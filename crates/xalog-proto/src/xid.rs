@@ -36,6 +36,13 @@ fn parse_part(part: &str) -> Result<Vec<u8>, ParseXidError> {
     }
 }
 
+impl Xid {
+    /// The XID without its branch qualifier, which names the global transaction.
+    pub fn to_transaction_xid(&self) -> Self {
+        Self { branch_qualifier: Vec::new(), ..self.clone() }
+    }
+}
+
 impl fmt::Display for Xid {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.format_id)?;

@@ -89,6 +89,15 @@ impl Admin for AdminService {
         }))
     }
 
+    async fn get_transaction(
+        &self,
+        call: Request<GetTransactionRequest>,
+    ) -> Result<Response<GetTransactionResponse>, Status> {
+        let engine = self.0.wait_for_engine(call.metadata()).await?;
+        let result = engine.get_transaction(call.into_inner().xid).await;
+        result.map(Response::new).map_err(|error| convert_to_status(*error))
+    }
+
     async fn write_checkpoint(
         &self,
         call: Request<WriteCheckpointRequest>,

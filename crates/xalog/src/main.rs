@@ -5,8 +5,10 @@ mod arguments;
 mod commands;
 mod exit_status;
 mod file_system_check;
+mod fleet;
 mod narayana;
 mod output;
+mod transaction_xid;
 
 use std::process::ExitCode;
 

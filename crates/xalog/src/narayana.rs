@@ -6,11 +6,12 @@ use crate::output::escape_bytes;
 
 /// JTS, JTA, and the XTS and REST bridges.
 const FORMAT_IDS: [i32; 4] = [131072, 131077, 131080, 131081];
+const UID_FIELD_SIZES: [usize; 5] = [8, 8, 4, 4, 4];
 
 /// Splits off a `Uid`: two 64-bit and three 32-bit big-endian integers, printed in signed hexadecimal.
 fn split_uid(mut bytes: &[u8]) -> Option<(String, &[u8])> {
     let mut fields = Vec::new();
-    for size in [8, 8, 4, 4, 4] {
+    for size in UID_FIELD_SIZES {
         let field = bytes.split_off(..size)?;
         let value =
             field[1..].iter().fold(i64::from(field[0] as i8), |value, &byte| value << 8 | i64::from(byte));
@@ -39,6 +40,27 @@ pub fn format_xid(xid: &Xid) -> Option<String> {
         if subordinate_name.is_empty() { "null".into() } else { escape_bytes(subordinate_name) },
         i32::from_be_bytes(*eis_name),
     ))
+}
+
+/// Reads the global transaction from the printed form. That form does not determine the branch qualifier,
+/// because an application server may print a name as `eis_name`.
+pub fn parse_transaction_xid(text: &str) -> Option<Xid> {
+    let get_field = |prefix: &str, suffix: &str| Some(text.split_once(prefix)?.1.split_once(suffix)?.0);
+    let uid_fields: [&str; 5] = get_field("tx_uid=", ",")?.split(':').collect::<Vec<_>>().try_into().ok()?;
+    let mut global_transaction_id = Vec::new();
+    for (field, size) in uid_fields.into_iter().zip(UID_FIELD_SIZES) {
+        match size {
+            8 => global_transaction_id.extend(i64::from_str_radix(field, 16).ok()?.to_be_bytes()),
+            _ => global_transaction_id.extend(i32::from_str_radix(field, 16).ok()?.to_be_bytes()),
+        }
+    }
+    global_transaction_id.extend(get_field("node_name=", ", branch_uid=")?.bytes());
+    let format_id = get_field("formatId=", ",")?.parse().ok()?;
+    (get_field("gtrid_length=", ",")?.parse() == Ok(global_transaction_id.len())).then(|| Xid {
+        format_id,
+        global_transaction_id,
+        branch_qualifier: Vec::new(),
+    })
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use xalog_proto::Xid;
 
 use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
 
-const MAX_PART_LENGTH: usize = 64;
+pub(crate) const MAX_PART_LENGTH: usize = 64;
 /// The key space and the format ID.
 const PREFIX_LENGTH: usize = 5;
 

@@ -2,6 +2,7 @@
 
 mod dump;
 mod read_only;
+mod transactions;
 mod verify;
 
 use std::{

@@ -219,6 +219,7 @@ fn assemble_node(
         space: DiskSpace::new(reserve),
         checkpointer: Checkpointer::new(published),
         cleaner: Default::default(),
+        commit_holds: Default::default(),
         warm_up: Default::default(),
         retention_clock,
         counters: Default::default(),

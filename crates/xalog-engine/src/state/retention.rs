@@ -25,6 +25,9 @@ use crate::engine::Node;
 /// The manifest property with a [`ClockState`]. Mirrors and backups get it with the manifest. An old or
 /// missing value only delays expiry.
 const CLOCK_PROPERTY: &str = "retention-clock";
+/// The manifest property with the highest value of [`RetentionClock::get_outcome_horizon`] so far. It outlasts
+/// the retention period's setting, and tells a backup's reader which outcomes may be missing.
+const HORIZON_PROPERTY: &str = "outcome-horizon";
 /// A restart loses the uptime since the last save.
 const MAX_SAVE_INTERVAL_MS: u64 = 600_000;
 const MIN_SAVE_INTERVAL_MS: u64 = 1000;
@@ -104,6 +107,16 @@ impl RetentionClock {
         self.expiry_timestamp.load(Ordering::Relaxed)
     }
 
+    /// A Unix time in seconds that no expired outcome reaches. Half of the retention period is a margin for
+    /// the clocks of other nodes and for the age of the saved value.
+    pub fn get_outcome_horizon(&self) -> u32 {
+        self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2))
+    }
+
+    fn get_save_interval_ms(&self) -> u64 {
+        (self.retention_ms / SAVES_PER_RETENTION).clamp(MIN_SAVE_INTERVAL_MS, MAX_SAVE_INTERVAL_MS)
+    }
+
     fn publish_state(&self, state: ClockState) {
         self.timestamp_offset_ms.store(state.timestamp_offset_ms, Ordering::Relaxed);
         let expiry_ms = (state.uptime_ms + state.expiry_offset_ms).saturating_sub(self.retention_ms);
@@ -123,13 +136,15 @@ impl RetentionClock {
             *saved_state = ClockState { uptime_ms: saved_state.uptime_ms, ..state };
         }
         self.publish_state(state);
-        let save_interval_ms =
-            (self.retention_ms / SAVES_PER_RETENTION).clamp(MIN_SAVE_INTERVAL_MS, MAX_SAVE_INTERVAL_MS);
-        (state.uptime_ms - saved_state.uptime_ms >= save_interval_ms).then(|| {
+        (state.uptime_ms - saved_state.uptime_ms >= self.get_save_interval_ms()).then(|| {
             *saved_state = state;
             state
         })
     }
+}
+
+pub(crate) fn read_outcome_horizon(manifest: &Manifest) -> u32 {
+    manifest.properties.get(HORIZON_PROPERTY).and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 
 fn get_wall_time_ms(scheduler: &dyn Scheduler) -> u64 {
@@ -143,9 +158,19 @@ fn to_timestamp(time_ms: u64) -> u32 {
 
 impl Node {
     pub async fn advance_retention_clock(self: &Arc<Self>) {
-        let Some(state) = self.retention_clock.advance_state() else { return };
+        let horizon = self.retention_clock.get_outcome_horizon();
+        let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(&self.log.get_manifest()))) * 1000;
+        if lag_ms >= self.retention_clock.get_save_interval_ms() {
+            self.save_property(HORIZON_PROPERTY, horizon.to_string()).await;
+        }
+        if let Some(state) = self.retention_clock.advance_state() {
+            self.save_property(CLOCK_PROPERTY, state.format_property()).await;
+        }
+    }
+
+    async fn save_property(self: &Arc<Self>, name: &'static str, value: String) {
         let node = self.clone();
-        let job = move || node.log.set_property(CLOCK_PROPERTY, Some(&state.format_property()));
+        let job = move || node.log.set_property(name, Some(&value));
         if let Some(Err(error)) = self.run_disk_job(job).await {
             self.report_background_error(error.into());
         }

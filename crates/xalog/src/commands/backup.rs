@@ -13,29 +13,39 @@ use xalog_mirror::{
     restore_store,
 };
 
-use super::mirror::check_store_id;
+use super::{
+    daemon::raise_open_file_limit,
+    fleet_backup::{FleetDirectory, FleetRestoreArguments, back_up_fleet, restore_fleet},
+    mirror::check_store_id,
+};
 use crate::{
-    arguments::ConnectionArguments,
+    arguments::parse_duration,
+    fleet::FleetArguments,
     output::{create_byte_progress_bar, print_line},
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Draws the sum of `transfers` while `future` runs.
+pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: impl Future<Output = T>) -> T {
+    let (bar, mut future) = (create_byte_progress_bar(0), pin!(future));
+    loop {
+        if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut future).await {
+            return result;
+        }
+        bar.set_length(transfers.iter().map(TransferProgress::get_total_bytes).sum());
+        bar.set_position(transfers.iter().map(TransferProgress::get_completed_bytes).sum());
+    }
+}
 
 /// Runs `copy` with a progress bar, and returns its description as text or as JSON.
 async fn run_copy(
     json: bool,
     copy: impl AsyncFnOnce(&TransferProgress) -> Result<SnapshotSummary, MirrorError>,
 ) -> Result<String> {
-    let bar = create_byte_progress_bar(0);
     let progress = TransferProgress::default();
-    let mut copy = pin!(copy(&progress));
-    let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes } = loop {
-        if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut copy).await {
-            break result?;
-        }
-        bar.set_length(progress.get_total_bytes());
-        bar.set_position(progress.get_completed_bytes());
-    };
+    let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes, .. } =
+        run_with_progress_bar(std::slice::from_ref(&progress), copy(&progress)).await?;
     let copied_bytes = progress.get_completed_bytes();
     Ok(if json {
         json!({
@@ -52,25 +62,33 @@ async fn run_copy(
     })
 }
 
-/// Back up a running node, with its in-doubt branches and outcomes
+/// Back up a running node, or with --endpoints a fleet at one consistent cut
 ///
 /// Repeating it copies only what has changed. If it is interrupted, the directory keeps the previous
 /// backup, and the next run resumes.
 #[derive(Args)]
 pub struct BackupArguments {
-    /// Missing, empty, or an earlier backup of the same store
+    /// Missing, empty, or an earlier backup of the same store or fleet
     #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY")]
     backup_directory: PathBuf,
     /// Print the result as a JSON object
     #[arg(long)]
     json: bool,
+    /// With --endpoints: a node that has held commits for this long resumes them, and the backup fails
+    #[arg(long, value_name = "DURATION", default_value = "500ms", value_parser = parse_duration, requires = "endpoints")]
+    hold_timeout: Duration,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    fleet: FleetArguments,
 }
 
 pub async fn run_backup(
-    BackupArguments { backup_directory, json, connection }: BackupArguments,
+    BackupArguments { backup_directory, json, hold_timeout, fleet }: BackupArguments,
 ) -> Result<()> {
+    if fleet.is_fleet() {
+        raise_open_file_limit();
+        return back_up_fleet(&fleet, FleetDirectory(&backup_directory), hold_timeout, json).await;
+    }
+    let connection = fleet.connection;
     check_store_id(&connection).await?;
     let (environment, transport) =
         (Environment::from_os(), GrpcTransport(connection.build_client_options()?));
@@ -85,7 +103,7 @@ pub async fn run_backup(
 /// Copy a backup into a new data directory
 ///
 /// The result lacks every later commit. It serves once it has caught up from a mirror, or once
-/// their loss is accepted.
+/// their loss is accepted. From a fleet backup, this also decides every branch that is in doubt.
 #[derive(Args)]
 pub struct RestoreArguments {
     #[arg(long, env = "XALOG_BACKUP_DIRECTORY", value_name = "DIRECTORY")]
@@ -99,10 +117,18 @@ pub struct RestoreArguments {
     /// Print the result as a JSON object
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    fleet: FleetRestoreArguments,
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments { backup_directory, data_directory, json, .. } = &arguments;
+    let RestoreArguments { backup_directory, data_directory, json, fleet, .. } = &arguments;
+    let fleet_directory = FleetDirectory(backup_directory);
+    if fleet_directory.is_fleet_backup() || fleet.has_flags() {
+        raise_open_file_limit();
+        return restore_fleet(fleet, fleet_directory, data_directory, arguments.accept_data_loss, *json)
+            .await;
+    }
     let environment = Environment::from_os();
     let copy =
         async |progress: &_| restore_store(&environment, backup_directory, data_directory, progress).await;

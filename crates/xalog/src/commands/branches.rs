@@ -1,17 +1,34 @@
 use clap::Args;
 use serde_json::{Value, json};
+use xalog_client::AdminClient;
 use xalog_proto::{BranchSummary, ListBranchesRequest, LockSummary, lock_summary::Target};
 
 use crate::{
-    arguments::ConnectionArguments,
+    fleet::{FleetArguments, ListedBranch},
     narayana,
     output::{escape_bytes, format_duration_ms, format_state, insert_json_bytes, print_line, print_table},
 };
 
+const HEADER: [&str; 13] = [
+    "TRANSACTION",
+    "ENDPOINT",
+    "XID",
+    "STATE",
+    "AGE",
+    "CLIENT",
+    "WRITES",
+    "LOCKS",
+    "WAITERS",
+    "WAITS_FOR",
+    "KEYS",
+    "REASON",
+    "NARAYANA_XID",
+];
+
 /// List active and in-doubt branches, oldest first, with their locks and waiters
 #[derive(Args)]
 pub struct Arguments {
-    /// List at most this many branches
+    /// List at most this many branches of each store
     #[arg(long, value_name = "COUNT", default_value = "1000", value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
     /// List at most this many locks of each branch
@@ -21,7 +38,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    fleet: FleetArguments,
 }
 
 fn format_lock_json(lock: &LockSummary) -> Value {
@@ -67,13 +84,15 @@ fn format_lock(lock: &LockSummary) -> String {
     format!("{} {target}", lock.access)
 }
 
-fn format_row(branch: &BranchSummary) -> [String; 11] {
+fn format_row(branch: &BranchSummary) -> [String; 13] {
     let mut locks: Vec<String> = branch.locks.iter().map(format_lock).collect();
     if branch.lock_count > locks.len() as u64 {
         locks.push(format!("{} more", branch.lock_count - locks.len() as u64));
     }
     let state_prefix = if branch.heuristic_reason.is_some() { "heuristically_" } else { "" };
     [
+        String::new(),
+        String::new(),
         branch.xid.as_ref().map(ToString::to_string).unwrap_or_default(),
         format!("{state_prefix}{}", format_state(branch.state())),
         format_duration_ms(branch.age_ms),
@@ -88,9 +107,34 @@ fn format_row(branch: &BranchSummary) -> [String; 11] {
     ]
 }
 
-pub async fn run(Arguments { limit, lock_limit, json, connection }: Arguments) -> anyhow::Result<()> {
+fn convert_branch(branch: &BranchSummary) -> ListedBranch<13> {
+    ListedBranch {
+        xid: branch.xid.clone().unwrap_or_default(),
+        sort_key: 0i64.saturating_sub_unsigned(branch.age_ms),
+        row: format_row(branch),
+        object: format_branch_json(branch),
+    }
+}
+
+pub async fn run(Arguments { limit, lock_limit, json, fleet }: Arguments) -> anyhow::Result<()> {
     let request = ListBranchesRequest { branch_limit: limit, lock_limit };
-    let listing = connection.create_admin_client()?.list_branches(request).await?;
+    let report_truncation = |is_truncated: bool| {
+        if is_truncated && !json {
+            eprintln!("Only the oldest {limit} branches of a store are listed; --limit lists more.");
+        }
+    };
+    if fleet.is_fleet() {
+        let query =
+            async |endpoint: &str, options| AdminClient::new(endpoint, options)?.list_branches(request).await;
+        let results = fleet.query_stores(query).await?;
+        let is_truncated = results.list_responses().any(|(_, listing)| listing.is_truncated);
+        report_truncation(is_truncated);
+        let object = json.then(|| json!({ "is_truncated": is_truncated }));
+        return results.print_transactions(object, HEADER, |listing| {
+            listing.branches.iter().map(convert_branch).collect()
+        });
+    }
+    let listing = fleet.connection.create_admin_client()?.list_branches(request).await?;
     if json {
         let branches = Value::from_iter(listing.branches.iter().map(format_branch_json));
         return Ok(print_line(json!({ "branches": branches, "is_truncated": listing.is_truncated }))?);
@@ -99,22 +143,7 @@ pub async fn run(Arguments { limit, lock_limit, json, connection }: Arguments) -
         eprintln!("No branch is active or in doubt.");
         return Ok(());
     }
-    let header = [
-        "XID",
-        "STATE",
-        "AGE",
-        "CLIENT",
-        "WRITES",
-        "LOCKS",
-        "WAITERS",
-        "WAITS_FOR",
-        "KEYS",
-        "REASON",
-        "NARAYANA_XID",
-    ];
-    print_table(header, &listing.branches.iter().map(format_row).collect::<Vec<_>>())?;
-    if listing.is_truncated {
-        eprintln!("Only the oldest {limit} branches are listed; --limit lists more.");
-    }
+    print_table(HEADER, &listing.branches.iter().map(format_row).collect::<Vec<_>>())?;
+    report_truncation(listing.is_truncated);
     Ok(())
 }

@@ -89,11 +89,7 @@ impl DaemonArguments {
         serve: impl AsyncFnOnce(fn(SocketAddr), LocalBoxFuture<'static, ()>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         self.start_logging();
-        // A large store keeps thousands of segments and index tables open.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        raise_open_file_limit();
         let runtime =
             xalog_server::create_runtime_builder().max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).build()?;
         let result = runtime.block_on(async {
@@ -117,5 +113,13 @@ impl DaemonArguments {
                 std::process::exit(find_exit_status(error) as i32);
             }
         })
+    }
+}
+
+/// A large store keeps thousands of segments and index tables open.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

@@ -6,6 +6,7 @@ mod completions;
 mod daemon;
 mod decisions;
 mod dump;
+mod fleet_backup;
 #[cfg(feature = "harness")]
 mod harness;
 mod init;
@@ -16,6 +17,7 @@ mod resolve;
 mod rows;
 mod serve;
 mod status;
+mod transaction;
 mod transfer;
 mod verify;
 
@@ -33,6 +35,7 @@ pub enum Command {
     Scan(rows::ScanArguments),
     Branches(branches::Arguments),
     Recover(recover::Arguments),
+    Transaction(transaction::Arguments),
     /// Commit a branch that is in doubt, as a heuristic decision
     ///
     /// This decides one branch in place of its transaction manager. If another branch of the same
@@ -82,6 +85,7 @@ impl Command {
             Self::Delete(arguments) => block_on(rows::run_delete(arguments)),
             Self::Scan(arguments) => block_on(rows::run_scan(arguments)),
             Self::Recover(arguments) => block_on(recover::run(arguments)),
+            Self::Transaction(arguments) => block_on(transaction::run(arguments)),
             Self::Commit(arguments) => block_on(decisions::run_commit(arguments)),
             Self::Rollback(arguments) => block_on(decisions::run_rollback(arguments)),
             Self::Forget(arguments) => block_on(decisions::run_forget(arguments)),

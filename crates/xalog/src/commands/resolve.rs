@@ -49,8 +49,8 @@ pub struct Arguments {
     /// Record that this store is gone for good, and stop waiting for it. Cannot be undone
     #[arg(long, value_name = "HEX")]
     retire_store: Vec<StoreKey>,
-    /// Work with this store again after `xalog accept-data-loss`. Transactions that it lost stay split
-    #[arg(long, value_name = "HEX")]
+    /// Work with these stores again after their loss of data was accepted
+    #[arg(long, value_name = "HEX,...", value_delimiter = ',')]
     accept_data_loss: Vec<StoreKey>,
     /// Accept endpoints that serve other stores than the log has for them
     #[arg(long)]

@@ -4,6 +4,7 @@ mod backup;
 mod bound_branches;
 mod command_line;
 mod duplicate_requests;
+mod fleet;
 mod flow_control;
 mod grpc;
 mod hard_links;

@@ -1,6 +1,7 @@
 //! The subcommands that start local nodes to demonstrate, measure or test them. A production build omits them.
 
 mod bench;
+mod bench_backup;
 mod bench_storage;
 mod chaos;
 mod cluster;
@@ -18,6 +19,7 @@ pub enum Command {
     Cluster(cluster::Arguments),
     Demo(demo::Arguments),
     Bench(Box<bench::Arguments>),
+    BenchBackup(bench_backup::Arguments),
     BenchStorage(bench_storage::Arguments),
 }
 
@@ -30,6 +32,7 @@ impl Command {
             Self::Cluster(arguments) => cluster::run(arguments),
             Self::Demo(arguments) => demo::run(arguments),
             Self::Bench(arguments) => bench::run(*arguments),
+            Self::BenchBackup(arguments) => bench_backup::run(arguments),
             Self::BenchStorage(arguments) => bench_storage::run(arguments),
         }
     }

@@ -1,0 +1,34 @@
+//! The branches in doubt, and the evidence for their decisions.
+
+use xalog_proto::{GetTransactionResponse, Xid};
+
+use super::OfflineStore;
+use crate::{
+    error::StoreError, format::branch_id::BranchId, state::State, xa::transaction_lookup::find_transaction,
+};
+
+impl OfflineStore {
+    /// Returns the state and the sequence number of the last record.
+    fn require_state(&self) -> Result<(&State, u64), StoreError> {
+        match (&self.state, self.end, self.recovery_errors.first()) {
+            (_, _, Some(error)) => Err(error.clone()),
+            (Some(state), Some(end), None) => Ok((state, end.position.sequence)),
+            _ => Err(StoreError::IndexDamaged(format!("{:?} has no checkpoint", self.index_directory))),
+        }
+    }
+
+    pub fn list_in_doubt_xids(&self) -> Result<Vec<Xid>, StoreError> {
+        let mut xids = Vec::new();
+        for mut shard in self.require_state()?.0.branches.lock_each_shard() {
+            xids.extend(shard.prepared.values_mut().map(|branch| branch.vote.id.to_xid()));
+        }
+        Ok(xids)
+    }
+
+    /// What `GetTransaction` would answer. `xid` must be valid.
+    pub fn get_transaction(&self, xid: &Xid) -> Result<GetTransactionResponse, StoreError> {
+        let (state, last_sequence) = self.require_state()?;
+        let first_id = BranchId::from_parts(xid.format_id, &xid.global_transaction_id, &[]);
+        find_transaction(state, &self.directory.get_manifest(), last_sequence, &first_id)
+    }
+}

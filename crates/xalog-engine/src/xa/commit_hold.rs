@@ -1,0 +1,106 @@
+//! Delays votes, commits and outcome releases while a fleet backup chooses its cut.
+//!
+//! Let T be an instant at which every node holds them, and let each node's log tip be read between T and
+//! the end of its hold. The cut then has everything that was acknowledged before T, and no vote, commit or
+//! release that was requested after T. So it has every vote of a transaction of which it has a commit, and
+//! every commit of a transaction of which it has a release. A request that arrived before the hold was
+//! requested before T, and need not be awaited. See `journal/fleet-backup.md`.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+use xalog_proto::{Completion, Request};
+
+use crate::engine::Engine;
+
+#[derive(Clone)]
+struct HoldSignal {
+    deadline: Instant,
+    /// Has no permits. Closing it wakes the requests in the order of their arrival.
+    semaphore: Arc<Semaphore>,
+}
+
+impl HoldSignal {
+    fn is_active(&self) -> bool {
+        !self.semaphore.is_closed() && Instant::now() < self.deadline
+    }
+}
+
+/// Ends when it is dropped, or at its timeout.
+pub struct CommitHold {
+    start_time: Instant,
+    signal: HoldSignal,
+}
+
+impl CommitHold {
+    /// Returns the hold's duration, or `None` if its timeout has ended it already.
+    pub fn release_requests(self) -> Option<Duration> {
+        self.signal.is_active().then(|| self.start_time.elapsed())
+    }
+}
+
+impl Drop for CommitHold {
+    fn drop(&mut self) {
+        self.signal.semaphore.close();
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CommitHolds {
+    signals: Mutex<Vec<HoldSignal>>,
+    /// Whether `signals` has an element. Written under its mutex.
+    has_signals: AtomicBool,
+}
+
+impl CommitHolds {
+    /// A rollback is never held: in the cut or not, it leaves no branch committed.
+    pub fn may_hold_request(&self, request: &Request) -> bool {
+        self.has_signals.load(Ordering::SeqCst)
+            && match request {
+                Request::Execute(request) => request.completion() != Completion::Unspecified,
+                Request::Prepare(_) | Request::Commit(_) | Request::ReleaseOutcomes(_) => true,
+                Request::Rollback(_)
+                | Request::Forget(_)
+                | Request::Recover(_)
+                | Request::Read(_)
+                | Request::GetStoreInfo(_)
+                | Request::GetBranch(_) => false,
+            }
+    }
+
+    /// Adds `new_signal`, removes the signals that have ended, and returns the rest.
+    fn update_signals(&self, new_signal: Option<HoldSignal>) -> Vec<HoldSignal> {
+        let mut signals = self.signals.lock();
+        signals.extend(new_signal);
+        signals.retain(HoldSignal::is_active);
+        self.has_signals.store(!signals.is_empty(), Ordering::SeqCst);
+        signals.clone()
+    }
+
+    /// Ignores holds that start later, so overlapping backups cannot starve a request.
+    pub async fn wait_for_release(&self) {
+        for signal in self.update_signals(None) {
+            let _ = timeout_at(signal.deadline, signal.semaphore.acquire()).await;
+        }
+    }
+}
+
+impl Engine {
+    /// Delays the votes, commits and outcome releases that arrive after this call.
+    pub fn hold_commits(&self, timeout: Duration) -> CommitHold {
+        let start_time = Instant::now();
+        let signal = HoldSignal { deadline: start_time + timeout, semaphore: Arc::new(Semaphore::new(0)) };
+        self.get_node().commit_holds.update_signals(Some(signal.clone()));
+        CommitHold { start_time, signal }
+    }
+}

@@ -1,0 +1,160 @@
+//! Finds the branches of one global transaction, whatever their qualifiers, decided ones included.
+
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+
+use xalog_index::{Key, Value};
+use xalog_log::Manifest;
+use xalog_platform::file_system::ReadMode;
+use xalog_proto::{
+    BranchState, ErrorCode, GetTransactionResponse, HistoryPoint, Request, Response, TransactionBranch, Xid,
+};
+
+use crate::{
+    engine::{Engine, Node},
+    error::StoreError,
+    format::{
+        branch_id::{BranchId, MAX_PART_LENGTH},
+        keys::to_successor,
+        records::Outcome,
+    },
+    mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, ReadBarrier},
+    request_error::RequestError,
+    state::{State, retention::read_outcome_horizon},
+};
+
+const SCAN_PAGE_SIZE: usize = 1000;
+/// The scan also passes the outcomes of every longer ID that starts with the requested one.
+const MAX_SCAN_PAGE_COUNT: usize = 10_000;
+
+/// Adds the outcomes of `transaction_key`, expired ones too. Returns `false` if the scan reached its limit.
+fn collect_outcomes(
+    state: &State,
+    transaction_key: &[u8],
+    branches: &mut BTreeMap<BranchId, TransactionBranch>,
+) -> Result<bool, StoreError> {
+    let end = [transaction_key, &[u8::MAX; MAX_PART_LENGTH + 1]].concat();
+    let mut start = Key::from(transaction_key);
+    for _ in 0..MAX_SCAN_PAGE_COUNT {
+        let entries = state.index.scan(&start, &end, SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
+        for (key, entry) in &entries {
+            if let Some(id) = BranchId::from_key(key).filter(|id| id.get_transaction_key() == transaction_key)
+                && let Value::Outcome { kind, .. } = entry.value
+                && let Some(outcome) = Outcome::from_kind(kind)
+            {
+                let branch = TransactionBranch {
+                    is_heuristic: outcome.is_heuristic(),
+                    was_unknown: outcome == Outcome::RolledBackUnknown,
+                    ..create_branch(&id, outcome.to_state())
+                };
+                branches.insert(id, branch);
+            }
+        }
+        match entries.get(SCAN_PAGE_SIZE - 1) {
+            Some((last_key, _)) => start = to_successor(last_key),
+            None => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
+    TransactionBranch { xid: Some(id.to_xid()), state: state.into(), ..Default::default() }
+}
+
+/// The last point of each incarnation since the last accepted loss.
+fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPoint> {
+    let ends =
+        manifest.incarnations.iter().skip(1).map(|next| next.first_sequence - 1).chain([last_sequence]);
+    let points = manifest.incarnations.iter().zip(ends).map(|(incarnation, synced_position)| HistoryPoint {
+        store_id: Vec::new(),
+        incarnation: incarnation.id,
+        synced_position,
+    });
+    points.filter(|point| point.incarnation >= manifest.get_accepted_loss_bound()).collect()
+}
+
+/// `first_id` has an empty qualifier. Blocks.
+///
+/// A branch moves from the branch table to the index, and from there into a released range. They are read
+/// in that order, so a branch that moves meanwhile is not missed.
+pub(crate) fn find_transaction(
+    state: &State,
+    manifest: &Manifest,
+    last_sequence: u64,
+    first_id: &BranchId,
+) -> Result<GetTransactionResponse, StoreError> {
+    let transaction_key = first_id.get_transaction_key();
+    let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
+    let bounds = (Bound::Included(first_id), Bound::Unbounded);
+    let mut branches = BTreeMap::new();
+    for mut shard in state.branches.lock_each_shard() {
+        shard.prepared.sort_keys();
+        for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
+            branches.insert(id.clone(), create_branch(id, BranchState::Active));
+        }
+        for (id, prepared) in shard.prepared.get_range(bounds).take_while(|(id, _)| is_sibling(id)) {
+            let in_doubt = Some(prepared.vote.to_message());
+            branches.insert(
+                id.clone(),
+                TransactionBranch { in_doubt, ..create_branch(id, BranchState::Prepared) },
+            );
+        }
+    }
+    let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
+    let loss_counter = (manifest.get_accepted_loss_bound() >> 32) as i64;
+    Ok(GetTransactionResponse {
+        store_id: manifest.store_id.0.into(),
+        branches: branches.into_values().collect(),
+        is_released: state.read_released().find_range(transaction_key).is_some(),
+        outcome_horizon_unix_s: if is_complete { read_outcome_horizon(manifest).into() } else { i64::MAX },
+        // The counter is rounded down to a second.
+        loss_time_unix_s: if loss_counter > 0 { ACCEPTED_LOSS_ORIGIN_UNIX_S + loss_counter + 1 } else { 0 },
+        intact_history: list_intact_history(manifest, last_sequence),
+    })
+}
+
+fn to_first_branch_id(xid: Option<Xid>) -> Result<BranchId, RequestError> {
+    BranchId::from_request(xid.map(|xid| xid.to_transaction_xid()).as_ref())
+}
+
+impl Node {
+    async fn get_transaction(
+        self: &Arc<Self>,
+        xid: Option<Xid>,
+    ) -> Result<GetTransactionResponse, RequestError> {
+        self.check_not_stale()?;
+        let (node, first_id) = (self.clone(), to_first_branch_id(xid)?);
+        let job = move || {
+            find_transaction(
+                &node.state,
+                &node.log.get_manifest(),
+                node.log.get_durable_sequence(),
+                &first_id,
+            )
+        };
+        let result = self.environment.run_blocking(job).await.ok_or_else(|| self.refuse_stopped())?;
+        let mut response =
+            result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
+        let current_horizon = self.retention_clock.get_outcome_horizon().into();
+        response.outcome_horizon_unix_s = response.outcome_horizon_unix_s.max(current_horizon);
+        Ok(response)
+    }
+}
+
+impl Engine {
+    /// The `GetTransaction` call. Its result is evidence for a decision, so it waits as a `GetBranch` does.
+    pub async fn get_transaction(
+        &self,
+        xid: Option<Xid>,
+    ) -> Result<GetTransactionResponse, Box<xalog_proto::Error>> {
+        let node = self.get_node();
+        let read_barrier = ReadBarrier::for_request(&node.log, &Request::GetBranch(Default::default()));
+        let response = node.get_transaction(xid).await.map_err(|refusal| refusal.error)?;
+        let mut reply = node.reply_at_log_end(Response::GetBranch(Default::default()));
+        if let Some(read_barrier) = read_barrier {
+            read_barrier.apply_to_reply(&node.log, &mut reply);
+        }
+        self.wait_until_sendable(&reply).await.map_err(|_| node.refuse_stopped().error)?;
+        Ok(response)
+    }
+}

@@ -1,0 +1,137 @@
+//! Restores one store of a fleet backup: copies it, decides its branches in doubt, and accepts the loss.
+//!
+//! The store cannot serve before the last step, so no transaction manager can presume an abort first.
+
+use std::{path::Path, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress};
+use xalog_log::{Incarnation, Manifest, StoreId};
+use xalog_platform::Environment;
+use xalog_proto::{RecoverRequest, Request, Response};
+
+use crate::{
+    backup::restore_snapshot,
+    error::{MirrorError, Result, fail},
+    operator::accept_data_loss,
+    protocol::run_blocking,
+    replica::Replica,
+    state::{ReplicaState, Role},
+    transfer::TransferProgress,
+};
+
+/// Manifest properties that name a cut, once it is copied and once its branches are decided.
+const COPIED_CUT_PROPERTY: &str = "copied-cut";
+const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
+const CONCURRENT_DECISION_COUNT: usize = 1024;
+
+/// One store's part of a fleet backup.
+pub struct StoreCut {
+    pub store_id: StoreId,
+    pub incarnation: u64,
+    pub last_sequence: u64,
+    /// A `Commit` or a `Rollback` for each branch in doubt.
+    pub decisions: Vec<Request>,
+}
+
+pub(crate) fn has_unresolved_cut(manifest: &Manifest) -> bool {
+    let resolution = manifest.properties.get(RESOLVED_CUT_PROPERTY).and_then(|value| value.split_once('/'));
+    manifest.properties.get(COPIED_CUT_PROPERTY).map(String::as_str)
+        != resolution.map(|(cut_name, _)| cut_name)
+}
+
+async fn send_request(engine: &Engine, request: Request) -> Result<Response> {
+    match engine.handle_durably(request, &"restore".into()).await {
+        Ok(Response::Error(error)) => Err(MirrorError::Refused(error.message)),
+        result => result.map_err(|failure| MirrorError::Incomplete(failure.to_string())),
+    }
+}
+
+async fn apply_decisions(engine: &Engine, decisions: Vec<Request>) -> Result<()> {
+    let responses = stream::iter(decisions).map(|decision| send_request(engine, decision));
+    responses.buffer_unordered(CONCURRENT_DECISION_COUNT).map_ok(drop).try_collect::<()>().await?;
+    let mut page_token = Vec::new();
+    loop {
+        let request = Request::Recover(RecoverRequest { page_token, ..Default::default() });
+        let Response::Recover(page) = send_request(engine, request).await? else {
+            unreachable!("the request is Recover")
+        };
+        if let Some(xid) = page.branches.into_iter().find_map(|branch| branch.xid) {
+            fail!(Incomplete, "the fleet backup's manifest has no decision for branch {xid}");
+        }
+        page_token = page.next_page_token;
+        if page_token.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the manifest and the role of a directory into which `cut_name` has been copied, unless it has served since.
+fn find_earlier_copy(
+    environment: &Environment,
+    data_directory: &Path,
+    cut_name: &str,
+    cut_incarnation: u64,
+) -> Result<Option<(Arc<Manifest>, Role)>> {
+    let state = ReplicaState::read(environment, data_directory)?;
+    let Some(role @ (Role::Restored | Role::Node)) = state.map(|state| state.role) else { return Ok(None) };
+    let manifest = Replica::open(environment, data_directory)?.get_manifest().filter(|manifest| {
+        let loss_bound = manifest.get_accepted_loss_bound();
+        let has_served = cut_incarnation < loss_bound && loss_bound < manifest.get_incarnation_floor();
+        !has_served && manifest.properties.get(COPIED_CUT_PROPERTY).is_some_and(|name| name == cut_name)
+    });
+    Ok(manifest.map(|manifest| (manifest, role)))
+}
+
+/// Makes `data_directory` a store that may serve. Resumes an interrupted call, and does nothing after a complete one.
+pub async fn restore_cut(
+    environment: &Environment,
+    backup_directory: &Path,
+    data_directory: &Path,
+    StoreCut { store_id, incarnation, last_sequence, decisions }: StoreCut,
+    progress: &TransferProgress,
+) -> Result<()> {
+    let cut_name = format!("{store_id} {incarnation} {last_sequence}");
+    // The checksum tells a repetition from a call with other decisions.
+    let commit_flags: Vec<u8> =
+        decisions.iter().map(|decision| matches!(decision, Request::Commit(_)).into()).collect();
+    let resolution_name = format!("{cut_name}/{:08x}", crc32c::crc32c(&commit_flags));
+    let set_property = async |property: &'static str, value: &str| {
+        let (job_environment, path, value) =
+            (environment.clone(), data_directory.to_owned(), value.to_owned());
+        let job = move || {
+            let replica = Replica::open(&job_environment, &path)?;
+            let (directory, _) = replica.require_log()?;
+            directory.set_property(property, Some(&value))?;
+            Ok(directory.get_manifest())
+        };
+        run_blocking(environment, job).await
+    };
+    let manifest = match find_earlier_copy(environment, data_directory, &cut_name, incarnation)? {
+        Some((manifest, Role::Restored)) => manifest,
+        Some((manifest, _)) if manifest.properties.get(RESOLVED_CUT_PROPERTY) == Some(&resolution_name) => {
+            return Ok(());
+        }
+        Some(_) => {
+            fail!(Refused, "{data_directory:?} was restored with other decisions; use an empty directory")
+        }
+        None => {
+            let expected_tip = Some((store_id, incarnation, last_sequence));
+            restore_snapshot(environment, backup_directory, data_directory, expected_tip, progress).await?;
+            set_property(COPIED_CUT_PROPERTY, &cut_name).await?
+        }
+    };
+    let random = environment.scheduler.generate_random();
+    let incarnation = Some(Incarnation::generate_id(manifest.get_incarnation_floor(), random));
+    let options = EngineOptions { incarnation, ..EngineOptions::default() };
+    let (job_environment, path) = (environment.clone(), data_directory.to_owned());
+    let open_engine =
+        move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
+    let engine = run_blocking(environment, open_engine).await?;
+    let result = apply_decisions(&engine, decisions).await;
+    engine.close().await;
+    result?;
+    set_property(RESOLVED_CUT_PROPERTY, &resolution_name).await?;
+    let (job_environment, path) = (environment.clone(), data_directory.to_owned());
+    run_blocking(environment, move || accept_data_loss(&job_environment, &path).map(drop)).await
+}

@@ -1,0 +1,201 @@
+//! `backup --endpoints`.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
+use serde_json::json;
+use xalog_client::{AdminClient, Client};
+use xalog_engine::Environment;
+use xalog_mirror::{StoreBackup, TransferProgress, grpc::GrpcTransport};
+
+use super::{
+    directory::{FleetDirectory, FleetManifest, StoreEntry},
+    in_doubt::assess_in_doubt_transactions,
+};
+use crate::{
+    commands::backup::run_with_progress_bar, exit_status::ExitStatus, fleet::FleetArguments,
+    output::print_line,
+};
+
+struct SourceStore<'a> {
+    endpoint: &'a str,
+    leader_address: String,
+    store_id: String,
+}
+
+async fn identify_stores(fleet: &FleetArguments) -> Result<Vec<SourceStore<'_>>> {
+    let identify_store = async |endpoint: &str, options| {
+        let leader_address = endpoint.to_owned();
+        let response = Client::new(&leader_address, options)?.get_store_info(Default::default()).await?;
+        Ok((leader_address, response))
+    };
+    let results = fleet.query_stores(identify_store).await?;
+    results.check_complete()?;
+    let mut stores: Vec<SourceStore> = Vec::new();
+    for (endpoint, result) in results.0 {
+        let (leader_address, response) = result?;
+        let store_id = hex::encode(response.point.unwrap_or_default().store_id);
+        if !response.has_rollback_conditions {
+            return Err(ExitStatus::Refused
+                .with_message(format!("{endpoint} runs xalog 0.1.0, which cannot hold commits")));
+        }
+        if let Some(other) = stores.iter().find(|other| other.store_id == store_id) {
+            let message = format!("{} and {endpoint} both serve store {store_id}", other.endpoint);
+            return Err(ExitStatus::DamagedStore.with_message(message));
+        }
+        stores.push(SourceStore { endpoint, leader_address, store_id });
+    }
+    Ok(stores)
+}
+
+/// A cut of fewer stores must not replace the only backup of the others.
+fn check_no_store_omitted(previous: &FleetManifest, store_ids: &[String]) -> Result<()> {
+    let Some(store) = previous.stores.iter().find(|store| !store_ids.contains(&store.store_id)) else {
+        return Ok(());
+    };
+    Err(ExitStatus::Refused.with_message(format!(
+        "--endpoints lacks store {}, which the previous backup found at {:?}; list it, or use another directory",
+        store.store_id, store.endpoint
+    )))
+}
+
+/// Runs one future for each of `stores` concurrently, until the first failure.
+async fn run_on_stores<T, E: Into<anyhow::Error>>(
+    stores: &[SourceStore<'_>],
+    futures: impl Iterator<Item = impl Future<Output = Result<T, E>>>,
+) -> Result<Vec<T>> {
+    let futures = stores.iter().zip(futures).map(|(store, future)| {
+        future.map_err(|error| error.into().context(format!("cannot back up {}", store.endpoint)))
+    });
+    // `try_join_all` would report a failure only after the futures before it have ended, if there are over 30.
+    let indexed_futures =
+        futures.enumerate().map(|(index, future)| future.map_ok(move |value| (index, value)));
+    let values: BTreeMap<usize, T> = FuturesUnordered::from_iter(indexed_futures).try_collect().await?;
+    Ok(values.into_values().collect())
+}
+
+/// Returns the longest time for which a node held commits.
+async fn take_consistent_cut(
+    stores: &[SourceStore<'_>],
+    backups: &mut [StoreBackup<'_>],
+    hold_timeout: Duration,
+) -> Result<Duration> {
+    run_on_stores(stores, backups.iter().map(|backup| backup.hold_commits(hold_timeout))).await?;
+    // Every node holds commits at this instant, unless its `take_cut` fails.
+    let hold_durations = run_on_stores(stores, backups.iter_mut().map(StoreBackup::take_cut)).await?;
+    Ok(hold_durations.into_iter().max().unwrap_or_default())
+}
+
+pub async fn back_up_fleet(
+    fleet: &FleetArguments,
+    directory: FleetDirectory<'_>,
+    hold_timeout: Duration,
+    json: bool,
+) -> Result<()> {
+    let stores = identify_stores(fleet).await?;
+    let store_ids: Vec<String> = stores.iter().map(|store| store.store_id.clone()).collect();
+    let _lock = directory.lock_for_backup()?;
+    let previous_manifest = directory.read_manifest()?;
+    previous_manifest.iter().try_for_each(|previous| check_no_store_omitted(previous, &store_ids))?;
+    let cut_number = previous_manifest.map_or(1, |previous| previous.cut_number + 1);
+    directory
+        .prepare_cut(cut_number, &store_ids)
+        .with_context(|| format!("cannot start a cut in {:?}", directory.0))?;
+    let paths: Vec<_> =
+        store_ids.iter().map(|store_id| directory.get_store_path(cut_number, store_id)).collect();
+
+    let (environment, transport) = (Environment::from_os(), GrpcTransport(fleet.build_client_options()?));
+    let mut backups = Vec::new();
+    for (store, path) in stores.iter().zip(&paths) {
+        backups.push(StoreBackup::new(
+            &environment,
+            &transport,
+            &store.leader_address,
+            fleet.connection.timeout,
+            path,
+        )?);
+    }
+    let progress: Vec<TransferProgress> = stores.iter().map(|_| TransferProgress::default()).collect();
+    let result = async {
+        let open_snapshot = async |(backup, store): (&mut StoreBackup<'_>, &SourceStore<'_>)| {
+            // Without a checkpoint, reading the branches in doubt would need a rebuild of the index.
+            if !backup.open_snapshot().await?.has_checkpoint {
+                AdminClient::new(&store.leader_address, transport.0.clone())?.write_checkpoint().await?;
+                backup.open_snapshot().await?;
+            }
+            anyhow::Ok(())
+        };
+        run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
+        let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
+        let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+        let copies = backups.iter().zip(&progress).map(|(backup, progress)| backup.copy_snapshot(progress));
+        anyhow::Ok((pause, cut_time, run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?))
+    }
+    .await;
+    join_all(backups.into_iter().map(StoreBackup::close)).await;
+    let (pause, cut_time, summaries) = result?;
+
+    let entries = stores.into_iter().zip(&summaries).map(|(store, summary)| StoreEntry {
+        endpoint: store.endpoint.into(),
+        store_id: store.store_id,
+        incarnation: summary.incarnation,
+        last_record: summary.last_sequence,
+    });
+    let stores: Vec<_> = entries.collect();
+    let in_doubt_transactions = assess_in_doubt_transactions(&stores, &paths).await?;
+    let manifest = FleetManifest { cut_number, cut_time, stores, in_doubt_transactions };
+    directory.publish_cut(&manifest)?;
+    let copied_bytes = progress.iter().map(TransferProgress::get_completed_bytes).sum();
+    print_summary(
+        &manifest,
+        pause,
+        copied_bytes,
+        summaries.iter().map(|summary| summary.total_bytes).sum(),
+        json,
+    )
+}
+
+fn print_summary(
+    manifest: &FleetManifest,
+    pause: Duration,
+    copied_bytes: u64,
+    total_bytes: u64,
+    json: bool,
+) -> Result<()> {
+    let FleetManifest { cut_time, stores, in_doubt_transactions: transactions, .. } = manifest;
+    let undecided: Vec<_> =
+        transactions.iter().filter(|transaction| transaction.decision.is_none()).collect();
+    if let Some(first) = undecided.first() {
+        eprintln!(
+            "warning: a restore will ask for the decisions of {} transactions, such as {}: {}",
+            undecided.len(),
+            first.xid,
+            first.reason
+        );
+    }
+    Ok(print_line(if json {
+        json!({
+            "cut_time": cut_time,
+            "stores": stores,
+            "pause_us": pause.as_micros(),
+            "in_doubt_transaction_count": transactions.len(),
+            "undecided_transaction_count": undecided.len(),
+            "copied_bytes": copied_bytes,
+            "total_bytes": total_bytes,
+        })
+        .to_string()
+    } else {
+        format!(
+            "{} stores at {cut_time}, with {} transactions in doubt: paused commits for {pause:.1?}, copied {} of {}",
+            stores.len(),
+            transactions.len(),
+            ByteSize(copied_bytes),
+            ByteSize(total_bytes)
+        )
+    })?)
+}

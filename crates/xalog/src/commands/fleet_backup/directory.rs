@@ -1,0 +1,191 @@
+//! The layout of a fleet backup: `cut-N/STORE_ID/` is one store's backup, and `fleet.json` names the complete cut.
+//!
+//! A run fills `cut-(N+1)`, which starts as hard links to `cut-N`, and then replaces `fleet.json`. So a run that
+//! fails anywhere leaves the previous cut whole, and its files for the next run.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use xalog_coordinator::Decision;
+use xalog_engine::ownership::LOST_AND_FOUND_NAME;
+use xalog_log::metadata_file;
+use xalog_platform::file_system::{FileSystem, OsFileSystem};
+
+use crate::exit_status::ExitStatus;
+
+const MANIFEST_FILE_NAME: &str = "fleet.json";
+const TEMPORARY_MANIFEST_FILE_NAME: &str = "fleet.tmp";
+const CUT_PREFIX: &str = "cut-";
+
+#[derive(Serialize, Deserialize)]
+pub struct FleetManifest {
+    pub cut_number: u64,
+    /// RFC 3339.
+    pub cut_time: String,
+    pub stores: Vec<StoreEntry>,
+    pub in_doubt_transactions: Vec<InDoubtTransaction>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StoreEntry {
+    pub endpoint: String,
+    pub store_id: String,
+    pub incarnation: u64,
+    pub last_record: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct InDoubtTransaction {
+    /// Without a branch qualifier.
+    pub xid: String,
+    /// `None` if the operator must decide.
+    pub decision: Option<Decision>,
+    pub is_proven: bool,
+    pub is_split: bool,
+    pub reason: String,
+    pub branches: Vec<BranchEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BranchEntry {
+    pub store_id: String,
+    pub xid: String,
+}
+
+fn parse_cut_number(name: &str) -> Option<u64> {
+    name.strip_prefix(CUT_PREFIX)?.parse().ok().filter(|number| name == format!("{CUT_PREFIX}{number}"))
+}
+
+/// Copies the files where the file system has no hard links.
+fn link_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    fs::create_dir_all(destination)?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let path = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            link_directory(&entry.path(), &path)?;
+        } else if fs::hard_link(entry.path(), &path).is_err() {
+            let mut file = File::create_new(&path)?;
+            io::copy(&mut File::open(entry.path())?, &mut file)?;
+            file.sync_all()?;
+        }
+    }
+    OsFileSystem.sync_directory(destination)
+}
+
+pub struct FleetDirectory<'a>(pub &'a Path);
+
+impl FleetDirectory<'_> {
+    fn get_cut_path(&self, cut_number: u64) -> PathBuf {
+        self.0.join(format!("{CUT_PREFIX}{cut_number}"))
+    }
+
+    pub fn get_store_path(&self, cut_number: u64, store_id: &str) -> PathBuf {
+        self.get_cut_path(cut_number).join(store_id)
+    }
+
+    fn list_cut_numbers(&self) -> Vec<u64> {
+        let names = OsFileSystem.list_directory(self.0).unwrap_or_default();
+        names.iter().filter_map(|name| parse_cut_number(name)).collect()
+    }
+
+    /// Whether a fleet backup has begun here.
+    pub fn is_fleet_backup(&self) -> bool {
+        self.0.join(MANIFEST_FILE_NAME).exists() || !self.list_cut_numbers().is_empty()
+    }
+
+    /// Creates the directory, and excludes other backups until the result is dropped. Refuses unrelated files,
+    /// since old cuts are deleted.
+    pub fn lock_for_backup(&self) -> Result<File> {
+        let path = self.0;
+        OsFileSystem.create_directory(path).with_context(|| format!("cannot create {path:?}"))?;
+        let lock = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+        lock.try_lock().with_context(|| format!("another process is using {path:?}"))?;
+        let check_names = |directory: &Path, is_expected: &dyn Fn(&str) -> bool| {
+            let names = OsFileSystem
+                .list_directory(directory)
+                .with_context(|| format!("cannot list {directory:?}"))?;
+            let Some(name) = names.iter().find(|name| !is_expected(name)) else { return Ok(()) };
+            let message =
+                format!("{directory:?} contains {name:?}; expected a fleet backup or an empty directory");
+            Err(ExitStatus::Refused.with_message(message))
+        };
+        check_names(path, &|name| {
+            [MANIFEST_FILE_NAME, TEMPORARY_MANIFEST_FILE_NAME, LOST_AND_FOUND_NAME].contains(&name)
+                || parse_cut_number(name).is_some()
+        })?;
+        let next_number = self.read_manifest()?.map_or(1, |manifest| manifest.cut_number + 1);
+        for cut_number in self.list_cut_numbers() {
+            let cut_path = self.get_cut_path(cut_number);
+            if cut_number > next_number {
+                let message =
+                    format!("{cut_path:?} is newer than {MANIFEST_FILE_NAME}; use another directory");
+                return Err(ExitStatus::Refused.with_message(message));
+            }
+            check_names(&cut_path, &|name| {
+                name.trim_end_matches(".tmp").parse::<xalog_log::StoreId>().is_ok()
+            })?;
+        }
+        Ok(lock)
+    }
+
+    /// Keeps a backup from deleting the cut until the result is dropped.
+    pub fn lock_cut(&self, cut_number: u64) -> Result<File> {
+        let path = self.get_cut_path(cut_number);
+        File::open(&path)
+            .and_then(|lock| lock.lock_shared().map(|()| lock))
+            .with_context(|| format!("cannot lock {path:?}"))
+    }
+
+    /// Returns `None` if no cut is complete.
+    pub fn read_manifest(&self) -> Result<Option<FleetManifest>> {
+        let path = self.0.join(MANIFEST_FILE_NAME);
+        let bytes = metadata_file::read_bytes(&OsFileSystem, &path)?;
+        let manifest = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        manifest
+            .map_err(|error| ExitStatus::DamagedStore.with_message(format!("{path:?} is damaged: {error}")))
+    }
+
+    /// Makes cut `cut_number` hold no stores but `store_ids`, each with the files of the previous cut unless
+    /// an interrupted run has left its own.
+    pub fn prepare_cut(&self, cut_number: u64, store_ids: &[String]) -> io::Result<()> {
+        let cut_path = self.get_cut_path(cut_number);
+        OsFileSystem.create_directory(&cut_path)?;
+        for name in OsFileSystem.list_directory(&cut_path)?.iter().filter(|name| !store_ids.contains(name)) {
+            fs::remove_dir_all(cut_path.join(name))?;
+        }
+        for store_id in store_ids {
+            let [previous_path, path] =
+                [cut_number - 1, cut_number].map(|number| self.get_store_path(number, store_id));
+            if previous_path.try_exists()? && !path.try_exists()? {
+                let temporary_path = path.with_extension("tmp");
+                link_directory(&previous_path, &temporary_path)?;
+                fs::rename(temporary_path, path)?;
+            }
+        }
+        OsFileSystem.sync_directory(&cut_path)
+    }
+
+    /// Makes `manifest`'s cut the backup, and deletes the earlier cuts that no restore is reading.
+    pub fn publish_cut(&self, manifest: &FleetManifest) -> Result<()> {
+        metadata_file::replace(
+            &OsFileSystem,
+            &self.0.join(MANIFEST_FILE_NAME),
+            &serde_json::to_vec_pretty(manifest)?,
+        )?;
+        for cut_number in self.list_cut_numbers().into_iter().filter(|number| *number < manifest.cut_number) {
+            let path = self.get_cut_path(cut_number);
+            let lock = File::open(&path).with_context(|| format!("cannot open {path:?}"))?;
+            if lock.try_lock().is_ok() {
+                fs::remove_dir_all(&path)
+                    .with_context(|| format!("cannot delete the previous cut {path:?}"))?;
+            }
+        }
+        Ok(())
+    }
+}

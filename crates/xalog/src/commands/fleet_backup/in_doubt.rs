@@ -1,0 +1,72 @@
+//! Finds the decision of each transaction that is in doubt in a cut.
+//!
+//! The backup does this once, so that each store can later be restored by itself, on its own machine.
+
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use xalog_coordinator::assessment::{Assessment, assess_transaction};
+use xalog_engine::{Environment, StoreError, offline::OfflineStore};
+use xalog_proto::{GetTransactionResponse, Xid};
+
+use super::directory::{BranchEntry, InDoubtTransaction, StoreEntry};
+
+/// Each open store holds its log's tail in memory, and may take a quarter of the file descriptors.
+const OPEN_STORE_COUNT: usize = 3;
+
+async fn read_stores<T: Send + 'static>(
+    paths: &[PathBuf],
+    read_store: impl Fn(&OfflineStore) -> Result<T, StoreError> + Clone + Send + 'static,
+) -> Result<Vec<T>> {
+    let results = stream::iter(paths).map(async |path| {
+        let (store_path, read_store) = (path.clone(), read_store.clone());
+        let job = move || read_store(&OfflineStore::open(&Environment::from_os(), &store_path)?);
+        tokio::task::spawn_blocking(job)
+            .await?
+            .with_context(|| format!("cannot read the branches of {path:?}"))
+    });
+    results.buffered(OPEN_STORE_COUNT).try_collect().await
+}
+
+/// A store has no branch of most transactions, so those responses share their memory.
+fn collect_responses(
+    store: &OfflineStore,
+    xids: &[Xid],
+) -> Result<Vec<Arc<GetTransactionResponse>>, StoreError> {
+    let mut responses: Vec<Arc<GetTransactionResponse>> = Vec::new();
+    for xid in xids {
+        let response = store.get_transaction(xid)?;
+        let equal_response = responses.last().filter(|previous| ***previous == response).cloned();
+        responses.push(equal_response.unwrap_or_else(|| response.into()));
+    }
+    Ok(responses)
+}
+
+/// `paths` has the backup directory of each of `stores`.
+pub async fn assess_in_doubt_transactions(
+    stores: &[StoreEntry],
+    paths: &[PathBuf],
+) -> Result<Vec<InDoubtTransaction>> {
+    let mut transactions: BTreeMap<String, (Xid, Vec<BranchEntry>)> = BTreeMap::new();
+    for (store, xids) in stores.iter().zip(read_stores(paths, OfflineStore::list_in_doubt_xids).await?) {
+        for xid in xids {
+            let transaction_xid = xid.to_transaction_xid();
+            let (_, branches) =
+                transactions.entry(transaction_xid.to_string()).or_insert((transaction_xid, Vec::new()));
+            branches.push(BranchEntry { store_id: store.store_id.clone(), xid: xid.to_string() });
+        }
+    }
+    let xids: Arc<[Xid]> = transactions.values().map(|(xid, _)| xid.clone()).collect();
+    let responses = read_stores(paths, move |store| collect_responses(store, &xids)).await?;
+    let assess = |(index, (xid, branches)): (usize, (Xid, _))| {
+        let answers: Vec<_> = stores
+            .iter()
+            .zip(&responses)
+            .map(|(store, responses)| (&store.endpoint[..], Some(&*responses[index])))
+            .collect();
+        let Assessment { decision, is_proven, is_split, reason } = assess_transaction(&xid, &answers);
+        InDoubtTransaction { xid: xid.to_string(), decision, is_proven, is_split, reason, branches }
+    };
+    Ok(transactions.into_values().enumerate().map(assess).collect())
+}

@@ -1,0 +1,194 @@
+//! `restore` from a fleet backup.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::{Value, json};
+use xalog_coordinator::Decision;
+use xalog_engine::Environment;
+use xalog_mirror::{StoreCut, TransferProgress, restore_cut};
+use xalog_proto::{CommitRequest, Request, RollbackRequest, Xid};
+
+use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
+use crate::{
+    arguments::parse_store_id,
+    commands::backup::run_with_progress_bar,
+    exit_status::ExitStatus,
+    output::{escape_bytes, print_line, print_table},
+    transaction_xid::parse_transaction_xid,
+};
+
+const CONCURRENT_STORE_COUNT: usize = 8;
+
+#[derive(Args)]
+#[command(next_help_heading = "Fleet backup")]
+pub struct FleetRestoreArguments {
+    /// Restore only this store, into --data-directory itself [default: each into DIRECTORY/STORE_ID]
+    #[arg(long, value_name = "HEX", value_parser = parse_store_id)]
+    store_id: Option<[u8; 16]>,
+    /// Commit this transaction, whose evidence is missing. Give every store of the fleet the same decisions
+    #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
+    commit: Vec<Xid>,
+    /// Roll back this transaction, likewise
+    #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
+    rollback: Vec<Xid>,
+}
+
+impl FleetRestoreArguments {
+    pub fn has_flags(&self) -> bool {
+        self.store_id.is_some() || !self.commit.is_empty() || !self.rollback.is_empty()
+    }
+
+    /// Fails unless every transaction then has a decision.
+    fn apply_decisions(&self, transactions: &mut [InDoubtTransaction]) -> Result<()> {
+        for (xids, decision) in [(&self.commit, Decision::Commit), (&self.rollback, Decision::Rollback)] {
+            for xid in xids.iter().map(Xid::to_string) {
+                let refuse =
+                    |cause| ExitStatus::InvalidArgument.with_message(format!("--{decision} {xid}: {cause}"));
+                let transaction = transactions.iter_mut().find(|transaction| transaction.xid == xid);
+                let transaction =
+                    transaction.ok_or_else(|| refuse("it is not in doubt in this backup".into()))?;
+                match transaction.decision {
+                    None => {
+                        (transaction.decision, transaction.reason) =
+                            (Some(decision), format!("of --{decision}"))
+                    }
+                    Some(other) if other == decision => {}
+                    Some(other) => {
+                        return Err(refuse(format!(
+                            "its decision is {other}, because {}",
+                            transaction.reason
+                        )));
+                    }
+                }
+            }
+        }
+        let title = "nothing was restored, because the backup lacks the evidence for these transactions. Look each up in \
+                     its manager's log or the application's records, and pass --commit XID or --rollback XID";
+        check_transactions(
+            transactions,
+            |transaction| transaction.decision.is_none(),
+            ExitStatus::Refused,
+            title,
+        )
+    }
+}
+
+/// Fails with the list of the transactions that match `is_reported`, if there are any.
+fn check_transactions(
+    transactions: &[InDoubtTransaction],
+    is_reported: fn(&&InDoubtTransaction) -> bool,
+    status: ExitStatus,
+    title: &str,
+) -> Result<()> {
+    let describe =
+        |InDoubtTransaction { xid, reason, .. }: &_| escape_bytes(format!("{xid} ({reason})").as_bytes());
+    let lines: Vec<String> = transactions.iter().filter(is_reported).map(describe).collect();
+    if lines.is_empty() {
+        Ok(())
+    } else {
+        Err(status.with_message(format!("{title}:\n{}", lines.join("\n"))))
+    }
+}
+
+fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<StoreCut> {
+    let mut decisions = Vec::new();
+    for transaction in &manifest.in_doubt_transactions {
+        for branch in transaction.branches.iter().filter(|branch| branch.store_id == store.store_id) {
+            let xid = Some(branch.xid.parse()?);
+            decisions.push(match transaction.decision.expect("apply_decisions has succeeded") {
+                Decision::Commit => Request::Commit(CommitRequest { xid, heuristic_reason: None }),
+                Decision::Rollback => Request::Rollback(RollbackRequest { xid, ..Default::default() }),
+            });
+        }
+    }
+    Ok(StoreCut {
+        store_id: store.store_id.parse()?,
+        incarnation: store.incarnation,
+        last_sequence: store.last_record,
+        decisions,
+    })
+}
+
+fn print_summary(
+    manifest: &FleetManifest,
+    destinations: &[(&StoreEntry, PathBuf)],
+    json: bool,
+) -> Result<()> {
+    let FleetManifest { cut_time, in_doubt_transactions: transactions, .. } = manifest;
+    let rows = destinations
+        .iter()
+        .map(|(store, path)| [store.endpoint.clone(), store.store_id.clone(), path.display().to_string()]);
+    if json {
+        let stores = rows.map(|[endpoint, store_id, path]| json!({ "endpoint": endpoint, "store_id": store_id, "data_directory": path }));
+        let stores = Value::from_iter(stores);
+        return Ok(print_line(
+            json!({ "cut_time": cut_time, "stores": stores, "in_doubt_transactions": transactions }),
+        )?);
+    }
+    print_table(["ENDPOINT", "STORE_ID", "DATA_DIRECTORY"], &rows.collect::<Vec<_>>())?;
+    let commit_count =
+        transactions.iter().filter(|transaction| transaction.decision == Some(Decision::Commit)).count();
+    print_line(format_args!(
+        "Restored to {cut_time}. The fleet's transactions in doubt: {commit_count} committed, {} rolled back.",
+        transactions.len() - commit_count
+    ))?;
+    let store_ids: Vec<&str> = manifest.stores.iter().map(|store| &store.store_id[..]).collect();
+    eprintln!(
+        "note: before a xalog coordinator starts, run `xalog resolve --directory DIRECTORY --accept-data-loss {}`",
+        store_ids.join(",")
+    );
+    Ok(())
+}
+
+pub async fn restore_fleet(
+    arguments: &FleetRestoreArguments,
+    directory: FleetDirectory<'_>,
+    data_directory: &Path,
+    accepts_data_loss: bool,
+    json: bool,
+) -> Result<()> {
+    let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{:?} {cause}", directory.0));
+    let manifest = directory.read_manifest()?;
+    let mut manifest = manifest
+        .ok_or_else(|| refuse("holds no complete fleet backup; `xalog backup --endpoints` creates one"))?;
+    let _lock = directory.lock_cut(manifest.cut_number)?;
+    if !accepts_data_loss {
+        return Err(refuse(&format!(
+            "holds a fleet backup, whose restore discards everything after {} and needs --accept-data-loss. To restore \
+             one store beside running ones, use {:?}",
+            manifest.cut_time,
+            directory.get_store_path(manifest.cut_number, "STORE_ID")
+        )));
+    }
+    arguments.apply_decisions(&mut manifest.in_doubt_transactions)?;
+    let destinations: Vec<(&StoreEntry, PathBuf)> = match arguments.store_id.map(hex::encode) {
+        None => manifest.stores.iter().map(|store| (store, data_directory.join(&store.store_id))).collect(),
+        Some(store_id) => {
+            let store = manifest.stores.iter().find(|store| store.store_id == store_id);
+            vec![(store.ok_or_else(|| refuse(&format!("has no store {store_id}")))?, data_directory.into())]
+        }
+    };
+    let environment = Environment::from_os();
+    let progress: Vec<TransferProgress> = destinations.iter().map(|_| TransferProgress::default()).collect();
+    let restores = stream::iter(destinations.iter().zip(&progress)).map(async |((store, path), progress)| {
+        let (cut, source) = (
+            build_store_cut(&manifest, store)?,
+            directory.get_store_path(manifest.cut_number, &store.store_id),
+        );
+        let result = restore_cut(&environment, &source, path, cut, progress).await;
+        result.with_context(|| format!("cannot restore store {}", store.store_id))
+    });
+    run_with_progress_bar(&progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect::<()>())
+        .await?;
+    print_summary(&manifest, &destinations, json)?;
+    let title = "the restore is complete, but an earlier decision of a branch has split these transactions";
+    check_transactions(
+        &manifest.in_doubt_transactions,
+        |transaction| transaction.is_split,
+        ExitStatus::NotAtomic,
+        title,
+    )
+}

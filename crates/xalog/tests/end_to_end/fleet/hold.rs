@@ -1,0 +1,113 @@
+//! Faults between the steps of a cut, which these tests take one at a time.
+
+use futures::FutureExt;
+use xalog_engine::Environment;
+use xalog_mirror::{StoreBackup, grpc::GrpcTransport};
+use xalog_proto::{Completion, ReleaseOutcomesRequest, Request};
+
+use super::*;
+
+const LONG_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Runs `action` while the node at `endpoint` holds commits.
+async fn run_under_hold(
+    endpoint: String,
+    hold_timeout: Duration,
+    action: impl AsyncFnOnce(&mut StoreBackup<'_>),
+) {
+    let (directory, transport) = (create_directory(), GrpcTransport(build_client_options()));
+    let mut backup =
+        StoreBackup::new(&Environment::from_os(), &transport, &endpoint, LONG_TIMEOUT, directory.path())
+            .unwrap();
+    backup.open_snapshot().await.unwrap();
+    backup.hold_commits(hold_timeout).await.unwrap();
+    action(&mut backup).await;
+}
+
+#[tokio::test]
+async fn a_hold_delays_votes_commits_and_releases_and_nothing_else() {
+    let fleet = Fleet::start(1, &[]).await;
+    let client = fleet.create_client(0);
+    prepare_branch(&client, "two-phase", vec![operation::put("a", "value")]).await;
+    let active_request =
+        create_execute("active", vec![operation::put("b", "value")], Completion::Unspecified);
+    let branch_token = client.execute(active_request).await.unwrap().branch_token;
+    let branch_to_roll_back = fleet.prepare_branch("rolled-back", 0).await;
+    run_under_hold(fleet.get_endpoint(0), LONG_HOLD_TIMEOUT, async |backup| {
+        let requests = [
+            Request::Commit(create_commit("two-phase")),
+            Request::Prepare(xalog_proto::PrepareRequest {
+                xid: Some(create_xid("active")),
+                branch_token,
+                ..Default::default()
+            }),
+            Request::Execute(create_execute("vote", vec![operation::put("c", "value")], Completion::Prepare)),
+            Request::Execute(create_execute(
+                "one-phase",
+                vec![operation::put("d", "value")],
+                Completion::Commit,
+            )),
+            Request::ReleaseOutcomes(ReleaseOutcomesRequest {
+                format_id: 2,
+                start_id: "a".into(),
+                end_id: "b".into(),
+            }),
+        ];
+        let mut responses = requests.map(|request| client.send_request(request));
+        // It follows them on their stream, and its sync would cover their records.
+        Branch::new(&client, branch_to_roll_back.get_xid().clone()).rollback().await.unwrap();
+        assert_eq!(try_get(&client, "d").await.unwrap(), None);
+        assert_eq!(list_in_doubt(&client).await, ["two-phase"]);
+        assert!(responses.iter_mut().all(|response| response.now_or_never().is_none()));
+        backup.take_cut().await.unwrap();
+        futures::future::try_join_all(responses).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_abandoned_hold_ends_at_its_timeout_and_yields_no_cut() {
+    let fleet = Fleet::start(1, &[]).await;
+    run_under_hold(fleet.get_endpoint(0), Duration::from_secs(3), async |backup| {
+        try_put(&fleet.create_client(0), "key", "value").await.unwrap();
+        assert!(backup.take_cut().await.unwrap_err().to_string().contains("resumed commits before the cut"));
+        assert!(
+            backup
+                .hold_commits(Duration::from_secs(31))
+                .await
+                .unwrap_err()
+                .to_string()
+                .contains("exceeds the limit")
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_during_its_hold_yields_no_cut() {
+    let mut fleet = Fleet::start(1, &[]).await;
+    run_under_hold(fleet.get_endpoint(0), LONG_HOLD_TIMEOUT, async |backup| {
+        fleet.cluster.nodes[0].restart().unwrap();
+        try_put(&fleet.create_client(0), "key", "value").await.unwrap();
+        // The first attempts may fail on the old connection.
+        let is_refused = async || backup.take_cut().await.unwrap_err().to_string().contains("has restarted");
+        wait_until("the restarted node refuses the cut", is_refused).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_replaced_during_its_hold_yields_no_cut() {
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    let fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
+    try_put(&fleet.create_client(0), "key", "old").await.unwrap();
+    run_under_hold(fleet.get_endpoint(0), LONG_HOLD_TIMEOUT, async |backup| {
+        let mut successor = TestNode::start();
+        successor.process.data_directory = successor.directory.path().join("empty");
+        successor.process.serve_arguments = fleet.cluster.nodes[0].serve_arguments.clone();
+        try_put(&successor.crash_and_restart(), "key", "new").await.unwrap();
+        backup.take_cut().await.unwrap_err();
+    })
+    .await;
+}

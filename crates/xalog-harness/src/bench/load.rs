@@ -15,7 +15,9 @@ use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 use xalog_coordinator::CoordinatorOptions;
 
-use super::{booking_runner::Mode, load_thread::LoadThread, statistics::LoadStatistics};
+use super::{
+    booking_runner::Mode, commit_gaps::get_unix_time, load_thread::LoadThread, statistics::LoadStatistics,
+};
 use crate::workload::{Workload, list_key_shares};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,6 +135,8 @@ fn estimate_branch_cost(workload: &Workload) -> f64 {
 /// Shared by the threads of one run. Times are relative to the start of the warm-up.
 pub struct LoadControl {
     start_time: Instant,
+    /// `start_time`, since the Unix epoch.
+    pub start_unix_time: Duration,
     end_nanoseconds: AtomicU64,
     /// Bookings so far, warm-up included, for progress reports.
     pub committed_count: AtomicU64,
@@ -241,6 +245,7 @@ impl LoadGenerator {
     pub fn start_load(&mut self, first_stream_number: u64) -> Arc<LoadControl> {
         let control = Arc::new(LoadControl {
             start_time: Instant::now(),
+            start_unix_time: get_unix_time(),
             end_nanoseconds: AtomicU64::new(self.run_length.as_nanos().try_into().unwrap_or(u64::MAX)),
             committed_count: AtomicU64::new(0),
             failed_count: AtomicU64::new(0),

@@ -111,6 +111,7 @@ impl LoadThread {
     async fn run_bookings(self, coordinator: Coordinator, signal: StartSignal) -> Result<LoadStatistics> {
         let statistics = LoadStatistics {
             hottest_key_update_counts: vec![0; self.workload.node_count],
+            commit_gaps: vec![Default::default(); self.workload.node_count],
             ledgers: vec![Default::default(); self.workload.node_count],
             ..Default::default()
         };
@@ -258,6 +259,11 @@ impl LoadState {
                 if is_measured {
                     let decided = decided_time - self.control.get_start_time();
                     statistics.record_stages([intended_start, actual_start, decided, decided, now]);
+                }
+                let origin = self.control.start_unix_time;
+                for branch in &booking.branches {
+                    statistics.commit_gaps[branch.node_index]
+                        .record_commit(origin + actual_start..origin + now);
                 }
                 return self.record_commit(statistics, &booking, intended_start, now);
             }

@@ -1,6 +1,7 @@
 //! `xalog bench`: load the rows, run bookings, then audit every row.
 
 pub mod booking_runner;
+pub mod commit_gaps;
 pub mod dataset;
 pub mod generator_processes;
 pub mod group;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     booking_runner::Mode,
+    commit_gaps::{GapReport, MIN_GAP, report_gaps},
     load::{LoadOptions, Pace},
     statistics::{LatencyHistogram, LatencySummary, LoadStatistics, STAGE_NAMES},
 };
@@ -54,6 +55,8 @@ pub struct BenchReport {
     pub setup_seconds: f64,
     pub audit: AuditReport,
     pub machine: Machine,
+    pub start_unix_ms: u64,
+    pub commit_gaps: Vec<GapReport>,
     pub per_second: TimeSeries,
 }
 
@@ -119,6 +122,7 @@ impl TimeSeries {
 /// What the members of a run measured, added up.
 pub(super) struct Measurements {
     pub statistics: LoadStatistics,
+    pub start_unix_time: Duration,
     pub duration: Duration,
     pub process_count: usize,
     pub coordinator_count: usize,
@@ -150,7 +154,8 @@ impl UsageReport {
 
 impl BenchReport {
     pub(super) fn new(workload: &Workload, options: &LoadOptions, measurements: Measurements) -> Self {
-        let Measurements { mut statistics, duration, process_count, audit, .. } = measurements;
+        let Measurements { mut statistics, start_unix_time, duration, process_count, audit, .. } =
+            measurements;
         let total = statistics.sum_intervals();
         let get_rate = |count: u64| divide_rounded(count as f64, duration.as_secs_f64());
         let report_usage = |usage| UsageReport::new(usage, total.committed_count, duration);
@@ -204,6 +209,8 @@ impl BenchReport {
             setup_seconds: divide_rounded(measurements.setup_time.as_secs_f64(), 1.0),
             audit,
             machine: measurements.machine,
+            start_unix_ms: start_unix_time.as_millis() as u64,
+            commit_gaps: report_gaps(&statistics.commit_gaps, start_unix_time..start_unix_time + duration),
             per_second: TimeSeries::new(&statistics),
         }
     }
@@ -284,6 +291,17 @@ impl fmt::Display for BenchReport {
                 ),
             )?;
         }
+        match self.commit_gaps.first() {
+            Some(GapReport { node_index, start_seconds, duration_ms }) => write_line(
+                "Longest gap",
+                format_args!(
+                    "no commit on node {node_index} for {duration_ms:.0} ms, at {start_seconds:.1} s"
+                ),
+            ),
+            None => {
+                write_line("Longest gap", format_args!("under {MIN_GAP:?} between the commits on each node"))
+            }
+        }?;
         if let Some(failure) = &self.first_failure {
             write_line("Failure", format_args!("{}", failure.escape_debug()))?;
         }

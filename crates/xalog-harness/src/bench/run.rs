@@ -177,6 +177,7 @@ impl Bench {
         audit.errors.extend(statistics.fatal_error.clone());
         let measurements = Measurements {
             statistics,
+            start_unix_time: control.start_unix_time + load.warm_up,
             duration: control.get_end().saturating_sub(load.warm_up),
             process_count: self.group.size,
             coordinator_count: count_coordinators(&members),

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::ledger::NodeLedger;
+use super::{commit_gaps::CommitGaps, ledger::NodeLedger};
 
 /// The consecutive parts of a committed booking's latency. `docs/testing.md` defines them.
 pub const STAGE_NAMES: [&str; 4] = ["start", "prepare", "decision", "commit"];
@@ -97,7 +97,7 @@ impl AddAssign for IntervalStatistics {
     }
 }
 
-/// Only `ledgers`, `failed_count` and the messages include the warm-up.
+/// Only `ledgers`, `commit_gaps`, `failed_count` and the messages include the warm-up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadStatistics {
     pub intervals: Vec<IntervalStatistics>,
@@ -121,6 +121,7 @@ pub struct LoadStatistics {
     /// For each node.
     pub hottest_key_update_counts: Vec<u64>,
     pub ledgers: Vec<NodeLedger>,
+    pub commit_gaps: Vec<CommitGaps>,
     /// Why the first failed booking failed.
     pub first_failure: Option<String>,
     /// A wrong answer or an error that no retry can fix. It ends the run.
@@ -178,6 +179,7 @@ impl AddAssign for LoadStatistics {
         self.unstarted_count += other.unstarted_count;
         add_elements(&mut self.hottest_key_update_counts, other.hottest_key_update_counts);
         add_elements(&mut self.ledgers, other.ledgers);
+        add_elements(&mut self.commit_gaps, other.commit_gaps);
         self.first_failure = self.first_failure.take().or(other.first_failure);
         self.fatal_error = self.fatal_error.take().or(other.fatal_error);
     }

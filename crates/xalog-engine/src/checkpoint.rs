@@ -65,9 +65,16 @@ pub struct EncodedBranches {
 impl Checkpoint<EncodedBranches> {
     /// Returns `None` if the file at `path` does not exist.
     pub fn read_file(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Self>, LogError> {
-        let Some(bytes) = metadata_file::read_bytes(file_system, path)? else { return Ok(None) };
+        metadata_file::read_bytes(file_system, path)?.map(|bytes| Self::decode_file(bytes, path)).transpose()
+    }
+
+    pub fn decode_file(bytes: Vec<u8>, path: &Path) -> Result<Self, LogError> {
         let (checkpoint, range): (Self, _) = metadata_file::decode_prefix(&bytes, path)?;
-        Ok(Some(Self { prepared: EncodedBranches { file: Some((path.into(), bytes, range)) }, ..checkpoint }))
+        Ok(Self { prepared: EncodedBranches { file: Some((path.into(), bytes, range)) }, ..checkpoint })
+    }
+
+    pub fn get_file_bytes(&self) -> &[u8] {
+        self.prepared.file.as_ref().map_or(&[], |(_, bytes, _)| bytes)
     }
 }
 

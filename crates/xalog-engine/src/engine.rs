@@ -23,7 +23,7 @@ use crate::{
     locks::{LockTable, contention::ContentionPolicy},
     mirroring::ReadBarrier,
     options::EngineOptions,
-    recovery::{RecoveryProgress, recover_node},
+    recovery::{RecoveryProgress, recover_node, standby::Promotion},
     request_error::RequestError,
     space::DiskSpace,
     state::{
@@ -224,7 +224,18 @@ impl Engine {
         options: EngineOptions,
         progress: &RecoveryProgress,
     ) -> Result<Self, StoreError> {
-        let node = Arc::new(recover_node(environment, data_directory, options, progress)?);
+        Self::open_promoted(environment, data_directory, options, progress, None)
+    }
+
+    /// [`Self::open`], which takes over the open log and the replayed state of `promotion`.
+    pub fn open_promoted(
+        environment: Environment,
+        data_directory: &Path,
+        options: EngineOptions,
+        progress: &RecoveryProgress,
+        promotion: Option<Promotion>,
+    ) -> Result<Self, StoreError> {
+        let node = Arc::new(recover_node(environment, data_directory, options, progress, promotion)?);
         let engine = Self(Arc::new(Handle(node.clone())));
         node.start_monitor()?;
         node.start_admission();

@@ -31,7 +31,10 @@ pub use engine::{Engine, Reply};
 pub use error::{Failure, StoreError};
 pub use format::{branch_id::BranchId, records};
 pub use options::{EngineOptions, Limits};
-pub use recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store, ownership};
+pub use recovery::{
+    INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store, ownership,
+    standby::{Promotion, Standby},
+};
 pub use state::stream_presence::StreamPresence;
 pub use status::{BranchSummary, EngineStatus, LockSummary, LockTarget, RecoveryReport};
 pub use xa::commit_hold::CommitHold;

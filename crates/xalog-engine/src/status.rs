@@ -28,6 +28,8 @@ use crate::{
 pub struct RecoveryReport {
     pub duration: Duration,
     pub replayed_bytes: u64,
+    /// The part of `replayed_bytes` that a standby had replayed before the engine was opened.
+    pub standby_bytes: u64,
     pub was_rebuilt: bool,
 }
 

@@ -98,19 +98,34 @@ impl Index {
         options: IndexOptions,
         state: IndexState,
     ) -> Result<Self, IndexError> {
+        let index = Self::from_state(file_system, directory, options, state)?;
+        index.reconcile_directory()?;
+        Ok(index)
+    }
+
+    /// Fails if a table is missing, and deletes the table files that are not part of the index.
+    pub fn reconcile_directory(&self) -> Result<(), IndexError> {
+        let listed_numbers: BTreeSet<u64> = self.catalog.lock().files.keys().copied().collect();
+        let numbers = BTreeSet::from_iter(self.storage.list_tables()?);
+        if let Some(number) = listed_numbers.difference(&numbers).next() {
+            return Err(self.storage.report_damage(*number, 0, "the file is missing"));
+        }
+        numbers.difference(&listed_numbers).try_for_each(|number| self.storage.remove_table(*number))
+    }
+
+    /// [`Self::open`] without I/O. The index takes only inserts before [`Self::reconcile_directory`].
+    pub fn from_state(
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        options: IndexOptions,
+        state: IndexState,
+    ) -> Result<Self, IndexError> {
         let storage = Storage::new(file_system, directory, options);
         let trees = state.into_trees(&storage)?;
         let snapshot = Snapshot { trees, active_generation: Generation(1), ..Snapshot::default() };
         let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
         catalog.register_tables(snapshot.list_tables());
 
-        let numbers = storage.list_tables()?;
-        if let Some(number) = catalog.files.keys().find(|number| numbers.binary_search(number).is_err()) {
-            return Err(storage.report_damage(*number, 0, "the file is missing"));
-        }
-        for number in numbers.iter().filter(|number| !catalog.files.contains_key(number)) {
-            storage.remove_table(*number)?;
-        }
         let last_number = catalog.files.keys().next_back().copied().unwrap_or(0);
         storage.next_table_number.store(last_number.wrapping_add(1), Ordering::Relaxed);
 

@@ -148,24 +148,41 @@ impl LogDirectory {
         }
         let unlisted_files =
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
-        Ok(Self {
+        let directory = Self::new(environment, path, identity, manifest);
+        (*directory.lock.lock(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
+        Ok(directory)
+    }
+
+    /// Moves the lock and the files to a directory that uses `environment`. Nothing may change this one any more.
+    pub(crate) fn transfer_ownership(&self, environment: &Environment) -> Self {
+        let successor =
+            Self::new(environment, &self.path, self.identity, Manifest::clone(&self.get_manifest()));
+        *successor.lock.lock() = self.lock.lock().take();
+        *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
+        *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
+        successor.pins.lock().files = std::mem::take(&mut self.pins.lock().files);
+        successor
+    }
+
+    fn new(environment: &Environment, path: &Path, identity: Identity, manifest: Manifest) -> Self {
+        Self {
             environment: environment.clone(),
             identity,
             synced_sequence: AtomicU64::new(manifest.synced_sequence),
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),
-            lock: Mutex::new(Some(lock)),
+            lock: Mutex::default(),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
-            open_segments: Cache::new(file_system.get_max_cached_file_count()),
+            open_segments: Cache::new(environment.file_system.get_max_cached_file_count()),
             removal_count: AtomicU64::new(0),
             replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
-            unlisted_files: Mutex::new(unlisted_files),
+            unlisted_files: Mutex::default(),
             pins: Mutex::default(),
-        })
+        }
     }
 
     pub(crate) fn unlock(&self) {

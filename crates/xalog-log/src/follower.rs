@@ -6,7 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    io,
+    io, mem,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -55,6 +55,12 @@ impl Allocator {
         self.failure.get().cloned().map_or(Ok(()), Err)
     }
 
+    /// Waits for a running one.
+    fn cancel_allocations(&self) {
+        self.is_cancelled.store(true, Ordering::Release);
+        drop(self.lock.lock());
+    }
+
     fn allocate_through(&self, number: u64, max_length: u32) -> Result<(), LogError> {
         while self.directory.get_manifest().next_head_number <= number {
             let _guard = self.lock.lock();
@@ -85,6 +91,8 @@ pub struct FollowerLog {
     cleanup: Option<Option<TornTail>>,
     head: Option<(SegmentId, Arc<dyn File>, u64)>,
     group_file: Option<Arc<dyn File>>,
+    /// A failed write may have left bytes after the tip.
+    may_have_torn_tail: bool,
 }
 
 impl FollowerLog {
@@ -113,7 +121,14 @@ impl FollowerLog {
             failure: OnceLock::new(),
         };
         let cleanup = Some(end.torn_tail);
-        Ok(Self { allocator: Arc::new(allocator), tip: end.tip, cleanup, head: None, group_file: None })
+        Ok(Self {
+            allocator: Arc::new(allocator),
+            tip: end.tip,
+            cleanup,
+            head: None,
+            group_file: None,
+            may_have_torn_tail: false,
+        })
     }
 
     pub fn get_directory(&self) -> &Arc<LogDirectory> {
@@ -142,6 +157,7 @@ impl FollowerLog {
         if tips.len() > 1 {
             self.record_group(start, end_offset)?;
         }
+        let had_torn_tail = mem::replace(&mut self.may_have_torn_tail, true);
         file.write_at(bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
         file.sync().with_path(IoAction::Sync, &path)?;
         let mut last = previous;
@@ -153,8 +169,21 @@ impl FollowerLog {
             last = tip;
         }
         directory.synced_sequence.store(last.sequence, Ordering::Release);
-        self.tip = Some(last);
+        (self.tip, self.may_have_torn_tail) = (Some(last), had_torn_tail);
         Ok(self.tip)
+    }
+
+    /// Stops following, without unlocking or reading the log. The result writes through `environment`.
+    pub fn into_recovering_log(
+        mut self,
+        environment: &Environment,
+        options: LogOptions,
+    ) -> Result<RecoveringLog, LogError> {
+        self.allocator.cancel_allocations();
+        self.allocator.check_failure()?;
+        self.clean_up()?;
+        let followed_tip = self.tip.filter(|_| !self.may_have_torn_tail);
+        Ok(RecoveringLog::new(self.get_directory().transfer_ownership(environment), options, followed_tip))
     }
 
     /// Cuts off a torn tail and deletes unlisted files, once.
@@ -246,8 +275,7 @@ impl FollowerLog {
 
 impl Drop for FollowerLog {
     fn drop(&mut self) {
-        self.allocator.is_cancelled.store(true, Ordering::Release);
-        let _guard = self.allocator.lock.lock();
+        self.allocator.cancel_allocations();
         self.allocator.directory.unlock();
     }
 }

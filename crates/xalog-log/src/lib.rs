@@ -35,7 +35,7 @@ pub use pin::SegmentPin;
 pub use queue::Appended;
 pub use reader::{Batch, SegmentReader};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
-pub use recovery::{LogEnd, RecoveringLog, TornTail};
+pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};
 pub use replication::{
     ACCEPTED_LOSS_PROPERTY, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, Replicator,
 };

@@ -108,6 +108,11 @@ impl SegmentReader {
         self.file_length
     }
 
+    /// Reads and prefetches nothing from `end_offset` on.
+    pub(crate) fn limit_length(&mut self, end_offset: u32) {
+        self.file_length = self.file_length.min(end_offset as usize);
+    }
+
     /// Buffers `length` bytes at `offset` and up to `read_size` in all. Returns their index in the
     /// buffer, or `None` if the file ends first.
     fn load_range(

@@ -18,7 +18,7 @@ use crate::{
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
-    reader::{Batch, PREFETCH_SIZE, SegmentReader},
+    reader::{PREFETCH_SIZE, SegmentReader},
     record::Record,
     replication::LogTip,
     segment::{Location, LogPosition, SegmentId},
@@ -26,6 +26,7 @@ use crate::{
 
 /// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
 const MAX_PREFETCHED_BYTES: u64 = 320 << 20;
+const STEP_BYTES: u32 = 4 << 20;
 
 /// Bytes after the last complete batch that belong to a batch whose sync is not on record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +48,61 @@ pub struct LogEnd {
     pub replayed_bytes: u64,
 }
 
+/// A replay that can be continued.
+pub struct ReplayCursor {
+    /// Records up to this one are not passed to the visitor. `None` if segments may have been cleaned.
+    skipped_sequence: Option<u64>,
+    /// `None` at a batch that is known to be synced, but whose predecessor was not read.
+    next_sequence: Option<u64>,
+    end: LogEnd,
+    /// The end of the last replayed batch in each segment.
+    end_offsets: BTreeMap<SegmentId, u32>,
+}
+
+impl ReplayCursor {
+    /// Starts after `from`. `None` starts at the first head segment that is still listed.
+    pub fn new(from: Option<LogPosition>) -> Self {
+        let position = from.unwrap_or(LogPosition::START);
+        Self {
+            skipped_sequence: from.map(|position| position.sequence),
+            next_sequence: (position == LogPosition::START).then_some(1),
+            end: LogEnd {
+                position,
+                next_batch: position.batch,
+                tip: None,
+                torn_tail: None,
+                replayed_bytes: 0,
+            },
+            end_offsets: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_end(&self) -> LogEnd {
+        self.end
+    }
+
+    /// Replays up to about 4 MiB of the batches up to `tip`, which a [`crate::FollowerLog`] has
+    /// synced in `directory`. That log may append meanwhile.
+    pub fn replay_step<E: From<LogError>>(
+        &mut self,
+        directory: &LogDirectory,
+        tip: LogTip,
+        mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let start = self.end.next_batch;
+        let mut reader = directory.open_reader(start.segment)?;
+        if start.segment == tip.next_batch.segment {
+            reader.limit_length(tip.next_batch.offset);
+        }
+        let manifest = directory.get_manifest();
+        let mut replay = Replay::new(directory, &manifest, self);
+        while replay.cursor.end.next_batch < tip.next_batch.min(start.advance_by(STEP_BYTES)) {
+            replay.replay_synced_batch(&mut reader, &mut visitor)?;
+        }
+        Ok(())
+    }
+}
+
 /// A locked log that is not yet writable. Nothing changes on disk before [`Self::start`].
 pub struct RecoveringLog {
     directory: Arc<LogDirectory>,
@@ -54,12 +110,23 @@ pub struct RecoveringLog {
     end: Option<LogEnd>,
     /// Head segments that [`Self::prefetch_tail`] has already synced and evicted.
     synced_files: BTreeMap<SegmentId, Arc<dyn File>>,
+    /// The last batch, if this process has followed the log up to it. Nothing is written after it.
+    followed_tip: Option<LogTip>,
 }
 
 impl RecoveringLog {
     pub fn open(environment: &Environment, directory: &Path, options: LogOptions) -> Result<Self, LogError> {
-        let directory = Arc::new(LogDirectory::open(environment, directory)?);
-        Ok(Self { directory, options, end: None, synced_files: BTreeMap::new() })
+        Ok(Self::new(LogDirectory::open(environment, directory)?, options, None))
+    }
+
+    pub(crate) fn new(directory: LogDirectory, options: LogOptions, followed_tip: Option<LogTip>) -> Self {
+        Self {
+            directory: Arc::new(directory),
+            options,
+            end: None,
+            synced_files: BTreeMap::new(),
+            followed_tip,
+        }
     }
 
     pub fn get_directory(&self) -> &Arc<LogDirectory> {
@@ -69,6 +136,9 @@ impl RecoveringLog {
     /// Starts reading the log after `from` into the page cache, so that the device works while the
     /// caller prepares and runs [`Self::replay`]; see `journal/restart.md`.
     pub fn prefetch_tail(&mut self, from: LogPosition) -> Result<(), LogError> {
+        if self.followed_tip.is_some() {
+            return Ok(());
+        }
         let manifest = self.directory.get_manifest();
         let (mut location, mut ranges, mut total_bytes) = (from.batch, Vec::new(), 0);
         while let Some(&length) = manifest.segments.get(&location.segment)
@@ -99,51 +169,54 @@ impl RecoveringLog {
     pub fn replay<E: From<LogError>>(
         &mut self,
         from: Option<LogPosition>,
+        visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<LogEnd, E> {
+        self.finish_replay(ReplayCursor::new(from), visitor)
+    }
+
+    /// Calls `visitor` on every durable record after `cursor`, in order.
+    pub fn finish_replay<E: From<LogError>>(
+        &mut self,
+        mut cursor: ReplayCursor,
         mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<LogEnd, E> {
+        while let Some(tip) = self.followed_tip.filter(|tip| cursor.end.next_batch < tip.next_batch) {
+            cursor.replay_step(&self.directory, tip, &mut visitor)?;
+        }
+        // Searching for the end would evict the last segment, and read all of it from the device.
+        let is_end_known = self.followed_tip.is_some() && cursor.end.tip == self.followed_tip;
         let manifest = self.directory.get_manifest();
-        let mut replay = Replay {
-            directory: &self.directory,
-            manifest: &manifest,
-            synced_files: std::mem::take(&mut self.synced_files),
-            skipped_sequence: from.map_or(0, |position| position.sequence),
-            next_sequence: from.is_none_or(|position| position == LogPosition::START).then_some(1),
-            last_incarnation: manifest.incarnations.last().map_or(0, |incarnation| incarnation.id),
-            end: LogEnd {
-                position: from.unwrap_or(LogPosition::START),
-                next_batch: from.unwrap_or(LogPosition::START).batch,
-                tip: None,
-                torn_tail: None,
-                replayed_bytes: 0,
-            },
-        };
+        let mut replay = Replay::new(&self.directory, &manifest, &mut cursor);
+        replay.synced_files = std::mem::take(&mut self.synced_files);
         loop {
-            let segment = replay.end.next_batch.segment;
+            let segment = replay.cursor.end.next_batch.segment;
             if manifest.segments.contains_key(&segment) {
-                if !replay.replay_segment(&mut visitor)? {
+                if is_end_known || !replay.replay_segment(&mut visitor)? {
                     break;
                 }
             } else if segment.get_number() >= manifest.next_head_number {
                 // The crash came before this segment was listed, so nothing was written to it.
                 break;
-            } else if let (None, Some(next_segment)) = (from, list_later_heads(&manifest, segment).next()) {
+            } else if let (None, Some(next_segment)) =
+                (replay.cursor.skipped_sequence, list_later_heads(&manifest, segment).next())
+            {
                 // The cleaner removed the segments in between.
-                replay.end.next_batch = Location { segment: next_segment, offset: 0 };
-                replay.next_sequence = None;
+                replay.cursor.end.next_batch = Location { segment: next_segment, offset: 0 };
+                replay.cursor.next_sequence = None;
             } else {
                 return Err(replay
                     .to_error("the replay needs this segment, but the manifest does not list it")
                     .into());
             }
         }
-        let required_sequence = manifest.synced_sequence.max(replay.skipped_sequence);
-        if replay.next_sequence.is_none_or(|next_sequence| next_sequence <= required_sequence) {
+        let required_sequence = manifest.synced_sequence.max(replay.cursor.skipped_sequence.unwrap_or(0));
+        if replay.cursor.next_sequence.is_none_or(|next_sequence| next_sequence <= required_sequence) {
             return Err(replay
                 .to_error(format!("the log ends before synced record {required_sequence}"))
                 .into());
         }
         // The writer would wait forever for a segment that is neither listed nor still to be created.
-        let mut spare_numbers = replay.end.next_batch.segment.get_number()..manifest.next_head_number;
+        let mut spare_numbers = replay.cursor.end.next_batch.segment.get_number()..manifest.next_head_number;
         if let Some(number) = spare_numbers
             .find(|number| !manifest.segments.contains_key(&SegmentId::from_head_number(*number)))
         {
@@ -155,7 +228,10 @@ impl RecoveringLog {
             )
             .into());
         }
-        Ok(*self.end.insert(replay.end))
+        for (segment, end_offset) in cursor.end_offsets {
+            self.directory.extend_listed_length(segment, end_offset);
+        }
+        Ok(*self.end.insert(cursor.end))
     }
 
     /// Cuts off a torn tail, and starts a new incarnation after the last [`Self::replay`]. The
@@ -175,7 +251,10 @@ impl RecoveringLog {
         }
         let end = self.end.expect("replay precedes start");
         self.directory.synced_sequence.store(end.position.sequence, Ordering::Release);
-        self.directory.delete_unused_files()?;
+        // A follower has done so, and its files that wait to be recycled are still of use.
+        if self.followed_tip.is_none() {
+            self.directory.delete_unused_files()?;
+        }
         if let Some(torn_tail) = end.torn_tail {
             self.directory.cut_torn_tail(torn_tail)?;
         }
@@ -239,17 +318,18 @@ struct Replay<'a> {
     directory: &'a LogDirectory,
     manifest: &'a Manifest,
     synced_files: BTreeMap<SegmentId, Arc<dyn File>>,
-    /// Records up to this one are not passed to the visitor.
-    skipped_sequence: u64,
-    /// `None` at a batch that is known to be synced, but whose predecessor was not read.
-    next_sequence: Option<u64>,
     last_incarnation: u64,
-    end: LogEnd,
+    cursor: &'a mut ReplayCursor,
 }
 
-impl Replay<'_> {
+impl<'a> Replay<'a> {
+    fn new(directory: &'a LogDirectory, manifest: &'a Manifest, cursor: &'a mut ReplayCursor) -> Self {
+        let last_incarnation = manifest.incarnations.last().map_or(0, |incarnation| incarnation.id);
+        Self { directory, manifest, synced_files: BTreeMap::new(), last_incarnation, cursor }
+    }
+
     fn to_error(&self, reason: impl ToString) -> LogError {
-        let Location { segment, offset } = self.end.next_batch;
+        let Location { segment, offset } = self.cursor.end.next_batch;
         LogError::from_corruption(&self.directory.get_segment_path(segment), offset, reason)
     }
 
@@ -258,30 +338,24 @@ impl Replay<'_> {
         &mut self,
         visitor: &mut impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<bool, E> {
-        let segment = self.end.next_batch.segment;
+        let segment = self.cursor.end.next_batch.segment;
         let mut reader = self.open_synced_reader(segment)?;
         loop {
-            let offset = self.end.next_batch.offset;
+            let offset = self.cursor.end.next_batch.offset;
             if !reader.read_batch(offset)?.is_some_and(|batch| batch.is_intact()) {
                 let remainder = reader.scan_remainder(offset)?;
                 if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere()? {
                     let length = remainder.written_end - offset;
-                    self.end.torn_tail =
-                        (length > 0).then_some(TornTail { location: self.end.next_batch, length });
+                    self.cursor.end.torn_tail =
+                        (length > 0).then_some(TornTail { location: self.cursor.end.next_batch, length });
                     return Ok(false);
                 }
                 // The batch was synced. If only payload bytes are damaged, its records still parse.
             }
-            let batch = reader
-                .read_batch(offset)?
-                .ok_or_else(|| self.to_error("synced batch is damaged or missing"))?;
-            self.replay_batch(&batch, visitor)?;
-            self.directory.extend_listed_length(segment, offset + batch.bytes.len() as u32);
-            if batch.header.ends_segment {
-                self.end.next_batch = Location { segment: segment.get_successor(), offset: 0 };
+            self.replay_synced_batch(&mut reader, visitor)?;
+            if self.cursor.end.next_batch.segment != segment {
                 return Ok(true);
             }
-            self.end.next_batch.offset += batch.bytes.len() as u32;
         }
     }
 
@@ -304,10 +378,10 @@ impl Replay<'_> {
     /// Whether the caller's position, the manifest or a later segment proves that the batch at
     /// `next_batch` was synced.
     fn is_sync_recorded_elsewhere(&self) -> Result<bool, LogError> {
-        if self.next_sequence.is_none_or(|sequence| sequence <= self.manifest.synced_sequence) {
+        if self.cursor.next_sequence.is_none_or(|sequence| sequence <= self.manifest.synced_sequence) {
             return Ok(true);
         }
-        for segment in list_later_heads(self.manifest, self.end.next_batch.segment) {
+        for segment in list_later_heads(self.manifest, self.cursor.end.next_batch.segment) {
             if is_segment_used(self.directory, segment)? {
                 return Ok(true);
             }
@@ -315,13 +389,16 @@ impl Replay<'_> {
         Ok(false)
     }
 
-    fn replay_batch<E: From<LogError>>(
+    fn replay_synced_batch<E: From<LogError>>(
         &mut self,
-        batch: &Batch<'_>,
+        reader: &mut SegmentReader,
         visitor: &mut impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
+        let Location { segment, offset } = self.cursor.end.next_batch;
+        let batch =
+            reader.read_batch(offset)?.ok_or_else(|| self.to_error("synced batch is damaged or missing"))?;
         let first_sequence = batch.header.first_sequence;
-        let mut next_sequence = self.next_sequence.unwrap_or(first_sequence);
+        let mut next_sequence = self.cursor.next_sequence.unwrap_or(first_sequence);
         if first_sequence != next_sequence {
             return Err(self
                 .to_error(format!("batch starts at record {first_sequence}, expected {next_sequence}"))
@@ -339,14 +416,16 @@ impl Replay<'_> {
                     .into());
             }
             next_sequence += 1;
-            if record.sequence > self.skipped_sequence {
-                self.end.position = LogPosition { sequence: record.sequence, batch: batch.location };
+            if Some(record.sequence) > self.cursor.skipped_sequence {
+                self.cursor.end.position = LogPosition { sequence: record.sequence, batch: batch.location };
                 visitor(record)?;
             }
         }
-        self.next_sequence = Some(next_sequence);
-        self.end.tip = Some(LogTip::new(&batch.header, batch.location, next_sequence - 1));
-        self.end.replayed_bytes += batch.bytes.len() as u64;
+        self.cursor.next_sequence = Some(next_sequence);
+        self.cursor.end.tip = Some(LogTip::new(&batch.header, batch.location, next_sequence - 1));
+        self.cursor.end.replayed_bytes += batch.bytes.len() as u64;
+        self.cursor.end.next_batch = batch.location.skip_batch(batch.bytes.len(), batch.header.ends_segment);
+        self.cursor.end_offsets.insert(segment, offset + batch.bytes.len() as u32);
         Ok(())
     }
 }

@@ -135,6 +135,7 @@ impl Mirror {
                 fail!(Refused, "this is a mirror; back up its node instead")
             }
             request => {
+                self.replica.prepare_standby(&request);
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
                 let reply = self.space_guard.execute(&self.replica, request, data);

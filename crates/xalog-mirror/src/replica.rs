@@ -1,18 +1,19 @@
 //! A data directory that no engine has open: a mirror, a backup, or a node that is catching up.
 
 mod space;
+mod standby;
 
 use std::{
     any::Any,
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use xalog_engine::ownership::check_store_names_unused;
+use xalog_engine::{Standby, ownership::check_store_names_unused};
 use xalog_log::{
     FollowerLog, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip,
     MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId, batch::BatchHeader,
@@ -43,6 +44,7 @@ pub struct Replica {
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
     discard_offer: Mutex<Option<DiscardOffer>>,
+    standby: OnceLock<Standby>,
     /// `None` after [`Self::close`]. Read-locked during every request.
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
 }
@@ -86,6 +88,7 @@ impl Replica {
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
+            standby: OnceLock::new(),
             lock: RwLock::new(Some(lock)),
         };
         if let Some(installation) = replica.staging.read_installation()? {
@@ -114,9 +117,7 @@ impl Replica {
 
     /// Unlocks the directory, even if a job of an abandoned transfer still refers to this replica.
     pub fn close(&self) {
-        let mut lock = self.lock.write();
-        *self.content.lock() = Content::Empty;
-        *lock = None;
+        drop(self.close_for_promotion());
     }
 
     pub fn connect(self: &Arc<Self>) -> Link {
@@ -253,7 +254,9 @@ impl Replica {
                         if data.is_empty() {
                             Some(previous)
                         } else {
-                            log.append_batches(&data, segment_size)?
+                            let tip = log.append_batches(&data, segment_size)?;
+                            self.standby.get().inspect(|standby| standby.report_append(log));
+                            tip
                         }
                     }
                     _ => None,
@@ -296,7 +299,11 @@ impl Replica {
                 return Ok((Response::AvailableBytes(self.measure_available_bytes()?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
-            Request::Install(snapshot) => self.install_snapshot(*snapshot).map(|()| Bytes::new())?,
+            Request::Install(snapshot) => {
+                self.install_snapshot(*snapshot)?;
+                self.report_installation();
+                Bytes::new()
+            }
             _ => fail!(Refused, "this is a mirror, but the request is for a node"),
         };
         Ok((Response::Done, data))

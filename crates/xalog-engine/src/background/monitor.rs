@@ -11,7 +11,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Used while a checkpoint interval would pass in a few idle intervals.
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 /// Usage changes take up to as many bytes as their records, so they are collected after this many.
-const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
+pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
 impl Node {
     /// The first check of free space precedes the first request.

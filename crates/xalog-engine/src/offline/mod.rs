@@ -23,7 +23,7 @@ use crate::{
     error::StoreError,
     format::records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
     options::EngineOptions,
-    recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay_tail},
+    recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},
 };
 

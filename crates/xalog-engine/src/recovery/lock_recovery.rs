@@ -69,6 +69,28 @@ impl RestoredLocks {
         Ok(())
     }
 
+    /// Locks the branches that were prepared after `locked_sequence`, and adds the reservations of all.
+    fn add_later_branches(
+        &self,
+        recovered: &RecoveredState,
+        locked_sequence: Option<u64>,
+    ) -> Result<(), StoreError> {
+        for mut shard in recovered.state.branches.lock_each_shard() {
+            shard
+                .prepared
+                .values()
+                .filter(|branch| Some(branch.sequence) > locked_sequence)
+                .try_for_each(|branch| self.add_branch(&branch.vote))?;
+            if !recovered.counters.is_empty() {
+                shard
+                    .prepared
+                    .values_mut()
+                    .try_for_each(|branch| self.add_reservations(branch, &recovered.counters))?;
+            }
+        }
+        Ok(())
+    }
+
     /// The decision was replayed, and recovery syncs it before any request runs, so it needs no release sequence.
     fn remove_branch(&self, vote: &PrepareRecord) {
         vote.keys.iter().for_each(|locked| self.locks.release_key(&locked.key, &vote.id, 0));
@@ -106,19 +128,14 @@ pub fn recover_with_locks(
     lock_result?;
 
     recovered.decided_votes.iter().for_each(|vote| restored.remove_branch(vote));
-    let checkpoint_sequence = recovered.checkpoint_position.map(|position| position.sequence);
-    for mut shard in recovered.state.branches.lock_each_shard() {
-        shard
-            .prepared
-            .values()
-            .filter(|branch| Some(branch.sequence) > checkpoint_sequence)
-            .try_for_each(|branch| restored.add_branch(&branch.vote))?;
-        if !recovered.counters.is_empty() {
-            shard
-                .prepared
-                .values_mut()
-                .try_for_each(|branch| restored.add_reservations(branch, &recovered.counters))?;
-        }
-    }
+    restored
+        .add_later_branches(&recovered, recovered.checkpoint_position.map(|position| position.sequence))?;
+    Ok((recovered, restored))
+}
+
+/// Returns `recovered` with the locks of every branch that is prepared in it.
+pub fn restore_locks(recovered: RecoveredState) -> Result<(RecoveredState, RestoredLocks), StoreError> {
+    let restored = RestoredLocks::default();
+    restored.add_later_branches(&recovered, None)?;
     Ok((recovered, restored))
 }

@@ -4,6 +4,8 @@ pub mod counter_recovery;
 mod lock_recovery;
 pub mod ownership;
 mod rebuild;
+pub mod replay;
+pub mod standby;
 
 use std::{
     mem,
@@ -15,10 +17,9 @@ use std::{
 };
 
 use tokio::{sync::SetOnce, time::Instant};
-use xalog_index::Index;
 use xalog_log::{
     IDENTITY_FILE_NAME, IoAction, IoContext, LogDirectory, LogError, LogOptions, LogPosition, Manifest,
-    Record, RecoveringLog, SegmentId, StoreId, create_log,
+    RecoveringLog, SegmentId, StoreId, create_log,
 };
 use xalog_platform::{Environment, file_system::ReadMode};
 
@@ -29,23 +30,21 @@ use crate::{
     error::StoreError,
     format::{
         keys::HEURISTIC_SPACE,
-        records::{HeuristicDetails, LogRecord, PrepareRecord, decode_record, get_payload_location},
+        records::{HeuristicDetails, PrepareRecord},
     },
     mirroring::check_standalone,
     options::EngineOptions,
     reads::{ReadFailure, read_stored_value},
     recovery::{
         counter_recovery::HeldCounters,
-        lock_recovery::{RestoredLocks, recover_with_locks},
+        lock_recovery::{RestoredLocks, recover_with_locks, restore_locks},
         ownership::{check_store_names_unused, find_entry},
         rebuild::rebuild_state,
+        replay::replay_tail,
+        standby::{Promotion, StandbyReplays},
     },
     space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
-    state::{
-        State,
-        branches::{BranchTable, Heuristic, PreparedBranch},
-        retention::RetentionClock,
-    },
+    state::{State, branches::Heuristic, retention::RetentionClock},
     status::RecoveryReport,
     xa::{queries::STALE_PROPERTY, vote_fence::parse_fence_key},
 };
@@ -107,17 +106,33 @@ pub(crate) struct RecoveredState {
     pub counters: HeldCounters,
 }
 
+/// Returns an environment whose writes may use the reserve. Changes nothing.
+pub(crate) fn attach_reserve(environment: Environment, data_directory: &Path) -> (Environment, Arc<Reserve>) {
+    let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
+    let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
+    let file_system = ReservedFileSystem { file_system: environment.file_system, reserve: reserve.clone() };
+    (Environment { file_system: Arc::new(file_system), ..environment }, reserve)
+}
+
+/// Where the state in memory comes from.
+enum StateSource {
+    /// The checkpoint and the log's tail, which one of these may have replayed already.
+    Checkpoint(StandbyReplays),
+    WholeLog,
+}
+
 pub(crate) fn recover_node(
     environment: Environment,
     data_directory: &Path,
     options: EngineOptions,
     progress: &RecoveryProgress,
+    mut promotion: Option<Promotion>,
 ) -> Result<Node, StoreError> {
     let start_time = Instant::now();
-    let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
-    let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
-    let file_system = ReservedFileSystem { file_system: environment.file_system, reserve: reserve.clone() };
-    let environment = Environment { file_system: Arc::new(file_system), ..environment };
+    let (environment, reserve) = match &promotion {
+        Some(promotion) => (promotion.environment.clone(), promotion.reserve.clone()),
+        None => attach_reserve(environment, data_directory),
+    };
     let mut must_rebuild = false;
     loop {
         let log_options = LogOptions {
@@ -126,19 +141,20 @@ pub(crate) fn recover_node(
             sync_interval: options.sync_interval,
             sync_poll_interval: options.sync_poll_interval,
         };
-        let log = RecoveringLog::open(&environment, &data_directory.join(LOG_DIRECTORY_NAME), log_options)?;
+        let (log, replays) = match promotion.take() {
+            Some(Promotion { log, replays, .. }) => {
+                (log.into_recovering_log(&environment, log_options)?, replays)
+            }
+            None => {
+                let log_directory = data_directory.join(LOG_DIRECTORY_NAME);
+                (RecoveringLog::open(&environment, &log_directory, log_options)?, StandbyReplays::default())
+            }
+        };
+        let source = if must_rebuild { StateSource::WholeLog } else { StateSource::Checkpoint(replays) };
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         progress.report_locked();
         reserve.load_files()?;
-        match assemble_node(
-            &environment,
-            data_directory,
-            &options,
-            progress,
-            log,
-            reserve.clone(),
-            must_rebuild,
-        ) {
+        match assemble_node(&environment, data_directory, &options, progress, log, reserve.clone(), source) {
             Ok(mut node) => {
                 node.recovery_report.duration = start_time.elapsed();
                 return Ok(node);
@@ -160,25 +176,36 @@ fn assemble_node(
     progress: &RecoveryProgress,
     mut log: RecoveringLog,
     reserve: Arc<Reserve>,
-    must_rebuild: bool,
+    source: StateSource,
 ) -> Result<Node, StoreError> {
     let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
-    let mut checkpoint = if must_rebuild {
-        None
-    } else {
-        read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?
+    let (mut checkpoint, standby_replay) = match source {
+        StateSource::WholeLog => (None, None),
+        StateSource::Checkpoint(replays) => {
+            let checkpoint =
+                read_checkpoint(environment, &index_directory, &log.get_directory().get_manifest())?;
+            let replay =
+                checkpoint.as_ref().and_then(|checkpoint| replays.select_replay(checkpoint.get_file_bytes()));
+            (checkpoint, replay)
+        }
     };
+    let standby_bytes = standby_replay.as_ref().map_or(0, |replay| replay.cursor.get_end().replayed_bytes);
     let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
     let (
         RecoveredState { state, checkpoint_position, replayed_bytes, .. },
         RestoredLocks { locks, admission },
-    ) = recover_with_locks(encoded_branches.unwrap_or_default(), |wait_for_branches| match checkpoint {
-        Some(checkpoint) => {
-            replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
-        }
-        None => rebuild_state(environment, &index_directory, options, &mut log, progress),
-    })?;
+    ) = if let Some(replay) = standby_replay {
+        replay.recovered.state.index.reconcile_directory()?;
+        restore_locks(replay.finish(&mut log)?)?
+    } else {
+        recover_with_locks(encoded_branches.unwrap_or_default(), |wait_for_branches| match checkpoint {
+            Some(checkpoint) => {
+                replay_tail(environment, &index_directory, options, &mut log, checkpoint, wait_for_branches)
+            }
+            None => rebuild_state(environment, &index_directory, options, &mut log, progress),
+        })?
+    };
     state.segments.lock().histories.max_bytes = options.get_history_bytes();
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
@@ -225,6 +252,7 @@ fn assemble_node(
         counters: Default::default(),
         recovery_report: RecoveryReport {
             replayed_bytes,
+            standby_bytes,
             was_rebuilt: progress.is_rebuilding(),
             duration: Default::default(),
         },
@@ -284,93 +312,6 @@ pub(crate) fn read_checkpoint(
         ))),
         None => Ok(Some(checkpoint)),
     }
-}
-
-/// `get_branches` returns the prepared branches of `checkpoint`, and is called as late as possible.
-pub(crate) fn replay_tail(
-    environment: &Environment,
-    index_directory: &Path,
-    options: &EngineOptions,
-    log: &mut RecoveringLog,
-    checkpoint: Checkpoint<EncodedBranches>,
-    get_branches: impl FnOnce() -> Result<(BranchTable, HeldCounters), StoreError>,
-) -> Result<RecoveredState, StoreError> {
-    let Checkpoint { position, index, mut segments, released, .. } = checkpoint;
-    // A sealed segment that the checkpoint does not know is the output of an unfinished pass. Its
-    // victims are still listed, and the index points only at them.
-    let manifest = log.get_directory().get_manifest();
-    segments.retired.retain(|segment| manifest.segments.contains_key(segment));
-    let is_unfinished = |segment: &SegmentId| {
-        !segment.is_head() && !segments.segments.contains_key(segment) && !segments.retired.contains(segment)
-    };
-    let unfinished_outputs: Vec<SegmentId> =
-        manifest.segments.keys().copied().filter(is_unfinished).collect();
-    segments.retired.extend(unfinished_outputs);
-
-    let index =
-        Index::open(environment.file_system.clone(), index_directory, options.to_index_options(), index)?;
-    // Only now, because the index's directory operations would wait behind these reads.
-    log.prefetch_tail(position)?;
-    let (branches, mut counters) = get_branches()?;
-    let state = State::new(index, segments, released, branches);
-    let (mut decided_votes, mut last_sequence) = (Vec::new(), position.sequence);
-    let end = log.replay(Some(position), |record| {
-        last_sequence = record.sequence;
-        let decided_branch = replay_record(&state, &mut counters, &record)?;
-        decided_votes.extend(
-            decided_branch.filter(|branch| branch.sequence <= position.sequence).map(|branch| branch.vote),
-        );
-        Ok::<(), StoreError>(())
-    })?;
-    counters.check_versions(last_sequence)?;
-    Ok(RecoveredState {
-        state,
-        checkpoint_position: Some(position),
-        replayed_bytes: end.replayed_bytes,
-        decided_votes,
-        counters,
-    })
-}
-
-/// Returns the prepared branch that `record` decides.
-fn replay_record(
-    state: &State,
-    counters: &mut HeldCounters,
-    record: &Record<'_>,
-) -> Result<Option<PreparedBranch>, StoreError> {
-    let content = decode_record(record)?;
-    let mut shard = match &content {
-        LogRecord::Prepare(vote) => state.branches.lock_shard(&vote.id),
-        LogRecord::Update { decision: Some(decision), .. } => state.branches.lock_shard(&decision.id),
-        _ => state.branches.lock_each_shard().next().expect("there are shards"),
-    };
-    shard.usage_changes.add_record(record.location.segment, record.sequence);
-    match content {
-        LogRecord::Prepare(vote) => {
-            counters.add_holder(&vote);
-            state.apply_prepare(&mut shard, PreparedBranch::from_record(vote, record))
-        }
-        LogRecord::Update { decision, writes } => {
-            state.apply_writes(&mut shard, &writes, get_payload_location(record), record.sequence);
-            counters.apply_writes(&writes, get_payload_location(record), record.sequence);
-            let Some(decision) = decision else { return Ok(None) };
-            let branch = state.apply_decision(&mut shard, &decision, record.sequence);
-            if branch.as_ref().map(|branch| branch.sequence) != decision.prepare_sequence {
-                let reason = format!(
-                    "record {} decides branch {}, which the checkpoint lacks",
-                    record.sequence, decision.id
-                );
-                return Err(StoreError::IndexDamaged(reason));
-            }
-            branch.iter().for_each(|branch| counters.remove_holder(&branch.vote));
-            return Ok(branch);
-        }
-        LogRecord::Release(range) => state.apply_release(range),
-        LogRecord::Rows(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => {
-            return Err(record.to_error("cleaner record in a head segment").into());
-        }
-    }
-    Ok(None)
 }
 
 fn restore_heuristics(

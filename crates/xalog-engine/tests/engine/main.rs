@@ -17,6 +17,7 @@ mod retention;
 mod reverse_scans;
 mod scan_values;
 mod space;
+mod standby;
 mod stress;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,46 @@
+//! Keeps the copy of a member that may become the leader replayed in memory.
+
+use xalog_engine::{EngineOptions, Promotion, Standby};
+
+use super::{Content, Replica};
+use crate::protocol::Request;
+
+impl Replica {
+    /// Only the first call has an effect. Blocks.
+    #[allow(dead_code, reason = "no member leads yet")]
+    pub fn start_standby(&self, options: EngineOptions) {
+        let files = &self.files;
+        self.standby
+            .get_or_init(|| Standby::start(files.environment.clone(), &files.data_directory, options));
+        self.report_installation();
+    }
+
+    pub(super) fn report_installation(&self) {
+        if let Some(standby) = self.standby.get()
+            && let Content::Intact(log) = &*self.content.lock()
+        {
+            standby.report_installation(log);
+        }
+    }
+
+    /// Precedes [`Self::execute`]. It may replay a long tail, so the caller holds no lock that a vote needs.
+    pub fn prepare_standby(&self, request: &Request) {
+        if let (Some(standby), Request::Install(snapshot)) = (self.standby.get(), request)
+            && let (Some(checkpoint), Some(_)) = (&snapshot.checkpoint, self.get_covering_log(snapshot.tip))
+        {
+            standby.stage_checkpoint(checkpoint);
+        }
+    }
+
+    /// [`Self::close`], which keeps an intact log open for the engine if there is a standby.
+    pub fn close_for_promotion(&self) -> Option<Promotion> {
+        self.standby.get().inspect(|standby| standby.stop_replay());
+        let mut lock = self.lock.write();
+        let promotion = match std::mem::replace(&mut *self.content.lock(), Content::Empty) {
+            Content::Intact(log) => self.standby.get().map(|standby| standby.stop_for_promotion(log)),
+            _ => None,
+        };
+        *lock = None;
+        promotion
+    }
+}

@@ -1,16 +1,22 @@
 use std::{sync::Arc, time::Duration};
 
-use prost::Message;
 use tonic::{Code, Status, transport::Channel};
 use xalog_proto::{admin_client::AdminClient as AdminStub, *};
 
-use crate::{ClientError, ClientOptions, error::describe_status};
+use crate::{
+    ClientError, ClientOptions,
+    error::{decode_refusal, describe_status},
+    members::MemberSet,
+};
 
 /// A client for the `Admin` service of `admin.proto`. Every call is safe to repeat.
+///
+/// With one address, calls go to that node, even if it is a follower. With several, they go to the leader.
 #[derive(Clone)]
 pub struct AdminClient {
-    stub: AdminStub<Channel>,
-    endpoint: Arc<str>,
+    members: Arc<MemberSet>,
+    /// Set for one address.
+    channel: Option<Channel>,
     expected_store_id: Option<Vec<u8>>,
     request_timeout: Duration,
 }
@@ -18,10 +24,11 @@ pub struct AdminClient {
 impl AdminClient {
     /// The first call opens the connection. Must be called inside a Tokio runtime.
     pub fn new(endpoint: &str, options: ClientOptions) -> Result<Self, ClientError> {
-        let channel = options.build_transport(endpoint.trim())?.connect_lazy();
+        let members = Arc::new(MemberSet::new(endpoint, options.clone())?);
+        let transport = members.get_only_address().map(|address| options.build_transport(&address));
         Ok(Self {
-            stub: AdminStub::new(channel).max_decoding_message_size(usize::MAX),
-            endpoint: endpoint.trim().into(),
+            members,
+            channel: transport.transpose()?.map(|transport| transport.connect_lazy()),
             expected_store_id: options.expected_store_id,
             request_timeout: options.request_timeout,
         })
@@ -29,7 +36,7 @@ impl AdminClient {
 
     pub async fn get_status(&self) -> Result<NodeStatus, ClientError> {
         let call = self.create_call(GetStatusRequest {}, Some(self.request_timeout));
-        self.convert_result(self.stub.clone().get_status(call).await)
+        self.convert_result(self.create_stub().await?.get_status(call).await)
     }
 
     pub async fn list_branches(
@@ -37,7 +44,7 @@ impl AdminClient {
         request: ListBranchesRequest,
     ) -> Result<ListBranchesResponse, ClientError> {
         let call = self.create_call(request, Some(self.request_timeout));
-        self.convert_result(self.stub.clone().list_branches(call).await)
+        self.convert_result(self.create_stub().await?.list_branches(call).await)
     }
 
     pub async fn get_transaction(&self, xid: Xid) -> Result<GetTransactionResponse, ClientError> {
@@ -48,7 +55,10 @@ impl AdminClient {
     /// Has no timeout, but fails if the node stops answering pings.
     pub async fn write_checkpoint(&self) -> Result<NodeStatus, ClientError> {
         self.convert_result(
-            self.stub.clone().write_checkpoint(self.create_call(WriteCheckpointRequest {}, None)).await,
+            self.create_stub()
+                .await?
+                .write_checkpoint(self.create_call(WriteCheckpointRequest {}, None))
+                .await,
         )
     }
 
@@ -60,8 +70,16 @@ impl AdminClient {
     /// [`Self::clean_log`], which also rewrites the segments with these file names.
     pub async fn clean_segments(&self, segments: Vec<String>) -> Result<NodeStatus, ClientError> {
         self.convert_result(
-            self.stub.clone().clean_log(self.create_call(CleanLogRequest { segments }, None)).await,
+            self.create_stub().await?.clean_log(self.create_call(CleanLogRequest { segments }, None)).await,
         )
+    }
+
+    async fn create_stub(&self) -> Result<AdminStub<Channel>, ClientError> {
+        let channel = match &self.channel {
+            Some(channel) => channel.clone(),
+            None => self.members.find_leader(self.expected_store_id.as_deref(), |_| true).await?.channel,
+        };
+        Ok(AdminStub::new(channel).max_decoding_message_size(usize::MAX))
     }
 
     fn create_call<T>(&self, message: T, timeout: Option<Duration>) -> tonic::Request<T> {
@@ -78,10 +96,9 @@ impl AdminClient {
 
     fn convert_result<T>(&self, result: Result<tonic::Response<T>, Status>) -> Result<T, ClientError> {
         result.map(tonic::Response::into_inner).map_err(|status| {
-            let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
-            let (endpoint, reason) = (self.endpoint.clone(), describe_status(&status).into());
-            match trailer.and_then(|bytes| Error::decode(bytes).ok()) {
-                Some(error) => ClientError::Node(error.into()),
+            let (endpoint, reason) = (self.members.endpoint.clone(), describe_status(&status).into());
+            match decode_refusal(&status) {
+                Some(refusal) => refusal,
                 None if status.code() == Code::Unavailable => ClientError::NotSent { endpoint, reason },
                 None => ClientError::Unanswered { endpoint, reason },
             }

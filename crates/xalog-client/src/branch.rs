@@ -23,6 +23,11 @@ fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
     Some(duration.as_millis().try_into().unwrap_or(u32::MAX))
 }
 
+fn has_empty_result(operation: &Operation) -> bool {
+    use operation::Kind::{Check, Delete, Increment, Put};
+    matches!(operation.kind, Some(Put(_) | Delete(_) | Check(_) | Increment(_)))
+}
+
 impl Branch {
     /// Sends nothing: the first `execute` starts the branch on the node.
     pub fn new(client: &Client, xid: Xid) -> Self {
@@ -46,7 +51,8 @@ impl Branch {
         Self { branch_timeout_ms: convert_to_milliseconds(timeout), ..self }
     }
 
-    /// See [`crate::run_with_retries`].
+    /// See [`crate::run_with_retries`]. On a group, the branch then settles an unanswered `Execute` itself. A
+    /// one-phase commit that took effect, but whose results are lost, fails with `ALREADY_DECIDED`.
     pub fn with_attempt(self, attempt: Attempt) -> Self {
         Self { attempt: Some(attempt), ..self }
     }
@@ -87,23 +93,49 @@ impl Branch {
     pub async fn prepare(&self, coordinator_context: Vec<u8>) -> Result<BranchState, ClientError> {
         self.check_not_rollback_only()?;
         let (xid, branch_token) = (Some(self.xid.clone()), self.branch_token.clone());
-        Ok(self.client.prepare(PrepareRequest { xid, branch_token, coordinator_context }).await?.state())
+        let request = PrepareRequest { xid, branch_token, coordinator_context };
+        Ok(self.client.resend_after_failover(|| self.client.prepare(request.clone())).await?.state())
     }
 
     /// Commits the prepared branch.
     pub async fn commit(&self) -> Result<CommitResponse, ClientError> {
         self.check_not_rollback_only()?;
-        self.client.commit(CommitRequest { xid: Some(self.xid.clone()), heuristic_reason: None }).await
+        let send_commit =
+            || self.client.commit(CommitRequest { xid: Some(self.xid.clone()), heuristic_reason: None });
+        self.client.resend_after_failover(send_commit).await.map_err(|error| match self.attempt {
+            Some(_) => ClientError::UndeliveredCommit(error.into()),
+            None => error,
+        })
     }
 
     pub async fn rollback(&self) -> Result<RollbackResponse, ClientError> {
-        self.client
-            .rollback(RollbackRequest {
-                xid: Some(self.xid.clone()),
-                heuristic_reason: None,
-                ..Default::default()
-            })
-            .await
+        let send_rollback =
+            || self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), ..Default::default() });
+        self.client.resend_after_failover(send_rollback).await
+    }
+
+    /// Sends `Rollback`, which either prevents an unanswered `Execute` or reveals its one-phase commit.
+    /// `write_count` is the number of its operations if none of them has a result.
+    async fn settle_execute(
+        &self,
+        cause: ClientError,
+        write_count: Option<usize>,
+    ) -> Result<Vec<OperationResult>, ClientError> {
+        match self.rollback().await {
+            Ok(_) => Err(ClientError::Node(Box::new(Error {
+                code: ErrorCode::AlreadyDecided.into(),
+                message: format!("branch {} is rolled back after: {cause}", self.xid),
+                retryable: true,
+                state: BranchState::RolledBack.into(),
+                ..Error::default()
+            }))),
+            Err(error)
+                if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) =>
+            {
+                write_count.map(|count| vec![OperationResult::default(); count]).ok_or(error)
+            }
+            Err(_) => Err(cause),
+        }
     }
 
     fn check_not_rollback_only(&self) -> Result<(), ClientError> {
@@ -135,7 +167,13 @@ impl Branch {
             ..ExecuteRequest::default()
         };
         self.attempt.inspect(|attempt| attempt.annotate_request(&mut request));
-        let response = self.client.execute(request).await?;
+        let write_count = request.operations.iter().all(has_empty_result).then_some(request.operations.len());
+        let response = match self.client.execute(request).await {
+            Err(error) if error.is_outcome_unknown() && self.attempt.is_some() && self.client.is_group() => {
+                return Box::pin(self.settle_execute(error, write_count)).await;
+            }
+            result => result?,
+        };
         self.is_rollback_only = false;
         self.branch_token = response.branch_token;
         Ok(response.results)

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xalog_proto::*;
 
 use crate::{
-    ClientError, ClientOptions, ResponseSet,
+    Attempt, ClientError, ClientOptions, ResponseSet,
     connection::{Connection, Phase},
     request_table::PendingRequest,
     response_codec::create_malformed_response_error,
@@ -39,13 +39,11 @@ pub struct StreamProgress {
     pub last_finished_number: u64,
     /// The requests that have not finished.
     pub pending_count: usize,
-    /// As [`Client::get_response_count`].
-    pub response_count: u64,
     /// Whether [`Client::get_connection_error`] returns an error.
     pub is_down: bool,
 }
 
-/// A handle to one node. Clones share one stream.
+/// A handle to one store. Clones share one stream.
 ///
 /// Each call enqueues its request when it is made, not when its future is polled, and dropping the
 /// future does not cancel it. A request is sent at most once. Calls need a Tokio runtime.
@@ -69,7 +67,8 @@ macro_rules! define_calls {
 }
 
 impl Client {
-    /// Checks `endpoint` (`HOST:PORT`) and `options`. The first request opens the connection.
+    /// Checks `endpoint` (`HOST:PORT`, or a group's members joined by `+`) and `options`. The first request
+    /// opens the connection.
     pub fn new(endpoint: &str, options: ClientOptions) -> Result<Self, ClientError> {
         let (request_timeout, wait_for_ready) = (options.request_timeout, options.wait_for_ready);
         let owner = Arc::new(ConnectionOwner(Arc::new(Connection::new(endpoint, options)?)));
@@ -80,8 +79,8 @@ impl Client {
     /// it has one. That saves a handshake, and the node sees one connection instead of two.
     pub fn create_successor(&self, options: ClientOptions) -> Result<Self, ClientError> {
         let successor = Self::new(self.get_endpoint(), options)?;
-        let channel = self.owner.0.state.lock().channel.clone();
-        successor.owner.0.state.lock().channel = channel;
+        let leader = self.owner.0.state.lock().leader.clone();
+        successor.owner.0.state.lock().leader = leader;
         Ok(successor)
     }
 
@@ -91,7 +90,7 @@ impl Client {
     }
 
     pub fn get_endpoint(&self) -> &str {
-        &self.owner.0.endpoint
+        &self.owner.0.members.endpoint
     }
 
     /// The newest point seen. It covers every response received so far, and is presented again on
@@ -112,7 +111,6 @@ impl Client {
             last_request_number: state.requests.get_last_request_id(),
             last_finished_number: state.requests.last_finished_id,
             pending_count: state.requests.get_pending_count(),
-            response_count: state.response_count,
             is_down: matches!(state.phase, Phase::Down(_)),
         }
     }
@@ -138,9 +136,15 @@ impl Client {
         self.owner.0.state.lock().requests.wake_pending_requests();
     }
 
-    /// The responses received so far, late ones and those to handshakes included.
-    pub fn get_response_count(&self) -> u64 {
-        self.owner.0.state.lock().response_count
+    /// Whether the endpoint has several addresses, or its node has reported peers.
+    pub fn is_group(&self) -> bool {
+        self.owner.0.members.is_group()
+    }
+
+    /// Whether the node has sent no response for 150 to 200 ms, not even to a probe, or requests wait for a
+    /// group's next leader. A node without peers needs [`ClientOptions::detects_failures`].
+    pub fn is_unresponsive(&self) -> bool {
+        self.owner.0.failure_detector.is_unresponsive()
     }
 
     /// While the node is down, the error with which requests fail.
@@ -184,12 +188,36 @@ impl Client {
         self.enqueue_request(request, Some)
     }
 
+    /// Repeats `send_request`, which must be idempotent, on the next leader if a group's leader is lost or
+    /// deposed before it answers. No repetition starts after `request_timeout`.
+    pub async fn resend_after_failover<T>(
+        &self,
+        send_request: impl Fn() -> ResponseFuture<T>,
+    ) -> Result<T, ClientError> {
+        let (mut attempt, mut unanswered_error) = (Attempt::new(self.request_timeout), None);
+        loop {
+            let error = match send_request().await {
+                // An earlier copy may have taken effect, which `NotSent` would deny.
+                Err(error @ ClientError::NotSent { .. }) => return Err(unanswered_error.unwrap_or(error)),
+                Err(error) if error.is_outcome_unknown() && self.is_group() => {
+                    unanswered_error.insert(error).clone()
+                }
+                Err(error) if error.get_code() == Some(ErrorCode::NotLeader) => {
+                    unanswered_error.clone().unwrap_or(error)
+                }
+                result => return result,
+            };
+            sleep(attempt.schedule_retry(None).ok_or(error)?).await;
+        }
+    }
+
     /// Every page of `Recover`, concatenated. Pages are as large as the node permits.
     pub async fn recover_all(&self) -> Result<RecoverResponse, ClientError> {
         let mut listing = RecoverResponse::default();
         let mut page_token = Vec::new();
         loop {
-            let page = self.recover(RecoverRequest { page_size: u32::MAX, page_token, filter: None }).await?;
+            let request = RecoverRequest { page_size: u32::MAX, page_token, filter: None };
+            let page = self.resend_after_failover(|| self.recover(request.clone())).await?;
             listing.branches.extend(page.branches);
             listing.heuristic_branches.extend(page.heuristic_branches);
             if page.next_page_token.is_empty() {
@@ -202,7 +230,8 @@ impl Client {
     /// Reads the committed value of one key.
     pub async fn read_value(&self, key: impl Into<Vec<u8>>) -> Result<Option<Vec<u8>>, ClientError> {
         let request = ReadRequest { operations: vec![crate::operation::get(key)], lock_timeout_ms: None };
-        Ok(self.read(request).await?.results.pop().and_then(|result| result.value))
+        let mut response = self.resend_after_failover(|| self.read(request.clone())).await?;
+        Ok(response.results.pop().and_then(|result| result.value))
     }
 
     /// Like [`Self::send_request`], but `responses` returns the response, with `tag`.

@@ -21,19 +21,15 @@ use tokio::{
     sync::Notify,
     time::{Instant, Sleep, sleep, timeout, timeout_at},
 };
-use tonic::{
-    Code, Status, Streaming,
-    body::Body,
-    client::Grpc,
-    codegen::http,
-    transport::{Channel, Endpoint},
-};
+use tonic::{Code, Status, Streaming, body::Body, client::Grpc, codegen::http};
 use tower::ServiceExt;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint, Request, Response};
 
 use crate::{
     ClientError, ClientOptions,
-    error::describe_status,
+    error::{decode_refusal, describe_status},
+    failure_detector::FailureDetector,
+    members::{Leader, MemberSet},
     request_table::{HANDSHAKE_REQUEST_ID, PendingRequest, RequestTable},
     response_codec::{ReceivedMessage, ResponseCodec},
     send_pacer::SendPacer,
@@ -45,6 +41,7 @@ const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(5);
 const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
 /// Longer than the time for which a recovering node holds a request.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+const HANDSHAKE_FAILURE: &str = "the handshake failed";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
 /// Responses that have arrived together are delivered in groups of this size, whose cache misses overlap.
 const MAX_RESPONSE_GROUP_SIZE: usize = 64;
@@ -52,7 +49,7 @@ const MAX_RESPONSE_GROUP_SIZE: usize = 64;
 pub(crate) enum Phase {
     /// No background task runs.
     Idle,
-    /// The first attempt is in progress. Requests wait for its result.
+    /// The first attempt, or the first search for a lost leader's successor, is in progress. Requests wait.
     Connecting,
     Connected,
     /// The latest attempt failed with this error. Attempts continue in the background.
@@ -75,13 +72,13 @@ pub(crate) struct State {
     pacer: SendPacer,
     /// A task may be waiting for `progress_signal`.
     pub has_progress_waiter: bool,
-    /// The HTTP/2 connection of the open stream, or one that was inherited for the first stream.
-    pub channel: Option<Channel>,
+    /// The node of the present stream or of the next one. Unset once it has answered `NOT_LEADER`.
+    pub leader: Option<Leader>,
 }
 
 impl State {
     fn abandon_stream(&mut self, reason: &str) {
-        self.channel = None;
+        self.leader = None;
         self.stream_number += 1;
         self.pacer = SendPacer::default();
         self.requests.fail_sent(reason);
@@ -96,39 +93,38 @@ impl State {
 }
 
 pub(crate) struct Connection {
-    pub endpoint: Arc<str>,
+    pub members: MemberSet,
+    pub failure_detector: FailureDetector,
     pub state: Mutex<State>,
     /// Signals an earlier deadline, or `is_closed`.
     pub timer_signal: Notify,
     /// Signals that a request has finished.
     pub progress_signal: Notify,
-    transport: Endpoint,
-    options: ClientOptions,
+    pub options: ClientOptions,
 }
 
 impl Connection {
     pub fn new(endpoint: &str, options: ClientOptions) -> Result<Self, ClientError> {
-        let endpoint: Arc<str> = endpoint.trim().into();
+        let members = MemberSet::new(endpoint, options.clone())?;
         let state = State {
             phase: Phase::Idle,
             history_point: options.known_point.clone(),
             response_count: 0,
             is_closed: false,
             stream_number: 0,
-            requests: RequestTable::new(endpoint.clone()),
+            requests: RequestTable::new(members.endpoint.clone()),
             stream_waker: None,
             is_stream_paced: false,
             pacer: SendPacer::default(),
             has_progress_waiter: false,
-            channel: None,
+            leader: None,
         };
-        let transport = options.build_transport(&endpoint)?;
         Ok(Self {
-            endpoint,
+            members,
+            failure_detector: FailureDetector::default(),
             state: Mutex::new(state),
             timer_signal: Notify::new(),
             progress_signal: Notify::new(),
-            transport,
             options,
         })
     }
@@ -163,29 +159,95 @@ impl Connection {
     }
 
     fn create_not_sent_error(&self, reason: &str) -> ClientError {
-        ClientError::NotSent { endpoint: self.endpoint.clone(), reason: reason.into() }
+        ClientError::NotSent { endpoint: self.members.endpoint.clone(), reason: reason.into() }
+    }
+
+    /// `None` until a store is pinned.
+    pub fn get_store_id(&self) -> Option<Vec<u8>> {
+        let known_id = self.state.lock().history_point.as_ref().map(|point| point.store_id.clone());
+        self.options.expected_store_id.clone().or(known_id)
     }
 
     async fn maintain_stream(self: &Arc<Self>) -> Infallible {
         let mut backoff = MIN_RECONNECT_BACKOFF;
         loop {
-            let result = timeout(HANDSHAKE_TIMEOUT, self.open_stream())
-                .await
-                .unwrap_or_else(|_| Err(self.create_not_sent_error("the handshake timed out")));
-            match result {
-                Ok(responses) => {
-                    if let Some(hook) = &self.options.handshake_hook {
-                        hook.report_connection();
+            match self.connect_to_leader().await {
+                Ok(leader) => match self.run_stream(leader).await {
+                    Ok((reason, successor)) => {
+                        backoff = MIN_RECONNECT_BACKOFF;
+                        if self.members.is_group() {
+                            self.start_failover(&reason, successor);
+                            continue;
+                        }
+                        self.mark_down(self.create_not_sent_error(&reason), &reason);
                     }
-                    let reason = self.read_responses(responses).await;
-                    self.mark_down(self.create_not_sent_error(&reason), &reason);
-                    backoff = MIN_RECONNECT_BACKOFF;
-                }
-                Err(error) => self.mark_down(error, "the handshake failed"),
+                    Err(error) => {
+                        self.members.record_leader_hint(&error);
+                        if error.is_retryable() && self.members.is_group() {
+                            self.start_failover(HANDSHAKE_FAILURE, None);
+                        } else {
+                            self.mark_down(error, HANDSHAKE_FAILURE);
+                        }
+                    }
+                },
+                Err(error) => self.mark_down(error, HANDSHAKE_FAILURE),
             }
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             backoff = (backoff * 2).min(self.options.max_reconnect_backoff);
         }
+    }
+
+    async fn connect_to_leader(&self) -> Result<Leader, ClientError> {
+        let known_leader = self.state.lock().leader.clone();
+        // A deposed leader may answer before it knows, and would lack the known point. If no later one is
+        // found, the store may be an old copy, and the handshake decides.
+        let is_current = |incarnation| {
+            let state = self.state.lock();
+            matches!(state.phase, Phase::Down(_))
+                || state.history_point.as_ref().is_none_or(|point| incarnation >= point.incarnation)
+        };
+        let leader = match (known_leader, self.members.get_only_address()) {
+            (Some(leader), _) => leader,
+            (None, None) => self.members.find_leader(self.get_store_id().as_deref(), is_current).await?,
+            (None, Some(address)) => {
+                let channel = self.options.build_transport(&address)?.connect().await.map_err(|error| {
+                    self.create_not_sent_error(&describe_status(&Status::from_error(error.into())))
+                })?;
+                Leader { address, channel, incarnation: 0 }
+            }
+        };
+        Ok(self.state.lock().leader.insert(leader).clone())
+    }
+
+    /// Returns the reason why the stream ended, and the leader's successor if that is the reason. An error
+    /// is that of the handshake.
+    async fn run_stream(self: &Arc<Self>, leader: Leader) -> Result<(String, Option<Leader>), ClientError> {
+        let stream = async {
+            let responses = timeout(HANDSHAKE_TIMEOUT, self.open_stream(leader))
+                .await
+                .unwrap_or_else(|_| Err(self.create_not_sent_error("the handshake timed out")))?;
+            if let Some(hook) = &self.options.handshake_hook {
+                hook.report_connection();
+            }
+            Ok((self.read_responses(responses).await, None))
+        };
+        // The set polls the search only when that wakes it, and not for every response.
+        let mut search = FuturesUnordered::from_iter([self.wait_for_successor()]);
+        tokio::select! {
+            biased;
+            result = stream => result,
+            Some(successor) = search.next() => Ok((format!("{} now leads", successor.address), Some(successor))),
+        }
+    }
+
+    /// Unsent requests stay queued for the next leader.
+    fn start_failover(&self, reason: &str, successor: Option<Leader>) {
+        let mut state = self.state.lock();
+        self.failure_detector.set_unresponsive(true);
+        state.abandon_stream(reason);
+        (state.phase, state.leader) = (Phase::Connecting, successor);
+        drop(state);
+        self.progress_signal.notify_waiters();
     }
 
     fn mark_down(&self, error: ClientError, reason: &str) {
@@ -195,22 +257,17 @@ impl Connection {
             state.requests.fail_unsent(&error);
         }
         state.phase = Phase::Down(error);
+        self.failure_detector.set_unresponsive(false);
         drop(state);
         self.progress_signal.notify_waiters();
     }
 
     /// No request follows the handshake until the node has accepted the store ID and history point.
-    async fn open_stream(self: &Arc<Self>) -> Result<Streaming<ReceivedMessage>, ClientError> {
+    async fn open_stream(
+        self: &Arc<Self>,
+        leader: Leader,
+    ) -> Result<Streaming<ReceivedMessage>, ClientError> {
         let convert_status = |status: Status| self.create_not_sent_error(&describe_status(&status));
-        let inherited_channel = self.state.lock().channel.clone();
-        let channel = match inherited_channel {
-            Some(channel) => channel,
-            None => self
-                .transport
-                .connect()
-                .await
-                .map_err(|error| convert_status(Status::from_error(error.into())))?,
-        };
         let (known_point, stream_number) = {
             let state = self.state.lock();
             (state.history_point.clone(), state.stream_number)
@@ -240,7 +297,7 @@ impl Connection {
             call.map(|_| Body::new(StreamBody::new(frames)))
         };
         let mut service =
-            Grpc::new(channel.clone().map_request(replace_body)).max_decoding_message_size(usize::MAX);
+            Grpc::new(leader.channel.clone().map_request(replace_body)).max_decoding_message_size(usize::MAX);
         service.ready().await.map_err(|error| convert_status(Status::from_error(error.into())))?;
         let path = http::uri::PathAndQuery::from_static(MULTIPLEX_PATH);
         let mut responses = service
@@ -251,15 +308,23 @@ impl Connection {
                 Code::Unknown | Code::Internal | Code::Cancelled if self.options.tls.is_none() => {
                     self.create_not_sent_error(&format!("{}; does it require TLS?", describe_status(&status)))
                 }
-                _ => convert_status(status),
+                _ => decode_refusal(&status)
+                    .filter(|refusal| refusal.get_code() == Some(ErrorCode::NotLeader))
+                    .unwrap_or_else(|| convert_status(status)),
             })?
             .into_inner();
         match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
-            Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse { point: Some(point), .. }))) => {
+            Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {
+                point: Some(point),
+                member_addresses,
+                ..
+            }))) => {
+                self.members.record_members(member_addresses);
                 let mut state = self.state.lock();
+                state.leader = Some(Leader { incarnation: point.incarnation, ..leader });
                 state.history_point = Some(point);
                 state.phase = Phase::Connected;
-                state.channel = Some(channel);
+                self.failure_detector.set_unresponsive(false);
                 state.response_count += 1;
                 state.wake_stream();
                 Ok(responses)
@@ -296,7 +361,12 @@ impl Connection {
                     point.synced_position = point.synced_position.max(message.synced_position);
                 }
                 state.pacer.record_response(message.request_id, Instant::now);
+                // Later requests wait for the successor. Those in flight may still be answered.
+                if message.reply.get_error().is_some_and(|error| self.members.record_leader_hint(error)) {
+                    (state.phase, state.leader) = (Phase::Connecting, None);
+                }
             }
+            self.failure_detector.set_unresponsive(state.leader.is_none());
             state.response_count += messages.len() as u64;
             state.requests.finish_requests(&mut messages, &mut completed_inboxes);
             let has_progress_waiter = std::mem::take(&mut state.has_progress_waiter);
@@ -343,10 +413,16 @@ struct BackgroundTask(Arc<Connection>);
 impl BackgroundTask {
     async fn run(self) {
         // The set polls the timers only when one of them wakes it, and not for every response.
-        let mut deadlines = FuturesUnordered::from_iter([self.0.enforce_deadlines()]);
+        let mut timers = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                () = self.0.enforce_deadlines() => {}
+                _ = self.0.detect_failures() => {}
+                _ = self.0.refresh_members() => {}
+            }
+        }]);
         tokio::select! {
             biased;
-            _ = deadlines.next() => {}
+            _ = timers.next() => {}
             _ = self.0.maintain_stream() => {}
         }
     }

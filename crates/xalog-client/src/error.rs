@@ -1,6 +1,7 @@
 use std::{error::Error as _, sync::Arc, time::Duration};
 
-use xalog_proto::ErrorCode;
+use prost::Message;
+use xalog_proto::{BranchState, ERROR_TRAILER, ErrorCode};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
@@ -16,6 +17,10 @@ pub enum ClientError {
     /// The request may have been sent, and may still take effect.
     #[error("node {endpoint} did not answer, so the outcome is unknown: {reason}")]
     Unanswered { endpoint: Arc<str>, reason: Arc<str> },
+    /// [`crate::Branch::commit`] failed within [`crate::run_with_retries`]. The decision stands, so a new
+    /// attempt would apply the work twice.
+    #[error("the branch has not acknowledged its commit: {0}")]
+    UndeliveredCommit(Box<ClientError>),
 }
 
 impl ClientError {
@@ -26,12 +31,31 @@ impl ClientError {
             Self::InvalidArgument(_) => false,
             Self::Node(error) => error.retryable,
             Self::NotSent { .. } | Self::Unanswered { .. } => true,
+            Self::UndeliveredCommit(cause) => cause.is_retryable(),
+        }
+    }
+
+    /// Whether the same work may succeed under a new XID, once this branch is rolled back.
+    pub fn is_transaction_retryable(&self) -> bool {
+        match self {
+            Self::UndeliveredCommit(_) => false,
+            // An active branch vanishes when its node restarts or fails over, or when its timeout ends.
+            // A resolver may roll it back even before it starts.
+            Self::Node(error) if !error.retryable => match error.code() {
+                ErrorCode::UnknownXid => true,
+                ErrorCode::AlreadyDecided | ErrorCode::DuplicateXid => {
+                    error.state() == BranchState::RolledBack
+                }
+                _ => false,
+            },
+            _ => self.is_retryable(),
         }
     }
 
     /// Whether the request may have taken effect although it failed.
     pub fn is_outcome_unknown(&self) -> bool {
-        matches!(self, Self::Unanswered { .. }) || self.get_code() == Some(ErrorCode::Unavailable)
+        matches!(self, Self::Unanswered { .. } | Self::UndeliveredCommit(_))
+            || self.get_code() == Some(ErrorCode::Unavailable)
     }
 
     /// How long the node advises to wait before the next attempt.
@@ -47,9 +71,16 @@ impl ClientError {
     pub fn get_node_error(&self) -> Option<&xalog_proto::Error> {
         match self {
             Self::Node(error) => Some(error),
+            Self::UndeliveredCommit(cause) => cause.get_node_error(),
             _ => None,
         }
     }
+}
+
+/// The node's error in the trailer of a failed call.
+pub(crate) fn decode_refusal(status: &tonic::Status) -> Option<ClientError> {
+    let trailer = status.metadata().get_bin(ERROR_TRAILER)?.to_bytes().ok()?;
+    Some(ClientError::Node(xalog_proto::Error::decode(trailer).ok()?.into()))
 }
 
 /// The innermost cause, because the outer layers of a transport error say only "transport error".

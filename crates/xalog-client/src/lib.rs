@@ -1,4 +1,4 @@
-//! An asynchronous client for one xalog node, over one `Multiplex` stream.
+//! An asynchronous client for one xalog store, over one `Multiplex` stream.
 //!
 //! ```no_run
 //! use xalog_client::{Branch, Client, ClientOptions, operation};
@@ -17,6 +17,8 @@ mod branch;
 mod client;
 mod connection;
 mod error;
+mod failure_detector;
+mod members;
 pub mod operation;
 mod options;
 mod pending_map;
@@ -31,6 +33,7 @@ pub use admin::AdminClient;
 pub use branch::Branch;
 pub use client::{Client, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
+pub use members::{find_leader_address, split_endpoint};
 pub use options::{ClientOptions, HandshakeHook, TlsOptions};
 pub use response_set::ResponseSet;
 pub use retry::{Attempt, run_with_retries};

@@ -44,7 +44,7 @@ pub struct ClientOptions {
     pub skip_stale_mark: bool,
     /// Runs from the call to the response. A request's own `lock_timeout_ms` is added to it.
     pub request_timeout: Duration,
-    /// Limits the TCP connection and the TLS handshake.
+    /// Limits the TCP connection and the TLS handshake, and the wait of requests for a group's leader.
     pub connect_timeout: Duration,
     /// A connection that has been silent for this long is probed with an HTTP/2 ping.
     pub keepalive_interval: Duration,
@@ -55,6 +55,10 @@ pub struct ClientOptions {
     /// While the node is down, requests wait for a connection until their deadline instead of
     /// failing at once.
     pub wait_for_ready: bool,
+    /// Maintains [`crate::Client::is_unresponsive`] for a node without peers too. Off by default because it
+    /// costs a timer and probes. Turn it on where waiting for one node holds locks on others, which cut a
+    /// coordinator's rate to a thirtieth; see `journal/storm.md`.
+    pub detects_failures: bool,
     pub tls: Option<TlsOptions>,
     pub handshake_hook: Option<Arc<dyn HandshakeHook>>,
 }
@@ -71,6 +75,7 @@ impl Default for ClientOptions {
             keepalive_timeout: Duration::from_secs(5),
             max_reconnect_backoff: Duration::from_millis(100),
             wait_for_ready: false,
+            detects_failures: false,
             tls: None,
             handshake_hook: None,
         }

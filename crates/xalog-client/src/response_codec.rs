@@ -33,6 +33,13 @@ impl From<ClientError> for Reply {
 }
 
 impl Reply {
+    pub fn get_error(&self) -> Option<&ClientError> {
+        match self {
+            Self::Encoded(_) => None,
+            Self::Decoded(result) => (**result).as_ref().err(),
+        }
+    }
+
     pub fn into_result(self) -> ResponseResult {
         match self {
             Self::Encoded(bytes) => decode_response(&bytes[..]),

@@ -60,7 +60,7 @@ pub async fn run_with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     let mut attempt = Attempt::new(timeout);
     loop {
         match run_attempt(attempt).await {
-            Err(error) if error.is_retryable() && !error.is_outcome_unknown() => {
+            Err(error) if error.is_transaction_retryable() && !error.is_outcome_unknown() => {
                 sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
             }
             result => return result,

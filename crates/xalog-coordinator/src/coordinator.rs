@@ -76,9 +76,9 @@ pub struct Coordinator(Arc<Owner>);
 fn validate_endpoints(endpoints: &[String], options: &CoordinatorOptions) -> Result<Vec<Node>, OpenError> {
     let mut nodes: Vec<Node> = Vec::new();
     for endpoint in endpoints.iter().map(|endpoint| endpoint.trim()) {
-        let transport = build_client_options(options).build_transport(endpoint);
-        transport.map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
-        if nodes.iter().any(|node| node.endpoint == endpoint) {
+        let client = xalog_client::Client::new(endpoint, build_client_options(options));
+        client.map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
+        if nodes.iter().any(|node| node.shares_address(endpoint)) {
             return Err(OpenError::InvalidArgument(format!("endpoint {endpoint:?} is listed twice")));
         }
         nodes.push(Node::new(endpoint.into()));

@@ -83,18 +83,7 @@ impl TransactionError {
     /// Whether the same work may succeed in a new transaction.
     pub fn is_retryable(&self) -> bool {
         match self {
-            // A branch vanishes if its node restarts, or its timeout ends, while it is active.
-            // A resolver may roll it back even before it starts.
-            Self::Node { source, .. } => {
-                source.is_retryable()
-                    || source.get_node_error().is_some_and(|error| match error.code() {
-                        ErrorCode::UnknownXid => true,
-                        ErrorCode::AlreadyDecided | ErrorCode::DuplicateXid => {
-                            error.state() == BranchState::RolledBack
-                        }
-                        _ => false,
-                    })
-            }
+            Self::Node { source, .. } => source.is_transaction_retryable(),
             Self::Unavailable { .. } | Self::KeyTimeout(_) => true,
             _ => false,
         }

@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::join_all;
 use tokio::{sync::watch, time::sleep};
-use xalog_client::Client;
+use xalog_client::{Client, split_endpoint};
 use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
@@ -34,6 +34,11 @@ impl Node {
         Self { endpoint, store: OnceLock::new(), failure: watch::Sender::new(None) }
     }
 
+    /// A store keeps its pin when its endpoint gains or loses members.
+    pub fn shares_address(&self, endpoint: &str) -> bool {
+        split_endpoint(endpoint).any(|address| split_endpoint(&self.endpoint).any(|own| own == address))
+    }
+
     /// Waits for the first attempt to identify the store, but for no later one.
     pub async fn wait_for_store(&self) -> Result<&Arc<Store>, String> {
         let mut receiver = self.failure.subscribe();
@@ -53,8 +58,9 @@ impl Node {
     /// Refuses a store if the log has another one at this endpoint.
     fn check_pin(&self, shared: &Shared, key: StoreKey) -> Result<(), String> {
         let endpoint = &self.endpoint;
-        let is_pinned =
-            |store: &Store| store.record.lock().as_ref().is_some_and(|record| record.endpoint == *endpoint);
+        let is_pinned = |store: &Store| {
+            store.record.lock().as_ref().is_some_and(|record| self.shares_address(&record.endpoint))
+        };
         let stores = shared.stores.list_stores();
         let pinned_keys: Vec<StoreKey> =
             stores.iter().filter(|store| is_pinned(store)).map(|store| store.key).collect();

@@ -20,7 +20,6 @@ use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
-    silence::SilenceDetector,
     slow_start::SlowStart,
     window::Window,
 };
@@ -29,7 +28,6 @@ use crate::{
 pub(crate) struct Stream {
     pub client: Client,
     pub decision_client: Client,
-    pub silence_detector: SilenceDetector,
     pub window: Window,
 }
 
@@ -81,9 +79,11 @@ impl Store {
         self.streams.get().is_some()
     }
 
-    /// Whether no stream is down or silent.
+    /// Whether no stream is down or unresponsive.
     pub fn is_available(&self) -> bool {
-        self.get_streams().iter().all(|stream| !stream.client.get_progress().is_down && !stream.is_silent())
+        self.get_streams()
+            .iter()
+            .all(|stream| !stream.client.get_progress().is_down && !stream.client.is_unresponsive())
     }
 
     /// Creates the streams, pinned to `store_id`. The first takes over the connection of `probe`.
@@ -108,7 +108,6 @@ impl Store {
             Ok(Stream {
                 decision_client: client.with_request_timeout(options.delivery_timeout),
                 client,
-                silence_detector: Default::default(),
                 window: Window::new(options.max_queue_delay, Instant::now().into()),
             })
         };
@@ -176,7 +175,12 @@ fn get_client_point(client: &Client) -> Point {
 }
 
 pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOptions {
-    ClientOptions { request_timeout: options.request_timeout, tls: options.tls.clone(), ..Default::default() }
+    ClientOptions {
+        request_timeout: options.request_timeout,
+        tls: options.tls.clone(),
+        detects_failures: true,
+        ..Default::default()
+    }
 }
 
 struct StoreHandshake {
@@ -206,7 +210,10 @@ impl HandshakeHook for StoreHandshake {
 
     fn report_connection(&self) {
         if let Some(store) = self.store.upgrade() {
-            store.slow_start.record_connection(store.get_newest_point().incarnation, Instant::now());
+            // A group's new leader has replayed its log as a follower, and must take the full load at once.
+            if !store.get_streams().iter().any(|stream| stream.client.is_group()) {
+                store.slow_start.record_connection(store.get_newest_point().incarnation, Instant::now());
+            }
             store.request_scan();
             store.connection_signal.notify_one();
             store.availability_signal.notify_waiters();

@@ -74,7 +74,7 @@ impl TlsArguments {
 #[derive(Args, Clone)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArguments {
-    /// The node's address
+    /// The node's address, or those of a group's members joined by +
     #[arg(long, env = "XALOG_ENDPOINT", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
     pub endpoint: String,
     /// Refuse any store but this one

@@ -11,7 +11,6 @@ fn create_progress(last_finished_number: u64, queued_count: u64) -> StreamProgre
         last_request_number: last_finished_number + queued_count,
         last_finished_number,
         pending_count: 0,
-        response_count: 0,
         is_down: false,
     }
 }

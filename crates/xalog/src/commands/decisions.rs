@@ -54,7 +54,8 @@ impl DecisionArguments {
 pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
     let request =
         CommitRequest { xid: Some(arguments.xid.clone()), heuristic_reason: Some(arguments.reason.clone()) };
-    let response = arguments.connection.create_client()?.commit(request).await?;
+    let client = arguments.connection.create_client()?;
+    let response = client.resend_after_failover(|| client.commit(request.clone())).await?;
     arguments.print_outcome(response.state(), response.heuristic, false)
 }
 
@@ -64,7 +65,8 @@ pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
         heuristic_reason: Some(arguments.reason.clone()),
         ..Default::default()
     };
-    let response = arguments.connection.create_client()?.rollback(request).await?;
+    let client = arguments.connection.create_client()?;
+    let response = client.resend_after_failover(|| client.rollback(request.clone())).await?;
     arguments.print_outcome(response.state(), response.heuristic, response.was_unknown)
 }
 

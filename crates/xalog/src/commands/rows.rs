@@ -78,7 +78,8 @@ impl RowArguments {
 
     async fn run_read(&self, client: &Client, operation: Operation) -> anyhow::Result<OperationResult> {
         let lock_timeout_ms = Some(self.lock_timeout.as_millis().try_into().unwrap_or(u32::MAX));
-        let mut response = client.read(ReadRequest { operations: vec![operation], lock_timeout_ms }).await?;
+        let request = ReadRequest { operations: vec![operation], lock_timeout_ms };
+        let mut response = client.resend_after_failover(|| client.read(request.clone())).await?;
         response.results.pop().context("the node's response has no result")
     }
 

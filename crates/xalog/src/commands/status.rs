@@ -4,7 +4,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use xalog_client::{AdminClient, ClientError};
+use xalog_client::{AdminClient, ClientError, split_endpoint};
 use xalog_proto::{NodeState, NodeStatus};
 
 use crate::{
@@ -15,7 +15,8 @@ use crate::{
 
 /// Show the state of one node or many
 ///
-/// The exit status is 0 only if every node is serving, and no two endpoints serve the same store.
+/// The exit status is 0 only if every node, or one member of each group, is serving, and no two addresses
+/// serve the same store.
 #[derive(Args)]
 pub struct Arguments {
     /// Several nodes, instead of --endpoint
@@ -120,6 +121,12 @@ fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStat
     }
 }
 
+/// `None` if one of the store's members serves.
+fn find_store_exit_status(member_results: &[Result<NodeStatus, ClientError>]) -> Option<ExitStatus> {
+    let statuses: Vec<ExitStatus> = member_results.iter().map(find_exit_status).collect::<Option<_>>()?;
+    statuses.into_iter().max_by_key(|&status| status as u8)
+}
+
 /// Fails if several endpoints serve one store, which is a split brain unless they reach the same process.
 fn check_unique_stores(
     endpoints: &[String],
@@ -150,6 +157,10 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
     if endpoints.is_empty() {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }
+    let member_counts: Vec<usize> =
+        endpoints.iter().map(|endpoint| split_endpoint(endpoint).count()).collect();
+    let endpoints: Vec<String> =
+        endpoints.iter().flat_map(|endpoint| split_endpoint(endpoint)).map(String::from).collect();
     let options = connection.build_client_options()?;
     let clients = endpoints.iter().map(|endpoint| AdminClient::new(endpoint, options.clone()));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
@@ -169,11 +180,15 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
         )?;
     }
     check_unique_stores(&endpoints, &results)?;
-    let failures: Vec<ExitStatus> = results.iter().filter_map(find_exit_status).collect();
+    let mut remaining_results = &results[..];
+    let stores = member_counts.iter().filter_map(|&member_count| remaining_results.split_off(..member_count));
+    let failures: Vec<ExitStatus> = stores.filter_map(find_store_exit_status).collect();
     match failures.iter().max_by_key(|&&status| status as u8) {
-        Some(status) => {
-            Err(status.with_message(format!("not serving: {} of {} nodes", failures.len(), results.len())))
-        }
+        Some(status) => Err(status.with_message(format!(
+            "not serving: {} of {} nodes",
+            failures.len(),
+            member_counts.len()
+        ))),
         None => Ok(()),
     }
 }

@@ -1,124 +1,16 @@
-//! The client against a scripted node, so that each test decides what is answered and when.
+//! The client against scripted nodes, so that each test decides what is answered and when.
 
-use std::{convert::Infallible, task::Poll, time::Duration};
+mod group;
+mod scripted_node;
 
-use futures::{FutureExt, channel::mpsc, future::BoxFuture, stream::StreamExt};
+use std::time::Duration;
+
+use futures::FutureExt;
+use scripted_node::*;
 use tokio::net::{TcpListener, TcpStream};
-use tonic::{
-    Status, Streaming,
-    body::Body,
-    codegen::{Service, http},
-    transport::{Server, server::TcpIncoming},
-};
-use xalog_client::{Branch, Client, ClientError, ClientOptions, operation, proto::*};
+use xalog_client::{Branch, Client, ClientError, ClientOptions, operation, proto::*, run_with_retries};
 
-const STORE_ID: [u8; 16] = [7; 16];
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
-
-struct ScriptedStream {
-    requests: Streaming<MultiplexRequest>,
-    responses: mpsc::UnboundedSender<Result<MultiplexResponse, Status>>,
-}
-
-impl ScriptedStream {
-    async fn receive_request(&mut self) -> (u64, Request) {
-        let message = self.requests.message().await.unwrap().unwrap();
-        (message.request_id, message.request.unwrap())
-    }
-
-    fn send_response(&self, request_id: u64, response: Response, synced_position: u64) {
-        let message = MultiplexResponse { request_id, response: Some(response), synced_position };
-        self.responses.unbounded_send(Ok(message)).unwrap();
-    }
-
-    async fn answer_handshake(&mut self, response: Response) -> GetStoreInfoRequest {
-        let (request_id, Request::GetStoreInfo(handshake)) = self.receive_request().await else {
-            panic!("the first request is not GetStoreInfo")
-        };
-        self.send_response(request_id, response, 0);
-        handshake
-    }
-
-    async fn accept_handshake(&mut self, incarnation: u64) -> GetStoreInfoRequest {
-        let point = Some(create_point(incarnation, 10));
-        self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse { point, ..Default::default() }))
-            .await
-    }
-}
-
-/// Hands each `Multiplex` stream to the test.
-#[derive(Clone)]
-struct ScriptedService(mpsc::UnboundedSender<ScriptedStream>);
-
-impl Service<tonic::Request<Streaming<MultiplexRequest>>> for ScriptedService {
-    type Response = tonic::Response<mpsc::UnboundedReceiver<Result<MultiplexResponse, Status>>>;
-    type Error = Status;
-    type Future = std::future::Ready<Result<Self::Response, Status>>;
-
-    fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> Poll<Result<(), Status>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: tonic::Request<Streaming<MultiplexRequest>>) -> Self::Future {
-        let (responses, receiver) = mpsc::unbounded();
-        let _ = self.0.unbounded_send(ScriptedStream { requests: request.into_inner(), responses });
-        std::future::ready(Ok(receiver.into()))
-    }
-}
-
-#[derive(Clone)]
-struct HttpService(ScriptedService);
-
-impl Service<http::Request<Body>> for HttpService {
-    type Response = http::Response<Body>;
-    type Error = Infallible;
-    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
-
-    fn poll_ready(&mut self, _: &mut std::task::Context<'_>) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let service = self.0.clone();
-        let codec = tonic_prost::ProstCodec::default();
-        async move { Ok(tonic::server::Grpc::new(codec).streaming(service, request).await) }.boxed()
-    }
-}
-
-struct ScriptedNode {
-    endpoint: String,
-    streams: mpsc::UnboundedReceiver<ScriptedStream>,
-}
-
-impl ScriptedNode {
-    fn start() -> Self {
-        let incoming = TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let endpoint = incoming.local_addr().unwrap().to_string();
-        let (sender, streams) = mpsc::unbounded();
-        tokio::spawn(Server::builder().serve_with_incoming(HttpService(ScriptedService(sender)), incoming));
-        Self { endpoint, streams }
-    }
-
-    async fn accept_stream(&mut self) -> ScriptedStream {
-        self.streams.next().await.unwrap()
-    }
-}
-
-fn create_point(incarnation: u64, synced_position: u64) -> HistoryPoint {
-    HistoryPoint { store_id: STORE_ID.into(), incarnation, synced_position }
-}
-
-fn create_execute(name: &str) -> ExecuteRequest {
-    ExecuteRequest { xid: Some(format!("1:{name}:").parse().unwrap()), ..Default::default() }
-}
-
-fn create_execute_response(branch_token: &str) -> Response {
-    Response::Execute(ExecuteResponse { branch_token: branch_token.into(), ..Default::default() })
-}
-
-fn create_refusal(code: ErrorCode) -> Response {
-    Response::Error(Error { code: code.into(), ..Default::default() })
-}
 
 #[tokio::test]
 async fn pipelined_requests_are_matched_with_reordered_responses() {
@@ -264,7 +156,15 @@ async fn a_branch_carries_its_token_and_is_rollback_only_after_a_failure() {
 
 #[tokio::test]
 async fn invalid_endpoints_and_oversized_requests_are_refused_locally() {
-    for endpoint in ["", "localhost", ":7420", "http://localhost:7420", "localhost:port", "localhost:70000"] {
+    for endpoint in [
+        "",
+        "localhost",
+        ":7420",
+        "http://localhost:7420",
+        "localhost:port",
+        "localhost:70000",
+        "localhost:1+",
+    ] {
         let error = Client::new(endpoint, ClientOptions::default()).err().unwrap();
         assert!(error.to_string().contains("HOST:PORT"), "{endpoint}: {error}");
     }
@@ -315,4 +215,26 @@ async fn requests_that_wait_for_the_send_interval_are_sent_without_a_further_cal
         assert_eq!(request.unwrap().0, expected_id);
         drop(client.execute(create_execute("paced")));
     }
+}
+
+#[tokio::test]
+async fn unknown_xid_is_retried_before_the_vote_but_not_after_the_decision() {
+    let mut node = ScriptedNode::start();
+    let client = &Client::new(&node.endpoint, ClientOptions::default()).unwrap();
+    let booking = run_with_retries(LONG_TIMEOUT, |attempt| async move {
+        let mut branch = Branch::new(client, "1:a:".parse().unwrap()).with_attempt(attempt);
+        branch.execute_and_prepare(vec![operation::put("a", "1")], Vec::new()).await?;
+        assert_eq!(attempt.get_retry_count(), 1);
+        branch.commit().await
+    });
+    tokio::spawn(async move {
+        let mut stream = node.accept_stream().await;
+        stream.accept_handshake(1).await;
+        for response in [create_refusal(ErrorCode::UnknownXid), create_execute_response("")].iter().cycle() {
+            let Ok(Some(request)) = stream.requests.message().await else { return };
+            stream.send_response(request.request_id, response.clone(), 0);
+        }
+    });
+    let error = booking.await.unwrap_err();
+    assert!(matches!(error, ClientError::UndeliveredCommit(_)), "{error}");
 }

@@ -1,0 +1,140 @@
+//! Detects a node that has stopped responding, long before its connection times out.
+//!
+//! A machine that loses power closes no connection. A wrong suspicion closes none either: it starts a
+//! search for a successor, and a coordinator retries some transactions. See `journal/client-failover.md`.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+use xalog_proto::{GetStoreInfoRequest, Request, Response};
+
+use crate::{
+    ResponseSet,
+    connection::{Connection, Phase},
+    members::Leader,
+    request_table::PendingRequest,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A probe is sent after this many checks without any response.
+const PROBE_CHECK_COUNT: u32 = 2;
+/// A node is unresponsive after this many. Checks are counted, and not time, so that a pause of this
+/// process is no evidence.
+const MAX_CHECK_COUNT: u32 = 4;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    /// Written under the lock of the connection's state. Every transaction of a coordinator reads it.
+    is_unresponsive: AtomicBool,
+    change_signal: Notify,
+}
+
+impl FailureDetector {
+    pub fn is_unresponsive(&self) -> bool {
+        self.is_unresponsive.load(Relaxed)
+    }
+
+    pub fn set_unresponsive(&self, is_unresponsive: bool) {
+        if self.is_unresponsive() != is_unresponsive {
+            self.is_unresponsive.store(is_unresponsive, Relaxed);
+            self.change_signal.notify_waiters();
+        }
+    }
+
+    async fn wait_for_state(&self, is_unresponsive: bool) {
+        loop {
+            let notified = self.change_signal.notified();
+            if self.is_unresponsive() == is_unresponsive {
+                return;
+            }
+            notified.await;
+        }
+    }
+}
+
+impl Connection {
+    /// A request that a node answers without waiting for a lock or a sync.
+    fn send_probe(self: &Arc<Self>) -> ResponseSet {
+        let (request, mut responses) =
+            (Request::GetStoreInfo(GetStoreInfoRequest::default()), ResponseSet::default());
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let pending = PendingRequest { inbox: responses.add_request(), tag: 0, deadline };
+        self.enqueue_request(&request, request.encoded_len(), pending, false);
+        responses
+    }
+
+    /// Sets no timer for a node without peers, unless `detects_failures` is set.
+    pub(crate) async fn detect_failures(self: &Arc<Self>) -> Infallible {
+        if !self.options.detects_failures {
+            self.members.wait_until_group().await;
+        }
+        // The checks in a row that have found this `response_count` and an unanswered request.
+        let (mut check_count, mut response_count) = (0u32, 0);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let state = self.state.lock();
+            if state.response_count != response_count || matches!(state.phase, Phase::Down(_)) {
+                (check_count, response_count) = (0, state.response_count);
+            }
+            let has_pending_request = state.requests.get_pending_count() > 0;
+            check_count = check_count.saturating_add((check_count > 0 || has_pending_request).into());
+            if check_count == MAX_CHECK_COUNT {
+                self.failure_detector.set_unresponsive(true);
+                state.requests.wake_pending_requests();
+            }
+            drop(state);
+            // The other requests may all be waiting for locks, or may have timed out.
+            if check_count == PROBE_CHECK_COUNT || (check_count > PROBE_CHECK_COUNT && !has_pending_request) {
+                self.send_probe();
+            }
+        }
+    }
+
+    /// One leader can outlast all of its followers. These probes also show an idle client that it has failed.
+    pub(crate) async fn refresh_members(self: &Arc<Self>) -> Infallible {
+        loop {
+            self.members.wait_until_group().await;
+            sleep(MEMBER_REFRESH_INTERVAL).await;
+            if let Some((_, Ok(Response::GetStoreInfo(response)))) =
+                self.send_probe().receive_response().await
+            {
+                self.members.record_members(response.member_addresses);
+            }
+        }
+    }
+
+    /// Searches only while the leader is unresponsive. Returns once a later incarnation serves, which proves
+    /// that the present one will acknowledge nothing more.
+    pub(crate) async fn wait_for_successor(&self) -> Leader {
+        let is_later = |incarnation| {
+            self.state.lock().leader.as_ref().is_none_or(|leader| incarnation > leader.incarnation)
+        };
+        loop {
+            self.members.wait_until_group().await;
+            // A new leader counts as unresponsive until it has answered the handshake.
+            sleep(CHECK_INTERVAL).await;
+            self.failure_detector.wait_for_state(true).await;
+            let store_id = self.get_store_id();
+            tokio::select! {
+                result = self.members.find_leader(store_id.as_deref(), is_later) => {
+                    if let Ok(successor) = result {
+                        return successor;
+                    }
+                }
+                () = self.failure_detector.wait_for_state(false) => {}
+            }
+        }
+    }
+}

@@ -49,7 +49,7 @@ impl AdminClient {
 
     pub async fn get_transaction(&self, xid: Xid) -> Result<GetTransactionResponse, ClientError> {
         let call = self.create_call(GetTransactionRequest { xid: Some(xid) }, Some(self.request_timeout));
-        self.convert_result(self.stub.clone().get_transaction(call).await)
+        self.convert_result(self.create_stub().await?.get_transaction(call).await)
     }
 
     /// Has no timeout, but fails if the node stops answering pings.

@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -63,7 +62,7 @@ public final class BookingBenchmark {
         }
     }
 
-    /** Returns one line of results, and deletes the data. */
+    /** Returns the results, with their summary on the last line, and deletes the local data. */
     static String runBenchmark(String... arguments) throws Exception {
         BookingBenchmark benchmark = new BookingBenchmark(arguments);
         try {
@@ -80,9 +79,11 @@ public final class BookingBenchmark {
 
     private String runPhases() throws Exception {
         long syncMicros = measureSyncMicros();
-        for (int nodeIndex = 0; nodeIndex < settings.nodeCount; nodeIndex++) {
+        addresses.addAll(settings.endpoints);
+        for (int nodeIndex = addresses.size(); nodeIndex < settings.nodeCount; nodeIndex++) {
             addresses.add(startStore(directory.resolve("node" + nodeIndex)));
         }
+        runOnStores((nodeIndex, store) -> store.createSchema());
         runOnStores((nodeIndex, store) -> preloadStore(store));
         startGenerators();
 
@@ -90,13 +91,13 @@ public final class BookingBenchmark {
         TimeUnit.SECONDS.sleep(settings.warmupSeconds);
         long cpuMicros = -getChildCpuMicros();
         long elapsedNanos = -System.nanoTime();
-        signalGenerators("measure");
+        signalGenerators(Long.toString(System.currentTimeMillis()));
         TimeUnit.SECONDS.sleep(settings.durationSeconds);
         signalGenerators("stop");
         elapsedNanos += System.nanoTime();
         cpuMicros += getChildCpuMicros();
 
-        Histogram latencyMicros = new Histogram(2);
+        Timeline timeline = new Timeline(settings.nodeCount, settings.durationSeconds);
         long commitCount = 0;
         long commitHash = 0;
         long abortCount = 0;
@@ -107,8 +108,9 @@ public final class BookingBenchmark {
             commitHash += Long.parseLong(fields[1]);
             abortCount += Long.parseLong(fields[2]);
             slotCount += Long.parseLong(fields[3]);
-            latencyMicros.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(HexFormat.of().parseHex(fields[4])), 0));
+            timeline.addEncoded(fields[4]);
         }
+        Histogram latencyMicros = timeline.sumLatencyMicros();
         long auditedCount = 0;
         if (settings.backend != Settings.Backend.NO_OP) {
             Audit audit = new Audit(settings.rowCount);
@@ -117,13 +119,14 @@ public final class BookingBenchmark {
             auditedCount = commitCount;
         }
 
-        return String.format(Locale.ROOT,
+        String summary = String.format(Locale.ROOT,
                 "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
-                        + " sailing=%.0f/s audited=%d sync=%dus",
+                        + " sailing=%.0f/s audited=%d sync=%dus longest_gap=%dms",
                 settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
                 latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros);
+                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros, timeline.findLongestGapMillis());
+        return settings.endpoints.isEmpty() ? summary : timeline.formatSeconds() + "\n" + summary;
     }
 
     /** The median time to append 4 KiB and sync it. */
@@ -178,7 +181,6 @@ public final class BookingBenchmark {
     }
 
     private void preloadStore(Store store) throws Exception {
-        store.createSchema();
         for (int start = 0; start < settings.rowCount; start += PRELOAD_BATCH_SIZE) {
             store.insertRows(IntStream.range(start, Math.min(start + PRELOAD_BATCH_SIZE, settings.rowCount))
                     .mapToObj(account ->

@@ -8,16 +8,12 @@ import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.Recorder;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
@@ -25,7 +21,7 @@ import org.apache.commons.rng.simple.RandomSource;
 
 /**
  * One JVM with its own Narayana and journal, whose threads book in a closed loop. It reads four lines: its index
- * with the stores' addresses, then the signals to start, to start measuring and to stop.
+ * with the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
  */
 final class LoadGenerator {
     private static final int MAX_NODES_PER_BOOKING = 4;
@@ -35,15 +31,17 @@ final class LoadGenerator {
 
     private final Settings settings;
     private final TransactionManager manager = com.arjuna.ats.jta.TransactionManager.transactionManager();
-    private final Recorder latencyMicros = new Recorder(2);
+    private final Timeline timeline;
     private final LongAdder commitCount = new LongAdder();
     private final LongAdder commitHash = new LongAdder();
     private final LongAdder abortCount = new LongAdder();
     private final LongAdder slotCount = new LongAdder();
     private volatile boolean isRunning = true;
+    private volatile long measurementStartMillis = Long.MAX_VALUE;
 
     private LoadGenerator(Settings settings) {
         this.settings = settings;
+        timeline = new Timeline(settings.nodeCount, settings.durationSeconds);
     }
 
     public static void main(String[] arguments) throws Exception {
@@ -97,20 +95,15 @@ final class LoadGenerator {
         System.out.println("ready");
         input.readLine();
         threads.forEach(Thread::start);
-        input.readLine();
-        latencyMicros.reset();
+        measurementStartMillis = Long.parseLong(input.readLine());
         long measuredSlotCount = -slotCount.sum();
         input.readLine();
-        Histogram histogram = latencyMicros.getIntervalHistogram();
         measuredSlotCount += slotCount.sum();
         isRunning = false;
         for (Thread thread : threads) {
             thread.join();
         }
-        ByteBuffer encoded = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
-        histogram.encodeIntoByteBuffer(encoded);
-        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " "
-                + HexFormat.of().formatHex(encoded.array());
+        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " " + timeline.encode();
     }
 
     private void runBookings(List<Store.Session> sessions, long firstBookingId) {
@@ -122,7 +115,8 @@ final class LoadGenerator {
             long startNanos = System.nanoTime();
             try {
                 Retries.runTransaction(BOOKING_TIMEOUT, () -> runBooking(sessions, booking));
-                latencyMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
+                timeline.recordCommit(System.currentTimeMillis() - measurementStartMillis, booking.get(0).nodeMask(),
+                        TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
                 commitCount.increment();
                 commitHash.add(BranchWork.hashBookingId(bookingId));
                 slotCount.add(booking.get(booking.size() - 1).takesSlot() ? 1 : 0);

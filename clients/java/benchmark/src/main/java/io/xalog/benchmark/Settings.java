@@ -17,6 +17,9 @@ final class Settings {
     Backend backend = Backend.XALOG;
     @Option(names = "--nodes", description = "independent stores, 2 to 64; a booking uses 2 to 4 of them")
     int nodeCount = 4;
+    @Option(names = "--endpoints", split = ",",
+            description = "running, empty xalog stores, instead of --nodes; + joins the members of a group")
+    List<String> endpoints = new ArrayList<>();
     @Option(names = "--rows", description = "preloaded rows in each store")
     int rowCount = 250_000;
     @Option(names = "--zipf", description = "skew of the row choice; 0 is uniform")
@@ -48,8 +51,15 @@ final class Settings {
         Settings settings = new Settings();
         CommandLine commandLine = new CommandLine(settings).setCaseInsensitiveEnumValuesAllowed(true);
         commandLine.parseArgs(arguments);
+        if (!settings.endpoints.isEmpty()) {
+            if (settings.backend != Backend.XALOG && settings.backend != Backend.XALOG_DEFERRED) {
+                throw new CommandLine.ParameterException(commandLine, "--endpoints needs an xalog backend");
+            }
+            settings.nodeCount = settings.endpoints.size();
+        }
         if (settings.nodeCount < 2 || settings.nodeCount > Long.SIZE || settings.rowCount < 2) {
-            throw new CommandLine.ParameterException(commandLine, "--nodes must be 2 to 64, and --rows at least 2");
+            throw new CommandLine.ParameterException(
+                    commandLine, "--nodes or --endpoints must give 2 to 64 stores, and --rows must be at least 2");
         }
         if (settings.jvmCount < 1 || settings.threadCount < 1 || settings.durationSeconds < 1) {
             throw new CommandLine.ParameterException(commandLine, "--jvms, --threads and --duration must be positive");

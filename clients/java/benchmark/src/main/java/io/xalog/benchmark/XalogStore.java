@@ -62,6 +62,9 @@ final class XalogStore implements Store {
 
     @Override
     public void createSchema() {
+        if (!client.scan(new byte[0], new byte[0], 1).isEmpty()) {
+            throw new IllegalStateException(client + " has rows, but the benchmark needs an empty store");
+        }
     }
 
     @Override

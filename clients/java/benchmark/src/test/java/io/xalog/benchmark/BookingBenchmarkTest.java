@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.xalog.client.KeyValueReader;
+import io.xalog.testing.XalogNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,33 @@ class BookingBenchmarkTest {
                 "--rows=20", "--threads=4", "--warmup=0", "--duration=1", "--hot-sailing=0.5",
                 "--jvm-option=-XX:TieredStopAtLevel=1");
         assertTrue(result.matches(".* audited=[1-9].*"), result);
+    }
+
+    @Test
+    void runningStoresAreUsedOnlyWhileEmpty(@TempDir Path directory) throws Exception {
+        try (XalogNode first = new XalogNode(directory.resolve("first"));
+                XalogNode second = new XalogNode(directory.resolve("second"))) {
+            String[] arguments = {"--endpoints=" + first.getEndpoint() + "," + second.getEndpoint(), "--rows=20",
+                "--threads=2", "--warmup=0", "--duration=2", "--jvm-option=-XX:TieredStopAtLevel=1"};
+            String result = BookingBenchmark.runBenchmark(arguments);
+            assertTrue(result.matches("(?s)bookings in each second: \\d+ \\d+\n.* audited=[1-9].*"), result);
+            Exception refusal = assertThrows(Exception.class, () -> BookingBenchmark.runBenchmark(arguments));
+            assertTrue(refusal.getMessage().contains("needs an empty store"), refusal.getMessage());
+        }
+    }
+
+    @Test
+    void longestGapIsThatOfOneStoreAcrossAllGenerators() {
+        Timeline first = new Timeline(2, 2);
+        Timeline second = new Timeline(2, 2);
+        first.recordCommit(100, 0b11, 100);
+        second.recordCommit(700, 0b01, 200);
+        second.recordCommit(1300, 0b11, 100);
+        second.recordCommit(2000, 0b11, 100);
+        assertEquals(1900, first.findLongestGapMillis());
+        first.addEncoded(second.encode());
+        assertEquals(1200, first.findLongestGapMillis());
+        assertEquals("bookings in each second: 2 1\np99 in each second, ms: 0.2 0.1", first.formatSeconds());
     }
 
     @Test

@@ -1,0 +1,87 @@
+package io.xalog.benchmark;
+
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** When the bookings of the measurement committed, which shows the effect of a fault. Thread-safe. */
+final class Timeline {
+    private static final int MILLIS_PER_SECOND = 1000;
+
+    /** For each store, the milliseconds in which a booking that used it committed. */
+    private final List<BitSet> commitTimes;
+    /** For each second. */
+    private final List<Histogram> latencyMicros;
+
+    Timeline(int nodeCount, int durationSeconds) {
+        commitTimes = Stream.generate(BitSet::new).limit(nodeCount).toList();
+        latencyMicros = Stream.generate(() -> new Histogram(2)).limit(durationSeconds).toList();
+    }
+
+    /** Ignores a commit outside the measurement. */
+    synchronized void recordCommit(long elapsedMillis, long nodeMask, long micros) {
+        if (elapsedMillis >= 0 && elapsedMillis < getDurationMillis()) {
+            latencyMicros.get((int) elapsedMillis / MILLIS_PER_SECOND).recordValue(micros);
+            for (long mask = nodeMask; mask != 0; mask &= mask - 1) {
+                commitTimes.get(Long.numberOfTrailingZeros(mask)).set((int) elapsedMillis);
+            }
+        }
+    }
+
+    /** Returns one word, for {@link #addEncoded}. */
+    synchronized String encode() {
+        return Stream.concat(commitTimes.stream().map(BitSet::toByteArray), latencyMicros.stream().map(histogram -> {
+            ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+            histogram.encodeIntoByteBuffer(buffer);
+            return buffer.array();
+        })).map(HexFormat.of()::formatHex).collect(Collectors.joining(","));
+    }
+
+    synchronized void addEncoded(String text) {
+        Iterator<byte[]> parts = Stream.of(text.split(",")).map(HexFormat.of()::parseHex).iterator();
+        commitTimes.forEach(times -> times.or(BitSet.valueOf(parts.next())));
+        latencyMicros.forEach(sum -> sum.add(Histogram.decodeFromByteBuffer(ByteBuffer.wrap(parts.next()), 0)));
+    }
+
+    synchronized Histogram sumLatencyMicros() {
+        Histogram sum = new Histogram(2);
+        latencyMicros.forEach(sum::add);
+        return sum;
+    }
+
+    /** The longest interval in which some store had no commit, including those at the start and the end. */
+    synchronized int findLongestGapMillis() {
+        int longestGap = 0;
+        for (BitSet times : commitTimes) {
+            int previousTime = 0;
+            for (int time : times.stream().toArray()) {
+                longestGap = Math.max(longestGap, time - previousTime);
+                previousTime = time;
+            }
+            longestGap = Math.max(longestGap, getDurationMillis() - previousTime);
+        }
+        return longestGap;
+    }
+
+    /** Returns two lines. */
+    synchronized String formatSeconds() {
+        return "bookings in each second: " + joinSeconds(second -> Long.toString(second.getTotalCount()))
+                + "\np99 in each second, ms: "
+                + joinSeconds(second -> String.format(Locale.ROOT, "%.1f", second.getValueAtPercentile(99) / 1e3));
+    }
+
+    private String joinSeconds(Function<Histogram, String> format) {
+        return latencyMicros.stream().map(format).collect(Collectors.joining(" "));
+    }
+
+    private int getDurationMillis() {
+        return latencyMicros.size() * MILLIS_PER_SECOND;
+    }
+}

@@ -2,6 +2,7 @@ package io.xalog.testing;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.Set;
@@ -13,7 +14,8 @@ final class Ports {
     private static final int FIRST_PORT = 10_000;
     private static final int END_PORT = 32_000;
     private static final int ATTEMPT_COUNT = 100;
-    private static final Set<Integer> ASSIGNED_PORTS = ConcurrentHashMap.newKeySet();
+    /** The UDP port with the same number reserves a TCP port against other JVMs too. */
+    private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
     private Ports() {
     }
@@ -22,12 +24,12 @@ final class Ports {
         BindException failure = null;
         for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
             int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-            if (ASSIGNED_PORTS.add(port)) {
-                try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                    return socket.getLocalPort();
-                } catch (BindException exception) {
-                    failure = exception;
-                }
+            try {
+                RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                return port;
+            } catch (BindException exception) {
+                failure = exception;
             }
         }
         throw new IOException("no free port in " + ATTEMPT_COUNT + " attempts", failure);

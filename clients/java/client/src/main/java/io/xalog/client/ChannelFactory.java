@@ -9,22 +9,20 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 
-/** Creates gRPC channels to one endpoint, with mutual TLS if sslContext is not null. */
-final class ChannelFactory implements Supplier<ManagedChannel> {
+/** Creates gRPC channels by HOST:PORT, with mutual TLS if sslContext is not null. */
+final class ChannelFactory implements Function<String, ManagedChannel> {
     private static final int MAX_PORT = 65_535;
 
-    private final URI address;
     private final SslContext sslContext;
 
-    ChannelFactory(String endpoint, SslContext sslContext) {
-        address = parseEndpoint(endpoint);
+    ChannelFactory(SslContext sslContext) {
         this.sslContext = sslContext;
     }
 
-    private static URI parseEndpoint(String endpoint) {
+    static URI parseEndpoint(String endpoint) {
         String message = "endpoint \"" + endpoint + "\" does not have the form HOST:PORT";
         try {
             URI address = new URI(null, endpoint, null, null, null).parseServerAuthority();
@@ -55,7 +53,8 @@ final class ChannelFactory implements Supplier<ManagedChannel> {
     }
 
     @Override
-    public ManagedChannel get() {
+    public ManagedChannel apply(String endpoint) {
+        URI address = parseEndpoint(endpoint);
         // The listener only completes futures, so it runs on the network thread.
         NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
                 .directExecutor()

@@ -5,8 +5,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
-import io.xalog.v1.GetStoreInfoRequest;
-import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import java.time.Duration;
@@ -14,91 +12,45 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/**
- * Sends requests to one node, and opens a new stream when the last one has failed.
- *
- * <p>Every stream starts with a handshake that presents the pinned store ID and the newest history point seen.
- * No request follows before the node accepts it, so a replaced or restored disk never answers one.
- */
+/** Sends requests to one store, and opens a new stream when the last one has failed or its node is deposed. */
 final class Connection {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    private record Attempt(MultiplexStream stream, CompletableFuture<MultiplexResponse> handshake, long startNanos) {
-        boolean isAccepted() {
-            return handshake.isDone() && !handshake.isCompletedExceptionally() && !handshake.join().hasError();
-        }
-
-        /** The newest point that this stream has seen, or null if its handshake has not succeeded. */
-        HistoryPoint getHistoryPoint() {
-            if (!isAccepted()) {
-                return null;
-            }
-            HistoryPoint point = handshake.join().getGetStoreInfo().getPoint();
-            long position = Math.max(point.getSyncedPosition(), stream.getSyncedPosition());
-            return point.toBuilder().setSyncedPosition(position).build();
-        }
-    }
-
-    /** A request that has been sent. */
-    private final class PendingCall {
-        private final MultiplexStream stream;
-        private final CompletableFuture<MultiplexResponse> future;
-
-        private PendingCall(MultiplexStream stream, MultiplexRequest.Builder request) {
-            this.stream = stream;
-            future = stream.sendRequest(request);
-        }
-
-        /** Never returns an error response. */
-        MultiplexResponse getResponse(long deadlineNanos) {
-            MultiplexResponse response = waitForResponse(stream, future, deadlineNanos, true);
-            if (response.hasError()) {
-                throw convertError(response.getError(), true);
-            }
-            return response;
-        }
-    }
+    private static final String TIMEOUT_REASON = "no response within the request timeout";
 
     private final String endpoint;
-    private final Supplier<ManagedChannel> channelFactory;
-    private final ByteString pinnedStoreId;
-    private volatile Attempt attempt;
-    /** Set by the first successful handshake. */
-    private volatile ByteString storeId;
-    private HistoryPoint knownPoint;
-    private boolean isClosed;
+    private final MemberSet members;
+    private final StreamOpener opener;
+    /** The latest stream whose handshake succeeded. */
+    private volatile MultiplexStream currentStream;
+    /** Shared by the threads that need a new stream. */
+    private CompletableFuture<MultiplexStream> attempt = CompletableFuture.completedFuture(null);
+    private long nextAttemptNanos = System.nanoTime();
 
-    Connection(String endpoint, Supplier<ManagedChannel> channelFactory, ByteString pinnedStoreId) {
+    Connection(String endpoint, Function<String, ManagedChannel> channelFactory, ByteString pinnedStoreId) {
         this.endpoint = endpoint;
-        this.channelFactory = channelFactory;
-        this.pinnedStoreId = pinnedStoreId;
-        storeId = pinnedStoreId;
+        members = new MemberSet(endpoint);
+        opener = new StreamOpener(members, channelFactory, pinnedStoreId);
     }
 
     /** Empty if the ID is not pinned and no request has been sent. */
     ByteString getKnownStoreId() {
-        return storeId;
+        return opener.getStoreId();
     }
 
-    /** Makes one attempt. Never returns an error response. */
+    /** Resends the request only after NOT_LEADER, which means that it had no effect. Never returns an error. */
     MultiplexResponse call(MultiplexRequest.Builder request, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        Attempt current = attempt;
-        if (current == null || current.stream().isClosed()) {
-            current = reconnect(current);
-        }
-        MultiplexStream stream = current.stream();
-        MultiplexResponse handshake = waitForResponse(stream, current.handshake(), deadlineNanos, false);
-        if (handshake.hasError()) {
-            stream.close(Status.CANCELLED);
-            throw convertError(handshake.getError(), false);
-        }
-        if (storeId.isEmpty()) {
-            storeId = handshake.getGetStoreInfo().getPoint().getStoreId();
-        }
-        return new PendingCall(stream, request).getResponse(deadlineNanos);
+        do {
+            MultiplexStream stream = waitForStream(timeout, deadlineNanos);
+            MultiplexResponse response = waitForResponse(stream, stream.sendRequest(request), deadlineNanos);
+            if (!response.hasError()) {
+                return response;
+            }
+        } while (System.nanoTime() - deadlineNanos < 0);
+        throw createUnavailable("no leader accepted the request within the request timeout", false, null);
     }
 
     /**
@@ -106,82 +58,105 @@ final class Connection {
      * stream, the supplier also sends the request.
      */
     Supplier<MultiplexResponse> startCall(MultiplexRequest.Builder request, Duration timeout) {
-        Attempt current = attempt;
-        if (current == null || current.stream().isClosed() || !current.isAccepted() || storeId.isEmpty()) {
+        MultiplexStream stream = findOpenStream();
+        if (stream == null) {
             return () -> call(request, timeout);
         }
-        PendingCall pendingCall = new PendingCall(current.stream(), request);
-        return () -> pendingCall.getResponse(System.nanoTime() + timeout.toNanos());
+        CompletableFuture<MultiplexResponse> future = stream.sendRequest(request);
+        return () -> {
+            MultiplexResponse response = waitForResponse(stream, future, System.nanoTime() + timeout.toNanos());
+            return response.hasError() ? call(request, timeout) : response;
+        };
     }
 
-    /** Threads that saw the same failed attempt share the next one. */
-    private Attempt reconnect(Attempt failedAttempt) {
-        if (failedAttempt != null) {
-            long delayNanos = failedAttempt.startNanos() + RECONNECT_INTERVAL_NANOS - System.nanoTime();
-            try {
-                TimeUnit.NANOSECONDS.sleep(delayNanos);
-            } catch (InterruptedException exception) {
-                throw convertInterruption(exception, false);
-            }
-        }
-        synchronized (this) {
-            if (isClosed) {
-                throw createUnavailable("the client is closed", false, null);
-            }
-            if (attempt == failedAttempt) {
-                HistoryPoint newestPoint = failedAttempt == null ? null : failedAttempt.getHistoryPoint();
-                knownPoint = newestPoint == null ? knownPoint : newestPoint;
-                GetStoreInfoRequest.Builder request =
-                        GetStoreInfoRequest.newBuilder().setExpectedStoreId(pinnedStoreId);
-                if (knownPoint != null) {
-                    request.setKnownPoint(knownPoint);
-                }
-                MultiplexStream stream = new MultiplexStream(channelFactory.get());
-                CompletableFuture<MultiplexResponse> handshake =
-                        stream.sendRequest(MultiplexRequest.newBuilder().setGetStoreInfo(request));
-                attempt = new Attempt(stream, handshake, System.nanoTime());
-            }
-            return attempt;
+    private MultiplexStream findOpenStream() {
+        MultiplexStream stream = currentStream;
+        return stream != null && stream.acceptsRequests() ? stream : null;
+    }
+
+    private MultiplexStream waitForStream(Duration timeout, long deadlineNanos) {
+        MultiplexStream stream = findOpenStream();
+        try {
+            return stream != null ? stream
+                    : joinAttempt(timeout).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            throw exception.getCause() instanceof XalogException failure
+                    ? convertError(failure.getError(), false, failure.getCause())
+                    : createUnavailable(exception.getMessage(), false, exception.getCause());
+        } catch (TimeoutException exception) {
+            throw createUnavailable(TIMEOUT_REASON, false, exception);
+        } catch (InterruptedException exception) {
+            throw convertInterruption(exception, false);
         }
     }
 
+    private synchronized CompletableFuture<MultiplexStream> joinAttempt(Duration timeout) {
+        if (isClosed()) {
+            throw createUnavailable("the client is closed", false, null);
+        }
+        if (attempt.isDone() && findOpenStream() == null) {
+            CompletableFuture<MultiplexStream> result = new CompletableFuture<>();
+            Thread thread = new Thread(() -> runStream(timeout, result), "xalog-connection");
+            thread.setDaemon(true);
+            thread.setUncaughtExceptionHandler((failedThread, failure) -> result.completeExceptionally(failure));
+            thread.start();
+            attempt = result;
+        }
+        return attempt;
+    }
+
+    /** Has its own thread, so that one caller's timeout or interruption fails no other. */
+    private void runStream(Duration timeout, CompletableFuture<MultiplexStream> result) {
+        try {
+            TimeUnit.NANOSECONDS.sleep(nextAttemptNanos - System.nanoTime());
+            nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+            MultiplexStream stream = opener.openStream(timeout);
+            FailureDetector detector = new FailureDetector(stream, members, opener);
+            currentStream = stream;
+            result.complete(stream);
+            if (members.isGroup()) {
+                detector.monitorStream();
+            }
+        } catch (XalogException | InterruptedException exception) {
+            result.completeExceptionally(exception);
+        }
+    }
+
+    /** Returns no error but NOT_LEADER. */
     private MultiplexResponse waitForResponse(
-            MultiplexStream stream, CompletableFuture<MultiplexResponse> future, long deadlineNanos, boolean wasSent) {
+            MultiplexStream stream, CompletableFuture<MultiplexResponse> future, long deadlineNanos) {
         long initialResponseCount = stream.getResponseCount();
         try {
-            return future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            MultiplexResponse response = future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (response.hasError() && !members.recordLeaderHint(response.getError())) {
+                throw convertError(response.getError(), true, null);
+            }
+            return response;
         } catch (ExecutionException exception) {
-            Status status = Status.fromThrowable(exception);
-            String reason = status.getDescription() == null ? status.getCode().name() : status.getDescription();
-            String detail = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
-            throw createUnavailable(reason + detail, wasSent, exception.getCause());
+            throw createUnavailable(XalogException.describeFailure(exception), true, exception.getCause());
         } catch (TimeoutException exception) {
-            String reason = "no response within the request timeout";
             // A stream that stayed silent may be a TCP connection whose peer is gone.
             if (stream.getResponseCount() == initialResponseCount) {
-                stream.close(Status.DEADLINE_EXCEEDED.withDescription(reason));
+                stream.close(Status.DEADLINE_EXCEEDED.withDescription(TIMEOUT_REASON));
             }
-            throw createUnavailable(reason, wasSent, exception);
+            throw createUnavailable(TIMEOUT_REASON, true, exception);
         } catch (InterruptedException exception) {
-            throw convertInterruption(exception, wasSent);
+            throw convertInterruption(exception, true);
         }
     }
 
-    synchronized boolean isClosed() {
-        return isClosed;
+    boolean isClosed() {
+        return opener.isClosed();
     }
 
-    synchronized void close() {
-        isClosed = true;
-        if (attempt != null) {
-            attempt.stream().close(Status.CANCELLED.withDescription("the client is closed"));
-        }
+    void close() {
+        opener.close();
     }
 
-    private XalogException convertError(Error error, boolean wasSent) {
+    private XalogException convertError(Error error, boolean wasSent, Throwable cause) {
         Error located = error.toBuilder().setMessage("node " + endpoint + ": " + error.getMessage()).build();
         return error.getCode() == ErrorCode.ERROR_CODE_CONDITION_FAILED ? new ConditionFailedException(located)
-                : new XalogException(located, wasSent, null);
+                : new XalogException(located, wasSent, cause);
     }
 
     private XalogException convertInterruption(InterruptedException exception, boolean wasSent) {

@@ -6,6 +6,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.SynchronizationContext;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.ResourceManagerGrpc;
@@ -32,6 +33,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     // Written only by the listener methods, which gRPC never calls concurrently.
     private volatile long syncedPosition;
     private volatile long responseCount;
+    private volatile boolean isDeposed;
 
     MultiplexStream(ManagedChannel channel) {
         this.channel = channel;
@@ -61,6 +63,15 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     boolean isClosed() {
         return closeStatus != null;
+    }
+
+    /** After NOT_LEADER, the stream stays open only for the responses that are still due. */
+    boolean acceptsRequests() {
+        return !isClosed() && !isDeposed;
+    }
+
+    boolean hasPendingRequests() {
+        return !pendingRequests.isEmpty();
     }
 
     long getSyncedPosition() {
@@ -96,6 +107,9 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         // The position advances before the caller sees the response that it covers.
         syncedPosition = Math.max(syncedPosition, message.getSyncedPosition());
         responseCount++;
+        if (message.getError().getCode() == ErrorCode.ERROR_CODE_NOT_LEADER) {
+            isDeposed = true;
+        }
         CompletableFuture<MultiplexResponse> response = pendingRequests.remove(message.getRequestId());
         if (response != null) {
             response.complete(message);

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import javax.transaction.xa.Xid;
 
 /**
- * A thread-safe client of one xalog node. Create one for each node and share it: all its sessions use one
+ * A thread-safe client of one xalog store. Create one for each store and share it: all its sessions use one
  * connection, which opens on first use and again after a failure.
  *
  * <p>Its own reads see committed data, outside any transaction. A scan that takes several requests is not one
@@ -41,12 +41,12 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         pinnedStoreId = builder.storeId;
         branchTimeout = builder.branchTimeout;
         usesDeferredLocking = builder.usesDeferredLocking;
-        connection = new Connection(endpoint, new ChannelFactory(endpoint, builder.sslContext), pinnedStoreId);
+        connection = new Connection(endpoint, new ChannelFactory(builder.sslContext), pinnedStoreId);
         node = new NodeApi(connection, builder.requestTimeout, builder.lockTimeout);
         new SecureRandom().nextBytes(localPrefix);
     }
 
-    /** Starts the configuration of a client for the node at HOST:PORT. */
+    /** Starts the configuration of a client for the node at HOST:PORT, or for a group's members joined by +. */
     public static Builder newBuilder(String endpoint) {
         return new Builder(endpoint);
     }

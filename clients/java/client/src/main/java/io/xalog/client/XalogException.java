@@ -1,5 +1,8 @@
 package io.xalog.client;
 
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.protobuf.ProtoUtils;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
@@ -7,6 +10,8 @@ import io.xalog.v1.ErrorCode;
 /** A request that the node refused or did not answer. The transaction that made it cannot commit. */
 public sealed class XalogException extends RuntimeException permits ConditionFailedException, OutcomeUnknownException {
     private static final long serialVersionUID = 1L;
+    private static final Metadata.Key<Error> ERROR_TRAILER =
+            Metadata.Key.of("xalog-error-bin", ProtoUtils.metadataMarshaller(Error.getDefaultInstance()));
 
     private final Error error;
     private final boolean wasSent;
@@ -16,6 +21,19 @@ public sealed class XalogException extends RuntimeException permits ConditionFai
         super(error.getCode().name().replace("ERROR_CODE_", "") + ": " + error.getMessage(), cause);
         this.error = error;
         this.wasSent = wasSent;
+    }
+
+    /** The node's error in the trailer of a failed gRPC call, or else UNAVAILABLE. */
+    static Error decodeFailure(Throwable failure) {
+        Metadata trailers = Status.trailersFromThrowable(failure);
+        Error error = trailers == null ? null : trailers.get(ERROR_TRAILER);
+        return error == null ? createUnavailable(describeFailure(failure), false, null).getError() : error;
+    }
+
+    static String describeFailure(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        String reason = status.getDescription() == null ? status.getCode().name() : status.getDescription();
+        return status.getCause() == null ? reason : reason + ": " + status.getCause().getMessage();
     }
 
     static XalogException createUnavailable(String message, boolean wasSent, Throwable cause) {

@@ -1,0 +1,130 @@
+package io.xalog.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.xalog.v1.Error;
+import io.xalog.v1.GetStoreInfoRequest;
+import io.xalog.v1.HistoryPoint;
+import io.xalog.v1.MultiplexRequest;
+import io.xalog.v1.MultiplexResponse;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/**
+ * Opens streams to a store's leader, one at a time.
+ *
+ * <p>Every stream starts with a handshake that presents the pinned store ID and the newest history point seen.
+ * No request follows before the node accepts it, so a replaced or restored disk never answers one.
+ */
+final class StreamOpener {
+    /** A leader that has answered a probe, and then no handshake for this long, may have a successor. */
+    private static final Duration GROUP_HANDSHAKE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final MemberSet members;
+    private final Function<String, ManagedChannel> channelFactory;
+    /** Set by the first successful handshake, unless it is pinned. */
+    private volatile ByteString storeId;
+    /** The point of the handshake of acceptedStream. */
+    private volatile HistoryPoint handshakePoint = HistoryPoint.getDefaultInstance();
+    private MultiplexStream acceptedStream;
+    private boolean hasSearchFailed;
+    private volatile MultiplexStream latestStream;
+    private volatile boolean isClosed;
+
+    StreamOpener(MemberSet members, Function<String, ManagedChannel> channelFactory, ByteString pinnedStoreId) {
+        this.members = members;
+        this.channelFactory = channelFactory;
+        storeId = pinnedStoreId;
+    }
+
+    ByteString getStoreId() {
+        return storeId;
+    }
+
+    /** Of the latest stream that {@link #openStream} returned. */
+    long getIncarnation() {
+        return handshakePoint.getIncarnation();
+    }
+
+    LeaderSearch startSearch() {
+        return new LeaderSearch(members, channelFactory, storeId);
+    }
+
+    MultiplexStream openStream(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            boolean isGroup = members.isGroup();
+            MultiplexStream stream =
+                    new MultiplexStream(isGroup ? findLeader() : channelFactory.apply(members.getFirstAddress()));
+            latestStream = stream;
+            if (isClosed) {
+                close();
+            }
+            try {
+                runHandshake(stream, isGroup ? GROUP_HANDSHAKE_TIMEOUT : timeout);
+                return stream;
+            } catch (XalogException failure) {
+                stream.close(Status.CANCELLED);
+                members.recordLeaderHint(failure.getError());
+                if (!failure.isRetryable() || !members.isGroup() || isClosed || System.nanoTime() - deadlineNanos > 0) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /**
+     * A deposed leader may answer before it knows, and would lack the known point. If no later one is found, the
+     * store may be an old copy, and the next search leaves that to the handshake.
+     */
+    private ManagedChannel findLeader() throws InterruptedException {
+        long minIncarnation = hasSearchFailed ? 0 : getIncarnation();
+        hasSearchFailed = true;
+        try (LeaderSearch search = startSearch()) {
+            ManagedChannel channel = search.findLeader(
+                    incarnation -> Long.compareUnsigned(incarnation, minIncarnation) >= 0, () -> !isClosed);
+            hasSearchFailed = false;
+            return channel;
+        }
+    }
+
+    private void runHandshake(MultiplexStream stream, Duration timeout) throws InterruptedException {
+        GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
+        if (acceptedStream != null) {
+            long position = Math.max(handshakePoint.getSyncedPosition(), acceptedStream.getSyncedPosition());
+            request.setKnownPoint(handshakePoint.toBuilder().setSyncedPosition(position));
+        }
+        MultiplexResponse response;
+        try {
+            response = stream.sendRequest(MultiplexRequest.newBuilder().setGetStoreInfo(request))
+                    .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            Error error = XalogException.decodeFailure(exception.getCause());
+            throw new XalogException(error, false, exception.getCause());
+        } catch (TimeoutException exception) {
+            throw XalogException.createUnavailable("no response within the request timeout", false, exception);
+        }
+        if (response.hasError()) {
+            throw new XalogException(response.getError(), false, null);
+        }
+        members.recordMembers(response.getGetStoreInfo().getMemberAddressesList());
+        handshakePoint = response.getGetStoreInfo().getPoint();
+        storeId = handshakePoint.getStoreId();
+        acceptedStream = stream;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void close() {
+        isClosed = true;
+        if (latestStream != null) {
+            latestStream.close(Status.CANCELLED.withDescription("the client is closed"));
+        }
+    }
+}

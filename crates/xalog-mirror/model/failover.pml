@@ -1,10 +1,10 @@
 /*
- * Elections among three symmetric members, for Spin. This is the design of journal/failover.md; no
- * code implements it yet.
+ * Elections among three symmetric members, for Spin. `src/group/` implements it.
  *
  * - All acknowledged batches form one history, which some member has on disk.
  * - A read reflects every acknowledged batch.
  * - An epoch has at most one leader, even if the random halves of two epoch IDs are equal.
+ * - A tail that a follower discards was never acknowledged by the leader that wrote it.
  * - One follower's election timeout deposes no leader that reaches the other follower.
  *
  * No step is ever forced, and a fence or an append can take effect without its reply, also after its
@@ -30,6 +30,10 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT -1
 #endif
+/* Member 0 has just made a group of itself and its two mirrors, which have not stored that yet. */
+#ifndef STARTS_WITH_MIRRORS
+#define STARTS_WITH_MIRRORS 0
+#endif
 /* To bound the states, a schedule with two replacements starts with that of member 2. */
 #define STARTS_WITH_REPLACEMENT (MAX_REPLACEMENT_COUNT == 2)
 #if MAX_EPOCH > 7 || MAX_REPLACEMENT_COUNT > 2
@@ -46,6 +50,9 @@
 #define HAS_TWO_BITS(bits) ((bits & (bits - 1)) != 0)
 #define CONTAINS(log, other) (((log) & (other)) == (other))
 #define FIRST_VERSION(epoch) (epoch * 4)
+/* A mirror is never a candidate, and its admission is on its disk. */
+#define MIRROR_VERSION 1
+#define IS_MIRROR(m) (member[m].version == MIRROR_VERSION)
 
 typedef Member {
   /* On disk. `members` is a bit set, and `version` is 0 in an empty directory. */
@@ -59,6 +66,8 @@ typedef Member {
   /* Of a follower that awaits readmission: the third member has confirmed the epoch. */
   bit has_witness;
   bit is_admitted;
+  /* Of a mirror: it is not the process that member 0 knows as admitted. */
+  bit has_restarted;
   /* Of a leader: a follower has confirmed the batch that the local disk has not synced. */
   bit is_tail_confirmed
 }
@@ -68,7 +77,7 @@ Member member[PROCESS_COUNT];
 short sent_log[MAX_EPOCH + 1];
 byte leader[MAX_EPOCH + 1], sent_version[MAX_EPOCH + 1], sent_members[MAX_EPOCH + 1];
 byte highest_epoch, replacement_count, restart_count;
-short acknowledged;
+short acknowledged, acknowledged_by_writer;
 /* The failure model: at most one member has lost data and has not been readmitted. A bit set. */
 byte lost_members;
 /* Until the first other fault, only member 2 misses the heartbeats of member 0. */
@@ -78,7 +87,7 @@ bit is_stable = 1;
 #define SENT_LOG sent_log[SELF.promise]
 #define LISTS(m) (SELF.members >> (m) & 1)
 #define IS_PEER(m) (LISTS(self) && LISTS(m))
-#define HAS_SESSION(m) (SELF.role == LEADER && LISTS(m) && member[m].promise == SELF.promise)
+#define HAS_SESSION(m) (SELF.role == LEADER && LISTS(m) && member[m].promise == SELF.promise && !member[m].has_restarted)
 #define IS_RECIPIENT(epoch) (sent_members[epoch] >> self & 1)
 #define ACCEPTS_FENCE(epoch) (IS_RECIPIENT(epoch) && SELF.version <= sent_version[epoch])
 #define HAS_SENT_VERSION (SELF.version == sent_version[SELF.promise])
@@ -178,7 +187,18 @@ inline store_promise(m, epoch) {
   member[m].promise = epoch; reset_role(m); member[m].has_witness = 0
 }
 
+inline convert_mirror(m) {
+#ifndef WITHOUT_CONVERSION_READMISSION
+  member[m].is_admitted = member[m].is_admitted && !IS_MIRROR(m);
+#endif
+  member[m].has_restarted = 0
+}
+
 inline fence_voter(m) {
+  convert_mirror(m);
+#ifdef WITHOUT_DISCARD_AFTER_ADOPTION
+  member[m].log = SELF.log;
+#endif
   store_promise(m, SELF.promise); member[m].version = SELF.version; member[m].members = SELF.members
 }
 
@@ -208,6 +228,7 @@ inline publish_membership() {
 }
 
 inline receive_membership(m) {
+  convert_mirror(m);
   member[m].version = sent_version[SELF.promise]; member[m].members = sent_members[SELF.promise]; member[m].has_witness = 0
 }
 
@@ -233,7 +254,8 @@ inline become_leader() {
 
 inline acknowledge_log(durable_log) {
   assert(CONTAINS(durable_log, acknowledged) || CONTAINS(acknowledged, durable_log));
-  acknowledged = acknowledged | durable_log
+  acknowledged = acknowledged | durable_log;
+  acknowledged_by_writer = acknowledged_by_writer | durable_log & -FIRST_BATCH(SELF.promise)
 }
 
 inline restart_member() {
@@ -242,10 +264,13 @@ inline restart_member() {
 #ifndef WITHOUT_READMISSION_NONCE
   SELF.has_witness = 0;
 #endif
+#ifndef WITHOUT_MIRROR_PROCESS_CHECK
+  SELF.has_restarted = IS_MIRROR(self);
+#endif
 #ifdef WITHOUT_VOLATILE_ADMISSION
   SELF.is_admitted = SELF.is_admitted && SELF.log > 0
 #else
-  SELF.is_admitted = 0
+  SELF.is_admitted = IS_MIRROR(self)
 #endif
 }
 
@@ -255,7 +280,10 @@ inline restore_disk() {
   SELF.log = (log_epoch > 0 -> sent_log[log_epoch] & (FIRST_BATCH(log_epoch) << batch_count) - 1 : 0);
   if
   :: epoch == 0 -> SELF.version = 0; SELF.members = 0
-  :: epoch > 0 && has_initial_membership -> SELF.version = FIRST_VERSION(1); SELF.members = 7
+  :: epoch > 0 && has_initial_membership ->
+     /* The membership of a node with mirrors does not list that node. */
+     SELF.version = (STARTS_WITH_MIRRORS -> (self > 0 -> MIRROR_VERSION : 0) : FIRST_VERSION(1));
+     SELF.members = (SELF.version > 0 -> 7 : 0)
   :: else
   fi;
   lost_members = 1 << self;
@@ -278,7 +306,7 @@ inline restore_disk() {
 #define GRANTS_VOTE(m, epoch) (IS_PEER(m) && HAS_JOINED(m) && MAY_PROMISE(m, epoch))
 #define AWAITS_REPLACEMENT (replacement_count < STARTS_WITH_REPLACEMENT)
 #define MAY_START_ELECTION(m) \
-  (!AWAITS_REPLACEMENT && SELF.promise < MAX_EPOCH && GRANTS_VOTE(m, MAX_EPOCH) && \
+  (!AWAITS_REPLACEMENT && !IS_MIRROR(self) && SELF.promise < MAX_EPOCH && GRANTS_VOTE(m, MAX_EPOCH) && \
    (ACCEPTS_VERSION(m) || (member[m].members >> self & 1)))
 #define MAY_REPLACE_THIRD(m) \
   (replacement_count < MAX_REPLACEMENT_COUNT && SELF.promise <= MAX_REPLACING_EPOCH && (m == 1 || !AWAITS_REPLACEMENT))
@@ -339,6 +367,7 @@ proctype run_member(byte self) {
        receive_membership(self) }
   /* Catch-up appends one batch at a time. A snapshot replaces an empty or diverged log atomically. */
   :: d_step { SELF.role == FOLLOWER && SELF.log < SENT_LOG && IS_RECIPIENT(SELF.promise) && HAS_RECEIVED_FENCE ->
+       assert((SELF.log & ~SENT_LOG & acknowledged_by_writer) == 0);
        if
        :: SELF.log > 0 && CONTAINS(SENT_LOG, SELF.log) -> SELF.log = SELF.log | LOWEST_BIT(SENT_LOG - SELF.log)
 #ifdef WITHOUT_ATOMIC_INSTALLATION
@@ -361,7 +390,7 @@ proctype run_member(byte self) {
        do :: epoch < SELF.promise -> epoch++ :: break od;
        do :: log_epoch < epoch -> log_epoch++ :: break od;
        if :: batch_count = 1 :: log_epoch > 0 && log_epoch <= MAX_WRITING_EPOCH -> batch_count = 2 fi;
-       if :: self < 3 && SELF.version > FIRST_VERSION(1) -> has_initial_membership = 1 :: skip fi;
+       if :: self < 3 && (STARTS_WITH_MIRRORS || SELF.version > FIRST_VERSION(1)) -> has_initial_membership = 1 :: skip fi;
        d_step { restore_disk() } }
   od
 }
@@ -371,7 +400,7 @@ init {
   atomic {
     for (m : 0 .. 2) {
       member[m].log = 1; member[m].promise = 1; member[m].is_admitted = 1;
-      member[m].version = FIRST_VERSION(1); member[m].members = 7
+      member[m].version = (STARTS_WITH_MIRRORS && m > 0 -> MIRROR_VERSION : FIRST_VERSION(1)); member[m].members = 7
     }
     member[0].role = LEADER;
     sent_log[1] = 1; sent_version[1] = FIRST_VERSION(1); sent_members[1] = 7;

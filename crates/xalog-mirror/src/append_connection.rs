@@ -3,6 +3,8 @@
 //!
 //! An HTTP/2 connection belongs to one task, so every batch would have to wake its thread. Here the
 //! thread that writes the log also writes to the socket. See `journal/mirror.md`.
+//!
+//! A group's heartbeats and votes use such connections too, because their first byte selects a thread.
 
 use std::{
     io, net,
@@ -17,7 +19,7 @@ use std::{
 use bytes::{BufMut, BytesMut};
 use futures::{
     FutureExt, SinkExt, StreamExt,
-    future::ready,
+    future::{BoxFuture, ready},
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
@@ -26,6 +28,7 @@ use rustix::net::sockopt;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
+    runtime::Runtime,
     time::timeout,
 };
 use tokio_rustls::{TlsAcceptor, rustls::pki_types::ServerName};
@@ -34,14 +37,14 @@ use xalog_client::{ClientOptions, TlsOptions};
 
 use crate::{
     error::{MirrorError, Result},
-    grpc::{Frame, LOG_RUNTIME, MAX_MESSAGE_SIZE, decode_call, decode_reply, encode_call, encode_reply},
-    protocol::{CallSender, Peer, Reply},
+    grpc::{
+        ELECTION_RUNTIME, Frame, LOG_RUNTIME, MAX_MESSAGE_SIZE, decode_call, decode_reply, encode_call,
+        encode_reply,
+    },
+    protocol::{Call, CallSender, Peer, Reply},
     tls,
 };
 
-/// The node sends it before any TLS handshake, and the mirror after it. Neither HTTP/2 nor TLS starts
-/// with its first byte.
-const PREFACE: &[u8; 16] = b"xalog appends 1\n";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The kernel probes a silent connection this often, and closes one that acknowledges nothing for the
 /// timeout. That detects a machine that has restarted or is cut off.
@@ -53,6 +56,30 @@ const BUFFER_SIZE: usize = 256 << 10;
 trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+#[derive(Clone, Copy, Debug)]
+pub enum ConnectionKind {
+    Appends,
+    Election,
+}
+
+impl ConnectionKind {
+    /// The node sends it before any TLS handshake, and the mirror after it. Neither HTTP/2 nor TLS starts
+    /// with its first byte.
+    fn get_preface(self) -> &'static [u8; 16] {
+        match self {
+            Self::Appends => b"xalog appends 1\n",
+            Self::Election => b"elect xalog 1  \n",
+        }
+    }
+
+    fn get_runtime(self) -> &'static Runtime {
+        match self {
+            Self::Appends => &LOG_RUNTIME,
+            Self::Election => &ELECTION_RUNTIME,
+        }
+    }
+}
 
 struct FrameCodec(LengthDelimitedCodec);
 
@@ -90,19 +117,23 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     Ok(sockopt::set_tcp_user_timeout(socket, KEEPALIVE_TIMEOUT.as_millis() as u32)?)
 }
 
-async fn read_preface(socket: &mut impl Socket) -> io::Result<()> {
-    let mut bytes = [0; PREFACE.len()];
+async fn read_preface(kind: ConnectionKind, socket: &mut impl Socket) -> io::Result<()> {
+    let mut bytes = [0; _];
     socket.read_exact(&mut bytes).await?;
-    if bytes != *PREFACE {
+    if bytes != *kind.get_preface() {
         return Err(io::Error::other("the connection does not start with the preface of appends"));
     }
     Ok(())
 }
 
-async fn connect_socket(address: &str, tls: Option<&TlsOptions>) -> io::Result<Box<dyn Socket>> {
+async fn connect_socket(
+    kind: ConnectionKind,
+    address: &str,
+    tls: Option<&TlsOptions>,
+) -> io::Result<Box<dyn Socket>> {
     let mut socket = TcpStream::connect(address).await?;
     configure_socket(&socket)?;
-    socket.write_all(PREFACE).await?;
+    socket.write_all(kind.get_preface()).await?;
     let handshake = async {
         let mut socket: Box<dyn Socket> = match tls {
             Some(tls) => {
@@ -113,7 +144,7 @@ async fn connect_socket(address: &str, tls: Option<&TlsOptions>) -> io::Result<B
             }
             None => Box::new(socket),
         };
-        read_preface(&mut socket).await.map(|()| socket)
+        read_preface(kind, &mut socket).await.map(|()| socket)
     };
     handshake.await.map_err(|error: io::Error| {
         io::Error::other(format!("{error}; does the mirror run an earlier version than the node?"))
@@ -161,10 +192,11 @@ fn convert_error(error: io::Error) -> MirrorError {
 }
 
 pub(crate) async fn open_stream(
+    kind: ConnectionKind,
     address: &str,
     options: &ClientOptions,
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
-    let socket = timeout(options.connect_timeout, connect_socket(address, options.tls.as_ref())).await;
+    let socket = timeout(options.connect_timeout, connect_socket(kind, address, options.tls.as_ref())).await;
     let frames = create_frames(socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
     let sender =
         Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
@@ -174,6 +206,32 @@ pub(crate) async fn open_stream(
         Box::new(move |call| sender.lock().send_frame(encode_call(call))),
         replies.map(|frame| decode_reply(frame.map_err(convert_error)?)).boxed(),
     ))
+}
+
+/// Makes one call at a time on a connection of [`ConnectionKind::Election`].
+#[derive(Clone)]
+pub(crate) struct ElectionPeer {
+    pub destination: Arc<(String, ClientOptions)>,
+    /// A call that fails or is dropped takes the connection with it.
+    pub idle_stream: Arc<Mutex<Option<CallStream>>>,
+}
+
+type CallStream = (CallSender, BoxStream<'static, Reply>);
+
+impl Peer for ElectionPeer {
+    fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
+        let Self { destination, idle_stream } = self.clone();
+        Box::pin(async move {
+            let stream = idle_stream.lock().take();
+            let (send_call, mut replies) = match stream {
+                Some(stream) => stream,
+                None => open_stream(ConnectionKind::Election, &destination.0, &destination.1).await?,
+            };
+            send_call(call);
+            let reply = replies.next().await.expect("the replies end with an error");
+            reply.inspect(|_| *idle_stream.lock() = Some((send_call, replies)))
+        })
+    }
 }
 
 /// The mirror's end.
@@ -200,30 +258,36 @@ impl AppendServer {
     ) -> Option<(TcpStream, G)> {
         let mut first_byte = [0];
         timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await.ok()?.ok()?;
-        if first_byte[0] != PREFACE[0] {
+        let kinds = [ConnectionKind::Appends, ConnectionKind::Election];
+        let Some(kind) = kinds.into_iter().find(|kind| kind.get_preface()[0] == first_byte[0]) else {
             return Some((socket, guard));
-        }
-        LOG_RUNTIME.spawn(self.serve_connection(socket.into_std().ok()?).map(move |result| {
+        };
+        kind.get_runtime().spawn(self.serve_connection(kind, socket.into_std().ok()?).map(move |result| {
             drop(guard);
             result.unwrap_or_else(|error| tracing::debug!(%error, "a connection for appends failed"));
         }));
         None
     }
 
-    async fn accept_socket(&self, mut socket: TcpStream) -> io::Result<Box<dyn Socket>> {
+    async fn accept_socket(
+        &self,
+        kind: ConnectionKind,
+        mut socket: TcpStream,
+    ) -> io::Result<Box<dyn Socket>> {
         configure_socket(&socket)?;
-        read_preface(&mut socket).await?;
+        read_preface(kind, &mut socket).await?;
         let mut socket: Box<dyn Socket> = match &self.acceptor {
             Some(acceptor) => Box::new(acceptor.accept(socket).await?),
             None => Box::new(socket),
         };
-        socket.write_all(PREFACE).await?;
+        socket.write_all(kind.get_preface()).await?;
         socket.flush().await.map(|()| socket)
     }
 
     /// The first bad frame ends the connection, after the replies to the calls before it.
-    async fn serve_connection(self, socket: net::TcpStream) -> io::Result<()> {
-        let socket = timeout(HANDSHAKE_TIMEOUT, self.accept_socket(TcpStream::from_std(socket)?)).await??;
+    async fn serve_connection(self, kind: ConnectionKind, socket: net::TcpStream) -> io::Result<()> {
+        let socket =
+            timeout(HANDSHAKE_TIMEOUT, self.accept_socket(kind, TcpStream::from_std(socket)?)).await??;
         let (mut sink, frames) = create_frames(socket).split();
         let pending_count = Arc::new(AtomicUsize::new(0));
         let calls = frames.scan(pending_count.clone(), |pending_count, frame| {

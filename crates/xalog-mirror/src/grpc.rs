@@ -15,6 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tonic::{Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
 use xalog_log::metadata_file;
+use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 
 pub(crate) use self::generated::Frame;
 use self::generated::{
@@ -22,7 +23,7 @@ use self::generated::{
     replication_server::{Replication, ReplicationServer},
 };
 use crate::{
-    append_connection,
+    append_connection::{self, ConnectionKind, ElectionPeer},
     error::{MirrorError, Result},
     protocol::{Call, CallSender, Peer, Reply, Response, Transport},
 };
@@ -40,6 +41,13 @@ const MAX_FRAME_SIZE: u32 = 1 << 20;
 /// starts neither runtime.
 pub(crate) static LOG_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-log", 1));
 static FILE_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| start_runtime("mirror-files", 4));
+
+/// Sends and answers a group's heartbeats, and never blocks.
+pub(crate) static ELECTION_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = start_runtime("election", 1);
+    runtime.spawn(async { set_thread_priority(ThreadPriority::Foreground) });
+    runtime
+});
 
 fn start_runtime(name: &str, thread_count: usize) -> Runtime {
     let mut builder = Builder::new_multi_thread();
@@ -102,6 +110,15 @@ impl Transport for GrpcTransport {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         LOG_RUNTIME.spawn(task);
     }
+
+    fn connect_for_election(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        let destination = Arc::new((address.into(), self.0.clone()));
+        Ok(Arc::new(ElectionPeer { destination, idle_stream: Arc::default() }))
+    }
+
+    fn spawn_for_election(&self, task: BoxFuture<'static, ()>) {
+        ELECTION_RUNTIME.spawn(task);
+    }
 }
 
 fn open_stream(
@@ -152,9 +169,10 @@ impl Peer for GrpcPeer {
     }
 
     fn open_stream(self: Arc<Self>) -> BoxFuture<'static, Result<(CallSender, BoxStream<'static, Reply>)>> {
-        Box::pin(
-            async move { append_connection::open_stream(&self.destination.0, &self.destination.1).await },
-        )
+        Box::pin(async move {
+            append_connection::open_stream(ConnectionKind::Appends, &self.destination.0, &self.destination.1)
+                .await
+        })
     }
 }
 

@@ -45,16 +45,31 @@ impl MirrorSet {
             .mirrors
             .get(address)
             .and_then(|mirror| mirror.is_ready.then(|| Expectation::new(mirror, link.epoch)));
-        if let Some(expectation) = expectation.filter(|expectation| !expectation.has_kept_data(&status)) {
+        if self.state.lock().membership.has_elections {
+            // A member knows whether it is admitted, and its readmission asks the witness.
+            self.update_mirror(address, |mirror| mirror.is_admitted &= status.is_admitted);
+        } else if let Some(expectation) =
+            expectation.filter(|expectation| !expectation.has_kept_data(&status))
+        {
             self.update_mirror(address, |mirror| mirror.is_admitted = false);
             let has_witness = self.ask_other_members(address, link.epoch).await?;
             if !has_witness && !expectation.has_kept_promises(&status) {
                 fail!(Refused, "{NO_WITNESS_REASON}");
             }
         }
+        self.check_address(address, &status)?;
         self.check_history(&status)?;
-        let is_admitted = self.state.lock().mirrors.get(address).is_some_and(|mirror| mirror.is_admitted);
-        let (request, version) = self.create_promise_request(is_admitted);
+        let keeps_admission = self.state.modify(|state| {
+            let mirror = state.mirrors.get_mut(address)?;
+            if !state.membership.has_elections {
+                return Some(mirror.is_admitted);
+            }
+            let is_listed = state.membership.contains_id(status.id);
+            (mirror.id, mirror.is_ready, mirror.has_joined) =
+                (status.id, is_listed, is_listed && status.has_joined());
+            Some(status.is_admitted)
+        });
+        let (request, version) = self.create_promise_request(address, keeps_admission == Some(true)).await;
         let promised = link.call_for_status(request).await?;
         if promised.id != status.id || promised.tip < status.tip {
             fail!(Unreachable, "it was replaced during the handshake");
@@ -65,6 +80,7 @@ impl MirrorSet {
             (mirror.id, mirror.stored_version, mirror.is_admitted) =
                 (promised.id, version, promised.is_admitted);
             (mirror.highest_tip, mirror.session_error) = (promised.tip, None);
+            (mirror.process_id, mirror.has_joined) = (promised.process_id, promised.has_joined());
         });
         Ok(promised)
     }
@@ -84,7 +100,23 @@ impl MirrorSet {
         Ok(())
     }
 
+    fn check_address(&self, address: &str, status: &ReplicaStatus) -> Result<()> {
+        let membership = &self.state.lock().membership;
+        if membership.has_elections
+            && membership.contains_id(status.id)
+            && membership.find_id(address) != Some(status.id)
+        {
+            fail!(Refused, "it has another member's directory, or a copy of it; start it on an empty one");
+        }
+        Ok(())
+    }
+
     fn check_history(&self, status: &ReplicaStatus) -> Result<()> {
+        // This leader's election has ended a member's tail. The member checks that in `check_discarded_tail`.
+        let membership = self.state.lock().membership.clone();
+        if membership.has_elections && membership.contains_id(status.id) {
+            return Ok(());
+        }
         let is_member = self.state.lock().mirrors.values().any(|mirror| mirror.id == status.id);
         match History::from_log(self.engine.get_log()).find_mirror_conflict(status, is_member) {
             Some(conflict) => fail!(Refused, "it {conflict}"),

@@ -11,6 +11,7 @@ use crate::{
     error::{Result, fail},
     protocol::ReplicaStatus,
     replica::Replica,
+    snapshot::Snapshot,
     startup::Statuses,
     state::Membership,
 };
@@ -90,17 +91,37 @@ impl History {
     }
 }
 
+/// Returns a point that `latest` lacks, although a header of this copy shows that it was confirmed.
+fn find_lost_confirmed_point(replica: &Replica, latest: &History) -> Option<Point> {
+    let BatchHeader { incarnation, first_sequence, .. } = replica.find_last_settled_header()?;
+    Some(Point { incarnation, sequence: first_sequence - 1 }).filter(|point| !latest.contains_point(*point))
+}
+
+/// An election proves that the records which its winner lacks were never acknowledged, unless two disks
+/// lost data or an admission was forced wrongly. Fails if the member's own headers show that.
+pub fn check_discarded_tail(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
+    if replica.get_tip().is_none_or(|tip| tip.incarnation == snapshot.tip.incarnation) {
+        return Ok(());
+    }
+    let latest = History {
+        incarnations: snapshot.manifest.incarnations.clone(),
+        last_sequence: snapshot.tip.sequence,
+    };
+    let last_record = History::from_replica(replica).and_then(|history| history.find_last_record());
+    if last_record.is_some_and(|point| !latest.contains_point(point))
+        && let Some(point) = find_lost_confirmed_point(replica, &latest)
+    {
+        fail!(Refused, "it {}", latest.describe_conflict(point));
+    }
+    Ok(())
+}
+
 /// Returns a point of the node's copy that `latest` lacks, unless the node never acknowledged it.
 /// `has_all_confirmations` says that `latest` includes every record that a mirror has confirmed to it.
 fn find_node_conflict(replica: &Replica, latest: &History, has_all_confirmations: bool) -> Option<Point> {
-    let find_lost_confirmed_point = || {
-        let BatchHeader { incarnation, first_sequence, .. } = replica.find_last_settled_header()?;
-        Some(Point { incarnation, sequence: first_sequence - 1 })
-            .filter(|point| !latest.contains_point(*point))
-    };
     let last_record = if replica.get_damage().is_some() {
         // The damage may hide the last records, but not the marker that follows them.
-        if let Some(point) = find_lost_confirmed_point() {
+        if let Some(point) = find_lost_confirmed_point(replica, latest) {
             return Some(point);
         }
         let header = replica.scan_headers_in_reverse()?.find(|header| header.body_length > 0)?;
@@ -113,8 +134,9 @@ fn find_node_conflict(replica: &Replica, latest: &History, has_all_confirmations
     }
     // A node serves only after its first batch is confirmed, and every later startup adopts that batch.
     let is_tail_of_shared_incarnation = latest.find_end_sequence(last_record.incarnation).is_some();
-    let is_unacknowledged =
-        is_tail_of_shared_incarnation && has_all_confirmations && find_lost_confirmed_point().is_none();
+    let is_unacknowledged = is_tail_of_shared_incarnation
+        && has_all_confirmations
+        && find_lost_confirmed_point(replica, latest).is_none();
     (!is_unacknowledged).then_some(last_record)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! `docs/mirror.md` has the protocol and its safety argument, and `docs/backup.md` the rest.
 
+mod adoption;
 mod append_connection;
 mod append_stream;
 mod backup;
@@ -9,6 +10,7 @@ mod condition;
 mod cut_restore;
 mod error;
 mod former_mirror;
+pub mod group;
 pub mod grpc;
 mod handshake;
 mod history;

@@ -1,6 +1,12 @@
 //! The mirror's side of the protocol: a replica that obeys the latest epoch only.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use futures::{
@@ -10,17 +16,19 @@ use futures::{
 };
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
-use xalog_engine::StoreError;
-use xalog_log::{IoAction, LogError, MAX_UNCONFIRMED_BATCH_COUNT};
+use xalog_engine::{Promotion, StoreError};
+use xalog_log::{IoAction, LogError, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, StoreId};
 use xalog_platform::Environment;
 
 use crate::{
     error::{MirrorError, Result, fail},
+    history::check_discarded_tail,
+    node::MirroredNode,
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
     replica::Replica,
     scrub::{list_used_segments, retry_while_exhausted, scrub_segments},
     space_guard::SpaceGuard,
-    state::{ReplicaState, Role},
+    state::{Membership, MembershipVersion, ReplicaState, Role},
 };
 
 pub struct Mirror {
@@ -29,6 +37,10 @@ pub struct Mirror {
     state: RwLock<ReplicaState>,
     failure: SetOnce<MirrorError>,
     space_guard: SpaceGuard,
+    /// Set in a process that can be a group's member.
+    process_id: Option<u64>,
+    /// That member has become the leader.
+    is_closed: AtomicBool,
 }
 
 impl Mirror {
@@ -36,11 +48,83 @@ impl Mirror {
     /// has filled it. Blocks.
     pub fn open(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
         let (replica, state) = open_in_role(environment, data_directory, Role::Mirror)?;
+        Ok(Self::new(replica, state, None))
+    }
+
+    fn new(replica: Arc<Replica>, state: ReplicaState, process_id: Option<u64>) -> Arc<Self> {
         if let Some(error) = replica.get_damage() {
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
         }
-        let space_guard = SpaceGuard::new(&replica);
-        Ok(Arc::new(Self { replica, state: RwLock::new(state), failure: SetOnce::new(), space_guard }))
+        Arc::new(Self {
+            space_guard: SpaceGuard::new(&replica),
+            replica,
+            state: RwLock::new(state),
+            failure: SetOnce::new(),
+            process_id,
+            is_closed: AtomicBool::new(false),
+        })
+    }
+
+    /// [`Self::open`] for a group's member. If this process has led, its log had reached `synced_tip`.
+    pub(crate) fn open_follower(
+        node: &MirroredNode,
+        process_id: u64,
+        synced_tip: Option<LogTip>,
+        damage: Option<LogError>,
+    ) -> Result<Arc<Self>> {
+        let role = node.read_role().filter(|role| *role == Role::Member).unwrap_or(Role::Mirror);
+        let (replica, mut state) = open_in_role(&node.environment, &node.data_directory, role)?;
+        if let Some(error) = damage {
+            replica.report_damage(error);
+        }
+        state.store_id = state.store_id.or(node.expected_store_id);
+        if role == Role::Member {
+            // `VOLATILE_ADMISSION`
+            state.is_admitted = synced_tip.is_some() && replica.get_tip() >= synced_tip;
+        }
+        Ok(Self::new(replica, state, Some(process_id)))
+    }
+
+    /// Unlocks the directory for the engine, unless this member has promised anything since `own_vote`.
+    pub(crate) fn close_for_leadership(
+        &self,
+        own_vote: &ReplicaStatus,
+    ) -> Result<(ReplicaState, Option<Promotion>)> {
+        let mut state = self.state.write();
+        check_epoch(&state, own_vote.promised_epoch)?;
+        self.replica.require_log()?;
+        self.change_state(&mut state, |state| {
+            // `VERSION_RENEWAL`: no unfinished change of an earlier leader outranks this membership.
+            state.membership.version = (state.promised_epoch, 0);
+            Ok(())
+        })?;
+        self.is_closed.store(true, Ordering::Release);
+        Ok((state.clone(), self.replica.close_for_promotion()))
+    }
+
+    pub(crate) fn force_admission(&self) -> Result<()> {
+        let admit = |state: &mut ReplicaState| {
+            if state.role != Role::Member || !state.membership.contains_id(state.id) {
+                fail!(Refused, "this directory has not joined a group");
+            }
+            state.is_admitted = true;
+            self.replica.require_log().map(drop)
+        };
+        self.update_state(admit).map(|_| tracing::warn!("the operator has admitted this member"))
+    }
+
+    pub(crate) fn get_replica(&self) -> &Arc<Replica> {
+        &self.replica
+    }
+
+    fn check_open(&self) -> Result<()> {
+        if let Some(failure) = self.failure.get() {
+            fail!(Unreachable, "the mirror has failed: {failure}");
+        }
+        if self.is_closed.load(Ordering::Acquire) {
+            fail!(Unreachable, "it has become the leader");
+        }
+        Ok(())
     }
 
     pub fn connect(self: &Arc<Self>) -> Arc<dyn Peer> {
@@ -76,14 +160,12 @@ impl Mirror {
 
     /// Blocks while an append or an installation runs.
     pub fn get_status(&self) -> ReplicaStatus {
-        describe_replica(&self.replica, &self.state.read())
+        self.describe_replica(&self.state.read())
     }
 
     /// Blocks.
     pub fn handle(&self, call: Call) -> Reply {
-        if let Some(failure) = self.failure.get() {
-            fail!(Unreachable, "the mirror has failed: {failure}");
-        }
+        self.check_open()?;
         self.dispatch(call).map_err(MirrorError::into_remote)
     }
 
@@ -102,28 +184,42 @@ impl Mirror {
             Request::GetStatus => self.get_status(),
             Request::Promise { store_id, base_version, membership, required_tip } => {
                 self.update_state(|state| {
-                    if let Some(own_id) = state.store_id.filter(|own_id| *own_id != store_id) {
-                        fail!(Refused, "the mirror belongs to store {own_id}, not to store {store_id}");
-                    }
-                    let is_new_epoch = epoch >> 32 > state.promised_epoch >> 32;
+                    // A member that voted for the loser of an election follows its winner.
+                    let is_new_epoch = epoch >> 32 > state.promised_epoch >> 32
+                        || (state.role == Role::Member
+                            && epoch >> 32 == state.promised_epoch >> 32
+                            && epoch >> 32 > state.membership.version.0 >> 32);
                     if !is_new_epoch {
                         check_epoch(state, epoch)?;
                     }
-                    if state.membership.version > if is_new_epoch { base_version } else { membership.version }
-                    {
-                        fail!(Refused, "the mirror knows of a later change of the store's mirrors");
-                    }
-                    state.is_admitted &=
-                        self.replica.get_tip() >= required_tip && membership.contains_id(state.id);
-                    (state.store_id, state.promised_epoch, state.membership) =
-                        (Some(store_id), epoch, membership);
-                    Ok(())
+                    let max_version = if is_new_epoch { base_version } else { membership.version };
+                    state.is_admitted &= self.replica.get_tip() >= required_tip;
+                    self.record_promise(state, store_id, epoch, membership, max_version)
                 })?
             }
-            Request::Admit { tip } => self.update_state(|state| {
+            Request::Vote { store_id, membership } => self.update_state(|state| {
+                // `EMPTY_ABSTENTION`
+                if !state.membership.contains_id(state.id) || !membership.contains_id(state.id) {
+                    fail!(Refused, "this directory is not a member");
+                }
+                // `SINGLE_VOTE`
+                if epoch >> 32 <= state.promised_epoch >> 32 {
+                    fail!(Refused, "it has promised epoch {}", state.promised_epoch);
+                }
+                let max_version = membership.version;
+                state.is_admitted &= self.replica.get_tip().is_some();
+                self.record_promise(state, store_id, epoch, membership, max_version)
+            })?,
+            Request::Admit { tip, process_id, version } => self.update_state(|state| {
                 check_epoch(state, epoch)?;
                 if self.replica.get_tip() < Some(tip) || !state.membership.contains_id(state.id) {
                     fail!(Refused, "the mirror is not a member that has caught up");
+                }
+                // `READMISSION_NONCE`
+                if state.role == Role::Member
+                    && (process_id, version) != (self.process_id, state.membership.version)
+                {
+                    fail!(Refused, "it has restarted, or has another membership");
                 }
                 state.is_admitted = true;
                 Ok(())
@@ -138,6 +234,9 @@ impl Mirror {
                 self.replica.prepare_standby(&request);
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
+                if let (Request::Install(snapshot), Role::Member) = (&request, state.role) {
+                    check_discarded_tail(&self.replica, snapshot)?;
+                }
                 let reply = self.space_guard.execute(&self.replica, request, data);
                 return reply.inspect_err(|error| self.record_failure(error));
             }
@@ -145,11 +244,48 @@ impl Mirror {
         Ok((Response::Status(Box::new(status)), Bytes::new()))
     }
 
+    fn record_promise(
+        &self,
+        state: &mut ReplicaState,
+        store_id: StoreId,
+        epoch: u64,
+        membership: Membership,
+        max_version: MembershipVersion,
+    ) -> Result<()> {
+        if let Some(own_id) = state.store_id.filter(|own_id| *own_id != store_id) {
+            fail!(Refused, "the mirror belongs to store {own_id}, not to store {store_id}");
+        }
+        // `VERSION_CHECK`
+        if state.membership.version > max_version {
+            fail!(Refused, "the mirror knows of a later change of the store's mirrors");
+        }
+        match (state.membership.has_elections, membership.has_elections) {
+            (false, true) if self.process_id.is_none() => {
+                fail!(Refused, "the store is a group; run `xalog serve --peer` on this mirror's directory")
+            }
+            (false, true) => (state.role, state.is_admitted) = (Role::Member, false),
+            (true, false) => {
+                fail!(Refused, "it is a member of a group that the node has left; empty its directory")
+            }
+            _ => {}
+        }
+        state.is_admitted &= membership.contains_id(state.id);
+        (state.store_id, state.promised_epoch, state.membership) = (Some(store_id), epoch, membership);
+        Ok(())
+    }
+
     fn update_state(&self, update: impl FnOnce(&mut ReplicaState) -> Result<()>) -> Result<ReplicaStatus> {
         let mut state = self.state.write();
-        if let Some(failure) = self.failure.get() {
-            fail!(Unreachable, "the mirror has failed: {failure}");
-        }
+        self.change_state(&mut state, update)?;
+        Ok(self.describe_replica(&state))
+    }
+
+    fn change_state(
+        &self,
+        state: &mut ReplicaState,
+        update: impl FnOnce(&mut ReplicaState) -> Result<()>,
+    ) -> Result<()> {
+        self.check_open()?;
         let mut new_state = state.clone();
         update(&mut new_state)?;
         if new_state != *state {
@@ -164,7 +300,24 @@ impl Mirror {
             );
             *state = new_state;
         }
-        Ok(describe_replica(&self.replica, &state))
+        Ok(())
+    }
+
+    fn describe_replica(&self, state: &ReplicaState) -> ReplicaStatus {
+        let (directory, tip) = self.replica.get_log().unzip();
+        // A damaged copy reports them too, so that it is not taken for an empty one.
+        let manifest =
+            directory.map(|directory| directory.get_manifest()).or_else(|| self.replica.get_manifest());
+        ReplicaStatus {
+            id: state.id,
+            process_id: self.process_id,
+            store_id: state.store_id,
+            promised_epoch: state.promised_epoch,
+            membership: state.membership.clone(),
+            is_admitted: state.is_admitted && tip.is_some(),
+            tip: tip.flatten(),
+            incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
+        }
     }
 }
 
@@ -183,15 +336,22 @@ impl Peer for MirrorPeer {
         })
     }
 
-    /// The appends that arrive during one sync share the next.
     fn stream_calls(self: Arc<Self>, calls: BoxStream<'static, Call>) -> BoxStream<'static, Reply> {
-        let answer_calls = move |(call, call_count)| {
-            let reply = self.call(call);
-            async move { stream::repeat(reply.await).take(call_count) }
-        };
-        let merged_calls = calls.ready_chunks(MAX_UNCONFIRMED_BATCH_COUNT).map(merge_appends);
-        merged_calls.flat_map(stream::iter).then(answer_calls).flatten().boxed()
+        answer_merged_calls(self, calls)
     }
+}
+
+/// The appends that arrive during one sync share the next.
+pub(crate) fn answer_merged_calls(
+    peer: Arc<dyn Peer>,
+    calls: BoxStream<'static, Call>,
+) -> BoxStream<'static, Reply> {
+    let answer_calls = move |(call, call_count)| {
+        let reply = peer.call(call);
+        async move { stream::repeat(reply.await).take(call_count) }
+    };
+    let merged_calls = calls.ready_chunks(MAX_UNCONFIRMED_BATCH_COUNT).map(merge_appends);
+    merged_calls.flat_map(stream::iter).then(answer_calls).flatten().boxed()
 }
 
 /// Whether both calls are appends of one epoch, and `next` starts where `call` ends, in the same segment.
@@ -224,21 +384,6 @@ fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
         fail!(Refused, "the mirror has not promised epoch {epoch}");
     }
     fail!(Superseded, "the mirror follows a node of epoch {promised_epoch}, which replaces epoch {epoch}")
-}
-
-fn describe_replica(replica: &Replica, state: &ReplicaState) -> ReplicaStatus {
-    let (directory, tip) = replica.get_log().unzip();
-    // A damaged copy reports them too, so that it is not taken for an empty one.
-    let manifest = directory.map(|directory| directory.get_manifest()).or_else(|| replica.get_manifest());
-    ReplicaStatus {
-        id: state.id,
-        store_id: state.store_id,
-        promised_epoch: state.promised_epoch,
-        membership: state.membership.clone(),
-        is_admitted: state.is_admitted && tip.is_some(),
-        tip: tip.flatten(),
-        incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
-    }
 }
 
 /// Opens a directory that has `role`, or gives that role to a missing or empty one.

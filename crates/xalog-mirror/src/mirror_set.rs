@@ -13,13 +13,13 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
 };
-use xalog_engine::Engine;
+use xalog_engine::{Engine, StoreError};
 use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Manifest, Replicator, SegmentId};
 
 use crate::{
     append_stream::AppendSender,
     condition::Watched,
-    error::{Result, fail},
+    error::{MirrorError, Result, fail},
     former_mirror::spawn_removal_notifier,
     node::{MirroredNode, OpenStore},
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
@@ -56,8 +56,16 @@ pub struct MirrorState {
     /// Why the latest session ended, until the next has begun.
     pub session_error: Option<String>,
     pub checkpoint_error: Option<String>,
+    /// In a group: why its last readmission failed.
+    pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.
     pub cleaning_budget: Option<CleaningBudget>,
+    /// See [`ReplicaStatus::process_id`].
+    pub process_id: Option<u64>,
+    /// It has stored a membership that lists it.
+    pub has_joined: bool,
+    /// In a group: the member that it replaces once it has caught up, if that has another address.
+    pub replaced_address: Option<String>,
 }
 
 pub struct SetState {
@@ -69,6 +77,8 @@ pub struct SetState {
     pub sent_tip: LogTip,
     /// The last record that an admitted mirror has confirmed to this incarnation, in any session.
     pub confirmed_sequence: u64,
+    /// In a group: the follower that is being replaced, and no longer counts.
+    pub leaving_id: Option<u64>,
 }
 
 impl SetState {
@@ -81,11 +91,12 @@ impl SetState {
     /// A startup that hears from any member must learn of every mirror that has counted.
     pub fn is_known_to_all(&self, mirror: &MirrorState) -> bool {
         self.membership.contains_id(mirror.id)
-            && self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version)
+            && (self.membership.has_elections
+                || self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version))
     }
 
     pub fn is_counting(&self, mirror: &MirrorState) -> bool {
-        mirror.is_admitted && self.is_known_to_all(mirror)
+        mirror.is_admitted && self.is_known_to_all(mirror) && self.leaving_id != Some(mirror.id)
     }
 
     /// Whether the mirror at `address` is a member, and no other member would show a successor's promise.
@@ -95,7 +106,7 @@ impl SetState {
     }
 
     /// The furthest that a mirror which counts has confirmed.
-    fn get_confirmed_tip(&self) -> Option<LogTip> {
+    pub fn get_confirmed_tip(&self) -> Option<LogTip> {
         let counting_mirrors = self.list_members().filter(|(_, mirror)| self.is_counting(mirror));
         counting_mirrors.filter_map(|(_, mirror)| mirror.confirmed_tip).max()
     }
@@ -214,6 +225,8 @@ pub struct MirrorSet {
     pub store: Arc<OpenStore>,
     pub engine: Engine,
     pub state: Watched<SetState>,
+    /// Held while a group replaces a member.
+    pub replacement_lock: tokio::sync::Mutex<()>,
 }
 
 impl MirrorSet {
@@ -227,14 +240,17 @@ impl MirrorSet {
     ) -> Arc<Self> {
         let (engine, membership) = (store.engine.clone(), stored.membership.clone());
         let tip = engine.get_log().get_tip();
-        let is_known_to_all = |status: &ReplicaStatus| status.membership.contains_id(status.id);
         let describe_member = |Member { address, id }: &Member| {
+            if membership.has_elections {
+                // Each session learns the rest.
+                return (address.clone(), MirrorState { id: *id, is_ready: true, ..MirrorState::default() });
+            }
             let status = statuses.get(address);
             let mirror = MirrorState {
                 id: *id,
                 is_ready: true,
                 dropped_at: status.is_none().then_some(tip),
-                added_version: if status.is_some_and(is_known_to_all) {
+                added_version: if status.is_some_and(ReplicaStatus::has_joined) {
                     Default::default()
                 } else {
                     membership.version
@@ -246,7 +262,8 @@ impl MirrorSet {
             };
             (address.clone(), mirror)
         };
-        let mirrors = membership.members.iter().map(describe_member).collect();
+        let is_mirror = |member: &&Member| !membership.has_elections || member.id != stored.id;
+        let mirrors = membership.members.iter().filter(is_mirror).map(describe_member).collect();
         let state = Watched::new(SetState {
             membership,
             mirrors,
@@ -254,20 +271,29 @@ impl MirrorSet {
             queue_bytes: 0,
             sent_tip: tip,
             confirmed_sequence: 0,
+            leaving_id: None,
         });
         let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
         engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));
-        let set = Arc::new(Self { node: node.clone(), store: store.clone(), engine, state });
+        let set = Arc::new(Self {
+            node: node.clone(),
+            store: store.clone(),
+            engine,
+            state,
+            replacement_lock: Default::default(),
+        });
         set.spawn_task(set.clone().report_confirmations());
         set.spawn_task(set.clone().report_epoch_rounds());
         set.spawn_task(set.clone().maintain_membership(stored));
         set.spawn_task(set.clone().serve_repairs(repair_receiver));
         set.spawn_task(set.clone().scrub_log());
-        statuses.keys().for_each(|address| set.spawn_task(set.clone().run_sessions(address.clone())));
+        for mirror in set.list_mirrors().into_iter().filter(|mirror| mirror.phase != MirrorPhase::Dropping) {
+            set.spawn_task(set.clone().run_sessions(mirror.address));
+        }
         set
     }
 
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.node.spawn_task(&self.engine, task);
     }
 
@@ -296,9 +322,24 @@ impl MirrorSet {
         self.state.wait_until(is_copied).await;
     }
 
-    pub fn create_promise_request(&self, keeps_admission: bool) -> (Request, MembershipVersion) {
+    /// Waits until the mirror at `address` may learn of the membership.
+    pub async fn create_promise_request(
+        &self,
+        address: &str,
+        keeps_admission: bool,
+    ) -> (Request, MembershipVersion) {
+        let address = address.to_owned();
+        let may_send = move |state: &SetState| {
+            state.mirrors.get(&address).is_none_or(|mirror| state.may_send_membership(mirror))
+        };
+        let membership = loop {
+            self.state.wait_until(may_send.clone()).await;
+            let state = self.state.lock();
+            if may_send(&state) {
+                break state.membership.clone();
+            }
+        };
         let required_tip = (!keeps_admission).then(|| self.get_tip());
-        let membership = self.state.lock().membership.clone();
         let (store_id, version) = (self.engine.get_store_id(), membership.version);
         (Request::Promise { store_id, base_version: version, membership, required_tip }, version)
     }
@@ -355,7 +396,11 @@ impl MirrorSet {
                 .sent_tip
                 .sequence
                 .saturating_sub(mirror.highest_tip.map_or(0, |tip| tip.sequence)),
-            last_error: mirror.session_error.clone().or_else(|| mirror.checkpoint_error.clone()),
+            last_error: mirror
+                .session_error
+                .clone()
+                .or_else(|| mirror.checkpoint_error.clone())
+                .or_else(|| mirror.witness_error.clone().filter(|_| !mirror.is_admitted)),
         };
         state.mirrors.iter().map(describe).collect()
     }
@@ -384,45 +429,66 @@ impl MirrorSet {
         }
     }
 
-    /// Makes each change of the membership durable here, and only then effective.
     async fn maintain_membership(self: Arc<Self>, mut stored: ReplicaState) {
-        loop {
-            let dropped_addresses = stored.dropped_addresses.clone();
-            self.state.wait_until(move |state| state.is_membership_outdated(&dropped_addresses)).await;
+        let own_address = self.node.own_address.get();
+        while !stored.membership.has_elections {
+            let (dropped_addresses, forms_group) = (stored.dropped_addresses.clone(), own_address.is_some());
+            let has_change = move |state: &SetState| {
+                state.is_membership_outdated(&dropped_addresses) || (forms_group && state.can_form_group())
+            };
+            self.state.wait_until(has_change).await;
             let mut planned = stored.clone();
-            (planned.membership.members, planned.dropped_addresses) = self.state.lock().plan_membership();
-            let epoch = self.engine.get_log().get_incarnation();
-            planned.membership.version = (epoch, stored.membership.version.1 + 1);
-            planned.record_former_members(&stored.membership.members);
-            match self.node.write_state(planned.clone()).await {
-                Ok(()) => stored = planned,
-                Err(error) => {
-                    tracing::error!(%error, "cannot record a change of mirrors");
-                    sleep(RETRY_DELAY * 10).await;
-                    continue;
+            match own_address.filter(|_| self.state.lock().can_form_group()) {
+                Some(address) => planned = self.plan_group(&stored, address),
+                None => {
+                    (planned.membership.members, planned.dropped_addresses) =
+                        self.state.lock().plan_membership()
                 }
             }
-            let membership = &stored.membership;
-            let addresses: Vec<&str> = membership.members.iter().map(|member| &*member.address).collect();
-            tracing::info!(?addresses, "the store's mirrors have changed");
-            let mut removed = Vec::new();
-            self.state.modify(|state| {
-                let is_removed = |address: &String, mirror: &mut MirrorState| {
-                    mirror.dropped_at.is_some() && !membership.contains_address(address)
-                };
-                let removed_mirrors = state.mirrors.extract_if(.., is_removed);
-                removed.extend(removed_mirrors.map(|(address, mirror)| Member { address, id: mirror.id }));
+            self.change_membership(&mut stored, planned).await;
+        }
+        self.replace_members(stored).await;
+    }
+
+    /// Makes a change of the membership durable here, and only then effective.
+    pub async fn change_membership(&self, stored: &mut ReplicaState, mut planned: ReplicaState) {
+        planned.membership.members.sort_by(|left, right| left.address.cmp(&right.address));
+        planned.membership.version =
+            (self.engine.get_log().get_incarnation(), stored.membership.version.1 + 1);
+        planned.record_former_members(&stored.membership.members);
+        if let Err(error) = self.store.write_state(planned.clone()).await {
+            tracing::error!(%error, "cannot record a change of mirrors");
+            // The file may have either membership, and a group's next election must start from the effective one.
+            if let MirrorError::Store(StoreError::Log(error)) = error
+                && planned.membership.has_elections
+                && !error.is_storage_full()
+            {
+                self.engine.get_log().fail_with(error);
+            }
+            return sleep(RETRY_DELAY * 10).await;
+        }
+        *stored = planned;
+        let membership = &stored.membership;
+        let addresses: Vec<&str> = membership.members.iter().map(|member| &*member.address).collect();
+        tracing::info!(?addresses, membership.has_elections, "the store's mirrors have changed");
+        let mut removed = Vec::new();
+        self.state.modify(|state| {
+            let is_removed = |address: &String, mirror: &mut MirrorState| {
+                (mirror.dropped_at.is_some() || state.membership.contains_address(address))
+                    && !membership.contains_address(address)
+            };
+            let removed_mirrors = state.mirrors.extract_if(.., is_removed);
+            removed.extend(removed_mirrors.map(|(address, mirror)| Member { address, id: mirror.id }));
+            for mirror in state.mirrors.values_mut() {
                 // A new directory at a listed address is a new member too.
-                for mirror in
-                    state.mirrors.values_mut().filter(|mirror| !state.membership.contains_id(mirror.id))
-                {
+                if !state.membership.contains_id(mirror.id) {
                     mirror.added_version = membership.version;
                 }
-                state.membership = membership.clone();
-            });
-            for member in removed {
-                spawn_removal_notifier(&self.node, &self.engine, member, membership.clone());
             }
+            state.membership = membership.clone();
+        });
+        for member in removed {
+            spawn_removal_notifier(&self.node, &self.engine, member, membership.clone());
         }
     }
 }

@@ -13,9 +13,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{
-    Engine, EngineOptions, LOG_DIRECTORY_NAME, RecoveryProgress, StoreError, mirroring::StorePin,
+    Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError, mirroring::StorePin,
 };
-use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, StoreId, metadata_file};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file};
 use xalog_platform::Environment;
 
 use crate::{
@@ -51,9 +51,25 @@ pub struct OpenStore {
     set: OnceLock<Weak<MirrorSet>>,
     /// The pins of running backups, with the times at which they expire.
     leases: Mutex<BTreeMap<u64, (StorePin, Instant)>>,
+    /// Locked while the state file is written.
+    is_closed: Mutex<bool>,
 }
 
 impl OpenStore {
+    pub fn get_directory_id(&self) -> u64 {
+        self.state.id
+    }
+
+    /// A write that is late must not replace a promise that this process has made since, as a follower.
+    pub async fn write_state(self: &Arc<Self>, state: ReplicaState) -> Result<()> {
+        let store = self.clone();
+        let job = move || match *store.is_closed.lock() {
+            true => Err(LogError::Closed.into()),
+            false => Ok(state.write(&store.files.environment, &store.files.data_directory)?),
+        };
+        run_blocking(&self.files.environment, job).await
+    }
+
     /// Reads the store's files. The caller pins them.
     pub fn connect(&self) -> Link {
         let files = self.files.clone();
@@ -173,7 +189,9 @@ pub struct MirroredNode {
     pub(crate) expected_store_id: Option<StoreId>,
     /// Of this node's catch-up, or of a mirror's.
     pub progress: TransferProgress,
-    data_directory: PathBuf,
+    pub(crate) data_directory: PathBuf,
+    /// Set if this node is to form a group with its mirrors.
+    pub(crate) own_address: OnceLock<String>,
     startup: Mutex<StartupState>,
     store: Mutex<Option<Arc<OpenStore>>>,
 }
@@ -195,6 +213,7 @@ impl MirroredNode {
             expected_store_id,
             progress: TransferProgress::default(),
             data_directory: data_directory.into(),
+            own_address: OnceLock::new(),
             startup: Mutex::default(),
             store: Mutex::default(),
         })
@@ -240,19 +259,11 @@ impl MirroredNode {
         options: EngineOptions,
         progress: Arc<RecoveryProgress>,
     ) -> Result<Engine> {
-        self.store.lock().take();
+        self.close_store().await;
         let mut damage: Option<LogError> = None;
         let (engine, agreement) = loop {
             let agreement = self.prepare_directory(&progress, damage.clone()).await?;
-            let options = EngineOptions {
-                incarnation: agreement.as_ref().map(|agreement| agreement.epoch),
-                has_mirrors: agreement.as_ref().is_some_and(|agreement| !agreement.statuses.is_empty()),
-                ..options.clone()
-            };
-            let (environment, directory, progress) =
-                (self.environment.clone(), self.data_directory.clone(), progress.clone());
-            let job = move || Ok(Engine::open(environment, &directory, options, &progress)?);
-            match run_blocking(&self.environment, job).await {
+            match self.recover_engine(agreement.as_ref(), &options, &progress, None).await {
                 // The same damage twice is in the mirror's copy as well.
                 Err(MirrorError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
                     if agreement.is_some()
@@ -263,13 +274,50 @@ impl MirroredNode {
                 result => break (result?, agreement),
             }
         };
+        self.start_replication(&engine, agreement);
+        self.wait_for_first_copy().await;
+        Ok(engine)
+    }
+
+    /// Follows the closing of the engine. Returns the last synced tip of its log.
+    pub(crate) async fn close_store(&self) -> Option<LogTip> {
+        let store = self.store.lock().take()?;
+        let job = move || {
+            *store.is_closed.lock() = true;
+            store.leases.lock().clear();
+            store.engine.get_log().get_tip()
+        };
+        self.environment.run_blocking(job).await
+    }
+
+    pub(crate) async fn recover_engine(
+        &self,
+        agreement: Option<&Agreement>,
+        options: &EngineOptions,
+        progress: &Arc<RecoveryProgress>,
+        promotion: Option<Promotion>,
+    ) -> Result<Engine> {
+        let options = EngineOptions {
+            incarnation: agreement.map(|agreement| agreement.epoch),
+            has_mirrors: agreement.is_some_and(|agreement| !agreement.state.membership.members.is_empty()),
+            ..options.clone()
+        };
+        let (environment, directory, progress) =
+            (self.environment.clone(), self.data_directory.clone(), progress.clone());
+        run_blocking(&self.environment, move || {
+            Ok(Engine::open_promoted(environment, &directory, options, &progress, promotion)?)
+        })
+        .await
+    }
+
+    pub(crate) fn start_replication(self: &Arc<Self>, engine: &Engine, agreement: Option<Agreement>) {
         let (state, statuses) = agreement.map_or_else(
             || (ReplicaState::new(&self.environment, Role::Node), Statuses::new()),
             |agreement| (agreement.state, agreement.statuses),
         );
         self.startup.lock().accepts_split_brain_risk = false;
         for member in &state.former_members {
-            spawn_removal_notifier(self, &engine, member.clone(), state.membership.clone());
+            spawn_removal_notifier(self, engine, member.clone(), state.membership.clone());
         }
         let files = Arc::new(StoreFiles::new(&self.environment, &self.data_directory));
         let store = Arc::new(OpenStore {
@@ -278,42 +326,70 @@ impl MirroredNode {
             state,
             set: OnceLock::new(),
             leases: Mutex::default(),
+            is_closed: Mutex::new(false),
         });
-        if !statuses.is_empty() {
+        if !store.state.membership.members.is_empty() {
             self.start_mirror_set(&store, &statuses);
         }
-        let set = store.get_mirror_set();
         *self.store.lock() = Some(store);
-        if let Some(set) = set {
-            tokio::select! {
-                biased;
-                // The caller learns of it from the engine.
-                _ = engine.wait_for_failure() => {}
-                () = set.wait_for_copy(engine.get_log().get_tip()) => {}
-            }
+    }
+
+    pub(crate) fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
+        self.store.lock().as_ref()?.get_mirror_set()
+    }
+
+    /// Returns once a mirror has the first batch of the incarnation, or the engine has failed.
+    pub(crate) async fn wait_for_first_copy(&self) {
+        let Some(set) = self.get_mirror_set() else { return };
+        tokio::select! {
+            biased;
+            _ = set.engine.wait_for_failure() => {}
+            () = set.wait_for_copy(set.engine.get_log().get_tip()) => {}
         }
-        Ok(engine)
+    }
+
+    /// `None` for an empty directory. A state file that is unreadable counts as a node's. Blocks.
+    pub(crate) fn read_role(&self) -> Option<Role> {
+        let has_file = |name| {
+            let path = self.data_directory.join(LOG_DIRECTORY_NAME).join(name);
+            !matches!(metadata_file::read_bytes(&*self.environment.file_system, &path), Ok(None))
+        };
+        match ReplicaState::read(&self.environment, &self.data_directory) {
+            Ok(Some(state)) => Some(state.role),
+            Ok(None) if !has_file(IDENTITY_FILE_NAME) && !has_file(MANIFEST_FILE_NAME) => None,
+            _ => Some(Role::Node),
+        }
+    }
+
+    /// Blocks.
+    pub fn is_group_member(&self) -> bool {
+        self.read_role() == Some(Role::Member)
+    }
+
+    /// Opening the store reports an identity that is missing or damaged. Blocks.
+    pub(crate) fn check_store_id(&self) -> Result<()> {
+        let directory = &self.data_directory;
+        let identity_path = directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME);
+        if let Some(expected) = self.expected_store_id
+            && let Ok(Some(Identity { store_id, .. })) =
+                metadata_file::read(&*self.environment.file_system, &identity_path)
+            && store_id != expected
+        {
+            fail!(Refused, "{directory:?} holds store {store_id}, but --store-id is {expected}");
+        }
+        Ok(())
     }
 
     /// Returns `None` for a store that has never had a mirror.
     async fn prepare_directory(
-        &self,
+        self: &Arc<Self>,
         progress: &RecoveryProgress,
         damage: Option<LogError>,
     ) -> Result<Option<Agreement>> {
         let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
-        let (has_addresses, expected_store_id) =
-            (!self.configured_addresses.is_empty(), self.expected_store_id);
+        let (has_addresses, node) = (!self.configured_addresses.is_empty(), self.clone());
         let job = move || {
-            // Opening the store reports an identity that is missing or damaged.
-            let identity_path = directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME);
-            if let Some(expected) = expected_store_id
-                && let Ok(Some(Identity { store_id, .. })) =
-                    metadata_file::read(&*environment.file_system, &identity_path)
-                && store_id != expected
-            {
-                fail!(Refused, "{directory:?} holds store {store_id}, but --store-id is {expected}");
-            }
+            node.check_store_id()?;
             let state = match ReplicaState::read(&environment, &directory) {
                 Ok(None) if !has_addresses => return Ok(None),
                 // The mirrors know the membership too, so the store is fetched like a damaged one.
@@ -324,6 +400,7 @@ impl MirroredNode {
                 Some(Role::Mirror) => {
                     fail!(Refused, "{directory:?} holds a mirror; `xalog promote` makes it the node")
                 }
+                Some(Role::Member) => fail!(Refused, "{directory:?} holds a member of a group"),
                 Some(Role::Backup) => {
                     fail!(Refused, "{directory:?} holds a backup; `xalog restore` makes a store of it")
                 }

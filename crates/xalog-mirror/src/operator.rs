@@ -82,7 +82,7 @@ pub fn drop_mirrors_offline(
 ) -> Result<Option<Vec<String>>> {
     let replica = Replica::open(environment, data_directory)?;
     let mut state = match ReplicaState::read(environment, data_directory)? {
-        Some(state) if !matches!(state.role, Role::Mirror | Role::Backup) => state,
+        Some(state) if !matches!(state.role, Role::Mirror | Role::Backup | Role::Member) => state,
         Some(state) => {
             fail!(Refused, "{data_directory:?} holds {}; expected a node's store", state.role.describe())
         }
@@ -121,6 +121,11 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
     directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
     directory.set_property(STALE_PROPERTY, None)?;
     if let Some(mut state) = state {
+        if state.role == Role::Member {
+            // With a new ID and a later version, it takes no part in the elections of its group.
+            state = ReplicaState::new(environment, Role::Node);
+            state.membership.version = (counter << 32, 0);
+        }
         leave_membership(&mut state);
         state.role = Role::Node;
         state.write(environment, data_directory)?;

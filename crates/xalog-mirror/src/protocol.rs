@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use xalog_log::{Identity, Incarnation, Location, LogError, LogTip, StoreId};
 use xalog_platform::Environment;
 
-use crate::error::{MirrorError, Result};
+use crate::{
+    error::{MirrorError, Result},
+    group::Heartbeat,
+};
 pub use crate::{
     snapshot::{FileEntry, Snapshot},
     state::{Member, Membership, MembershipVersion},
@@ -31,6 +34,9 @@ pub enum Request {
     /// Tells a mirror that, once it has reached `tip`, it lacks nothing that depends on it.
     Admit {
         tip: LogTip,
+        /// A group's member must still be the process, with the membership, for which the witness was asked.
+        process_id: Option<u64>,
+        version: MembershipVersion,
     },
     /// The data is batches of one segment. The response has the tip after them, or a later one if
     /// they were synced together with the next calls of their stream. Without data, it only confirms the epoch.
@@ -84,6 +90,21 @@ pub enum Request {
     },
     /// Extends the lease's snapshot to the current tip, and ends the hold. Fails if that has ended already.
     TakeCut,
+    Heartbeat(Box<Heartbeat>),
+    /// A candidate's `Promise`, which only a member grants, and only once for each epoch counter.
+    Vote {
+        store_id: StoreId,
+        membership: Membership,
+    },
+    TransferLeadership {
+        address: Option<String>,
+    },
+    ReplaceMember {
+        old_address: String,
+        new_address: String,
+    },
+    /// The operator states that a follower's disk has lost nothing.
+    ForceAdmission,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,9 +124,10 @@ pub enum Response {
         snapshot: Box<Snapshot>,
         hold_duration: Duration,
     },
+    Heartbeat(Box<Heartbeat>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub id: u64,
     pub store_id: Option<StoreId>,
@@ -115,6 +137,14 @@ pub struct ReplicaStatus {
     /// `None` if the copy is empty or damaged.
     pub tip: Option<LogTip>,
     pub incarnations: Vec<Incarnation>,
+    /// Random for each start of a group's member. `None` from a mirror, which never leads.
+    pub process_id: Option<u64>,
+}
+
+impl ReplicaStatus {
+    pub fn has_joined(&self) -> bool {
+        self.membership.contains_id(self.id)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +157,8 @@ pub enum MirrorPhase {
     Counting,
     /// It stays listed until another mirror has all that it had.
     Dropping,
+    /// The leader of a group.
+    Leading,
 }
 
 /// What a node knows of one mirror.
@@ -177,6 +209,14 @@ pub trait Transport: Send + Sync {
     }
     /// Runs a task that makes calls and never blocks.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// [`Self::connect`] for heartbeats and votes, which the peer must not queue behind other work.
+    fn connect_for_election(&self, address: &str) -> Result<Arc<dyn Peer>> {
+        self.connect(address)
+    }
+    /// [`Self::spawn`] on a thread that no append or request delays.
+    fn spawn_for_election(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
 }
 
 /// A peer in this process, whose handler blocks.
@@ -237,13 +277,18 @@ impl Link {
         expect_response!(self.send(request, Bytes::new()), Response::Status(status) => *status)
     }
 
-    /// For `ListMirrors`, `AddMirror` and `DropMirror`.
+    /// For `ListMirrors` and the operator's changes.
     pub async fn call_for_mirrors(&self, request: Request) -> Result<Vec<MirrorSummary>> {
         expect_response!(self.send(request, Bytes::new()), Response::Mirrors(mirrors) => mirrors)
     }
 
     pub async fn append_batches(&self, previous: LogTip, segment_size: u64, data: Bytes) -> Result<LogTip> {
         expect_response!(self.send(Request::Append { previous, segment_size }, data), Response::Tip(tip) => tip)
+    }
+
+    pub async fn exchange_heartbeats(&self, heartbeat: Heartbeat) -> Result<Heartbeat> {
+        let reply = self.send(Request::Heartbeat(Box::new(heartbeat)), Bytes::new());
+        expect_response!(reply, Response::Heartbeat(heartbeat) => *heartbeat)
     }
 
     pub async fn get_available_bytes(&self) -> Result<u64> {

@@ -16,6 +16,7 @@ use crate::{
     mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
     protocol::{Link, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
+    state::Membership,
 };
 
 /// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
@@ -165,6 +166,12 @@ impl Session<'_> {
         let mut stream =
             AppendStream::open(link, tip, log.get_target_segment_size(), log.get_epoch_rounds().clone())
                 .await?;
+        // `APPEND_ADMISSION` and `READ_ADMISSION`: the stream must lead to the process whose admission is known.
+        if let process_id @ Some(_) = self.inspect(|mirror| mirror.process_id)
+            && link.call_for_status(Request::GetStatus).await?.process_id != process_id
+        {
+            fail!(Unreachable, "it has restarted");
+        }
         let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
         self.update(|mirror| mirror.sender = Arc::downgrade(&sender));
         loop {
@@ -250,23 +257,41 @@ impl Session<'_> {
                     || (!mirror.is_admitted && state.is_known_to_all(mirror))
             })
             .await;
-            let version = self.set.state.lock().membership.version;
-            if self.inspect(|mirror| mirror.stored_version < version) {
-                let (request, version) = self.set.create_promise_request(true);
+            let membership = self.set.state.lock().membership.clone();
+            if self.inspect(|mirror| mirror.stored_version < membership.version)
+                || (membership.has_elections && !self.find_witness(&membership).await)
+            {
+                // The reply also shows an admission that the operator has forced.
+                let (request, version) = self.set.create_promise_request(self.address, true).await;
                 let status = link.call_for_status(request).await?;
-                if self.inspect(|mirror| mirror.id != status.id) {
+                if self.inspect(|mirror| (mirror.id, mirror.process_id) != (status.id, status.process_id)) {
                     fail!(Unreachable, "it was replaced");
                 }
                 self.update(|mirror| {
-                    (mirror.stored_version, mirror.is_admitted) = (version, status.is_admitted)
+                    (mirror.stored_version, mirror.is_admitted) = (version, status.is_admitted);
+                    mirror.has_joined = status.has_joined();
                 });
             } else {
-                let tip = self.set.get_tip();
+                let (tip, process_id) = (self.set.get_tip(), self.inspect(|mirror| mirror.process_id));
                 self.wait_for_confirmation(tip).await;
-                link.call(Request::Admit { tip }).await?;
+                link.call(Request::Admit { tip, process_id, version: membership.version }).await?;
                 self.update(|mirror| mirror.is_admitted = true);
                 tracing::info!(address = self.address, "a mirror has caught up");
             }
         }
+    }
+
+    /// Returns false, after a delay, unless the third member of the group confirms this leader.
+    async fn find_witness(&self, membership: &Membership) -> bool {
+        let version = membership.version;
+        let is_published =
+            move |state: &SetState| state.list_members().all(|(_, mirror)| mirror.stored_version >= version);
+        let _ = timeout(RETRY_DELAY, self.set.state.wait_until(is_published)).await;
+        let error = self.set.ask_witness(self.address, membership).await.err();
+        self.update(|mirror| mirror.witness_error = error.as_ref().map(ToString::to_string));
+        if error.is_some() {
+            sleep(RETRY_DELAY).await;
+        }
+        error.is_none()
     }
 }

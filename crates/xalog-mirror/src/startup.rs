@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use xalog_engine::{RecoveryProgress, StoreError, mirroring::STALE_PROPERTY};
-use xalog_log::{Incarnation, LogError, LogTip, MIN_SEGMENT_SIZE, StoreId};
+use xalog_engine::{RecoveryProgress, StoreError};
+use xalog_log::{Incarnation, LogError, LogTip, StoreId};
 
 use crate::{
+    adoption::adopt_latest_log,
     error::{MirrorError, Result, fail},
     history::check_histories,
     node::MirroredNode,
@@ -16,7 +17,6 @@ use crate::{
     replica::Replica,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
-    transfer::{Pace, Transfer},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -38,10 +38,6 @@ pub struct AwaitedMirror {
     pub reason: String,
     /// Dropping it cannot leave two nodes that serve the store.
     pub is_drop_safe: bool,
-}
-
-fn find_best_tip(statuses: &Statuses) -> Option<LogTip> {
-    statuses.values().filter_map(|status| status.tip).max()
 }
 
 pub struct Startup<'a> {
@@ -83,13 +79,10 @@ impl Startup<'_> {
             && self.replica.get_log().is_some()
             && !self.state.list_remaining_addresses().is_empty()
             && replaces_node;
-        let find_id = |membership: &Membership| {
-            membership.members.iter().find(|member| member.address == *address).map(|member| member.id)
-        };
         let is_recorded = self.state.dropped_addresses.contains(address)
             && !is_drop_outdated
             && !self.node.configured_addresses.contains(address)
-            && find_id(&self.state.membership).is_none_or(|id| find_id(base) == Some(id));
+            && self.state.membership.find_id(address).is_none_or(|id| base.find_id(address) == Some(id));
         // A successor may have started, or added this mirror, since the operator dropped it from this process.
         let needs_decision =
             replaces_node && base.contains_address(address) && !self.node.accepts_split_brain_risk();
@@ -108,6 +101,9 @@ impl Startup<'_> {
                 if status.membership.version > base.version {
                     base = status.membership.clone();
                 }
+            }
+            if base.has_elections {
+                return Err(self.yield_to_group().await);
             }
             // A member that has answered at a configured address has moved there.
             let configured = &self.node.configured_addresses;
@@ -150,6 +146,17 @@ impl Startup<'_> {
             let new_replies: Vec<_> = unasked.into_iter().cloned().zip(results).collect();
             replies.extend(new_replies);
         }
+    }
+
+    /// This directory is from before its store became a group, so it can only follow.
+    async fn yield_to_group(&self) -> MirrorError {
+        let state = ReplicaState { role: Role::Mirror, is_admitted: false, ..self.state.clone() };
+        if self.node.own_address.get().is_some()
+            && let Err(error) = self.node.write_state(state).await
+        {
+            return error;
+        }
+        MirrorError::Refused("the store has become a group; pass --peer instead of --mirror".into())
     }
 
     /// Fails with the first of `reasons`, which are by address, and shows them all to the operator.
@@ -342,7 +349,8 @@ impl Startup<'_> {
             // Without this file, the fetched store would open as one that has no mirrors.
             self.node.write_state(ReplicaState { membership: base.clone(), ..self.state.clone() }).await?;
         }
-        self.adopt_best_copy(&statuses, epoch).await?;
+        adopt_latest_log(self.node, &self.replica, &Link { epoch, ..self.replica.connect() }, &statuses)
+            .await?;
 
         let state = ReplicaState { own_epochs, ..self.plan_state(base, &statuses, epoch) };
         self.store_state(state.clone()).await?;
@@ -380,7 +388,7 @@ impl Startup<'_> {
         );
         members.sort_by(|left, right| left.address.cmp(&right.address));
         let version = if members == base.members { base.version } else { (epoch, 0) };
-        let membership = Membership { version, members };
+        let membership = Membership { version, members, has_elections: false };
         let mut state =
             ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() };
         // Dropping every mirror of a stopped node also detaches a copy of its directory, which must
@@ -390,58 +398,5 @@ impl Startup<'_> {
             && self.state.list_remaining_addresses().is_empty();
         state.record_former_members(if is_detached { &[] } else { &base.members });
         state
-    }
-
-    /// Copies from the mirror with the most recent log, or from an equal one if that fails.
-    async fn adopt_best_copy(&self, statuses: &Statuses, epoch: u64) -> Result<()> {
-        let best_tip = find_best_tip(statuses);
-        let mut result = Ok(());
-        for (address, _) in statuses.iter().filter(|(_, status)| status.tip == best_tip) {
-            let Some(tip) = best_tip.filter(|tip| Some(*tip) > self.replica.get_tip()) else { break };
-            let start_time = Instant::now();
-            tracing::info!(address, last_record = tip.sequence, "catching up from a mirror");
-            result = self.copy_from_mirror(address, epoch, tip).await.map_err(|error| match error {
-                MirrorError::DamagedFile(name) => {
-                    MirrorError::Incomplete(format!("{name} of mirror {address} is damaged"))
-                }
-                MirrorError::Refused(reason) => {
-                    MirrorError::Unreachable(format!("mirror {address}: {reason}"))
-                }
-                error => error,
-            });
-            if result.is_ok() {
-                tracing::info!(address, elapsed_ms = start_time.elapsed().as_millis() as u64, "caught up");
-            }
-        }
-        result
-    }
-
-    async fn copy_from_mirror(&self, address: &str, epoch: u64, best_tip: LogTip) -> Result<()> {
-        let (source, destination) = (self.node.connect(address, epoch)?, self.replica.connect());
-        // A snapshot also replaces the mark of a stale store.
-        let is_stale = self
-            .replica
-            .get_manifest()
-            .is_some_and(|manifest| manifest.properties.contains_key(STALE_PROPERTY));
-        let is_near =
-            |tip: &LogTip| !is_stale && tip.next_batch.segment.get_successor() >= best_tip.last_batch.segment;
-        while let Some(tip) = self.replica.get_tip().filter(is_near).filter(|tip| *tip < best_tip) {
-            let batches = source.call(Request::ReadAfter { tip }).await?;
-            if batches.is_empty() {
-                break;
-            }
-            destination.append_batches(tip, MIN_SEGMENT_SIZE, batches).await?;
-        }
-        if self.replica.get_tip() < Some(best_tip) {
-            let (snapshot, _) = source.open_snapshot().await?;
-            let connect = || {
-                Ok((Link::new(self.node.transport.connect_for_files(address)?, epoch), destination.clone()))
-            };
-            Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &self.node.progress).await?;
-        }
-        if self.replica.get_tip() < Some(best_tip) {
-            fail!(Unreachable, "the copy from mirror {address} is not complete yet");
-        }
-        Ok(())
     }
 }

@@ -19,6 +19,8 @@ pub enum Role {
     Backup,
     /// A copy of a backup. It serves after it has caught up from mirrors, or its loss is accepted.
     Restored,
+    /// Of a group with elections, whether it leads or follows.
+    Member,
 }
 
 impl Role {
@@ -27,6 +29,7 @@ impl Role {
             Self::Node | Self::Promoted => "a node's store",
             Self::Mirror => "a mirror",
             Self::Backup => "a backup",
+            Self::Member => "a member of a group",
             Self::Restored => "a restored backup",
         }
     }
@@ -48,9 +51,31 @@ pub struct Membership {
     pub version: MembershipVersion,
     /// Sorted by address.
     pub members: Vec<Member>,
+    /// These are the three members of a group, its leader included.
+    pub has_elections: bool,
+}
+
+/// The file has no field for `has_elections`, which follows from the role.
+mod stored_membership {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Membership;
+
+    pub fn serialize<S: Serializer>(membership: &Membership, serializer: S) -> Result<S::Ok, S::Error> {
+        (membership.version, &membership.members).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Membership, D::Error> {
+        let (version, members) = Deserialize::deserialize(deserializer)?;
+        Ok(Membership { version, members, has_elections: false })
+    }
 }
 
 impl Membership {
+    pub fn find_id(&self, address: &str) -> Option<u64> {
+        self.members.iter().find(|member| member.address == address).map(|member| member.id)
+    }
+
     pub fn contains_id(&self, id: u64) -> bool {
         self.members.iter().any(|member| member.id == id)
     }
@@ -67,8 +92,10 @@ pub struct ReplicaState {
     /// Of a mirror: set by the first node that obtains its promise.
     pub store_id: Option<StoreId>,
     pub promised_epoch: u64,
+    #[serde(with = "stored_membership")]
     pub membership: Membership,
     /// Of a mirror: every member has listed it, and it has caught up since it last lost anything.
+    /// A group's member ignores the stored value, which an old disk would restore.
     pub is_admitted: bool,
     /// Of a node: members that the operator has dropped, and that it no longer waits for.
     pub dropped_addresses: Vec<String>,
@@ -125,6 +152,7 @@ impl ReplicaState {
             return Ok(None);
         };
         let (mut state, remainder) = metadata_file::decode_prefix::<Self>(&bytes, &path)?;
+        state.membership.has_elections = state.role == Role::Member;
         if !remainder.is_empty() {
             ((state.former_members, state.own_epochs), _) =
                 metadata_file::decode_fields(&bytes[remainder], &path)?;

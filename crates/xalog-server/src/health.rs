@@ -1,4 +1,5 @@
 //! `grpc.health.v1.Health`. A node is `SERVING` when it has recovered and its store is not stale.
+//! An admitted follower is too, except for the service `ResourceManager`.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,6 +21,7 @@ async fn check_service(node: &ServerState, service: &str) -> ServingStatus {
     match node.get_phase().get_state().await {
         _ if !["", SERVICE_NAME].contains(&service) => ServingStatus::ServiceUnknown,
         NodeState::Serving => ServingStatus::Serving,
+        NodeState::Following if service.is_empty() => ServingStatus::Serving,
         _ => ServingStatus::NotServing,
     }
 }

@@ -6,6 +6,7 @@ mod admin;
 mod budget;
 mod connection;
 mod framing;
+mod group;
 mod health;
 mod listener;
 mod metrics;
@@ -25,6 +26,6 @@ mod transport;
 mod unconfirmed_replies;
 
 pub use mirror::{MirrorOptions, run_mirror};
-pub use server::{ServerError, ServerOptions, run_server};
+pub use server::{GroupOptions, ServerError, ServerOptions, run_server};
 pub use transport::create_runtime_builder;
 pub use xalog_client::TlsOptions;

@@ -40,6 +40,7 @@ impl Snapshot {
             unsent_response_bytes = node.pools.replies.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
         metrics.extend(crate::mirror::list_node_metrics(&node.mirroring));
+        metrics.extend(node.member.iter().flat_map(|member| crate::group::list_member_metrics(member)));
         let mut engine_status = None;
         match phase {
             Phase::Recovering(progress) => metrics.extend(list_metrics! {
@@ -49,7 +50,7 @@ impl Snapshot {
             Phase::Serving(engine) => {
                 engine_status = tokio::task::spawn_blocking(move || engine.get_status()).await.ok();
             }
-            Phase::Stopping => {}
+            Phase::Following(_) | Phase::Stopping => {}
         }
         metrics.extend(engine_status.iter().flat_map(list_engine_metrics));
         Self { state, engine_status, metrics }

@@ -3,7 +3,11 @@
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
-use futures::{StreamExt, future::ready};
+use futures::{Stream, StreamExt, future::ready};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::OwnedSemaphorePermit,
+};
 use tokio_util::sync::CancellationToken;
 use xalog_client::TlsOptions;
 use xalog_engine::Environment;
@@ -29,6 +33,17 @@ pub struct MirrorOptions {
     pub tls: Option<TlsOptions>,
 }
 
+/// Returns the connections that are for gRPC.
+pub(crate) fn route_connections(
+    listener: TcpListener,
+    append_server: AppendServer,
+) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
+    accept_connections(listener)
+        .map(move |(socket, permit)| append_server.clone().route_connection(socket, permit))
+        .buffer_unordered(usize::MAX)
+        .filter_map(ready)
+}
+
 /// Serves until `shutdown` completes or a write fails. Calls `on_listening` with the gRPC address
 /// once the directory is open.
 pub async fn run_mirror(
@@ -51,10 +66,7 @@ pub async fn run_mirror(
         .add_service(create_service(mirror.connect()));
     let append_server =
         AppendServer::new(mirror.connect(), options.tls.as_ref()).map_err(ServerError::Open)?;
-    let connections = accept_connections(listener)
-        .map(move |(socket, permit)| append_server.clone().route_connection(socket, permit))
-        .buffer_unordered(usize::MAX)
-        .filter_map(ready);
+    let connections = route_connections(listener, append_server);
     let transport = start_transport(
         &router,
         connections,

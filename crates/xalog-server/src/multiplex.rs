@@ -21,12 +21,14 @@ use tokio::task::{JoinSet, coop};
 use tokio_util::sync::{ReusableBoxFuture, WaitForCancellationFutureOwned};
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Reply, StreamPresence};
+use xalog_mirror::group::GroupMember;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
 
 use crate::{
     budget::{Budget, Reservation},
     connection::ConnectionInfo,
     framing::{decode_stream, encode_stream},
+    group::add_member_addresses,
     node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
@@ -123,6 +125,7 @@ struct MultiplexStream {
     spare_future: Option<ReusableBoxFuture<'static, Reply>>,
     recorder: RequestRecorder,
     presence_monitor: PresenceMonitor,
+    member: Option<Arc<GroupMember>>,
 }
 
 impl MultiplexStream {
@@ -136,6 +139,7 @@ impl MultiplexStream {
         Self {
             presence_monitor: PresenceMonitor::new(presence.clone(), connection.socket_read_count),
             requests: Some(requests),
+            member: node.member.clone(),
             final_status: None,
             stop_signal: Some(Box::pin(engine.stop_token.child_token().cancelled_owned())),
             pending_budgets: PendingBudgets::new(&node.pools),
@@ -220,8 +224,9 @@ impl MultiplexStream {
         if durable_at > self.durable_sequence {
             self.durable_sequence = self.session.engine.get_durable_sequence();
         }
-        let HeldReply { header, reply, .. } =
+        let HeldReply { header, mut reply, .. } =
             self.held_replies.pop_front_if(|_| durable_at <= self.durable_sequence)?;
+        add_member_addresses(self.member.as_deref(), &mut reply.response);
         self.recorder.record_response(header.call, header.arrival_time, &reply.response);
         Some(MultiplexResponse {
             request_id: header.request_id,

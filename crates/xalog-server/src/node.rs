@@ -2,14 +2,19 @@
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Engine, RecoveryProgress};
-use xalog_mirror::MirroredNode;
+use xalog_mirror::{
+    MirroredNode,
+    group::{GroupMember, MemberReport, MemberRole},
+};
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
 
 use crate::{
+    group::{create_not_leader_error, get_follower_state},
     pools::Pools,
     request_metrics::RequestMetrics,
     sessions::SessionRegistry,
@@ -38,6 +43,8 @@ impl Deref for OpenEngine {
 pub(crate) enum Phase {
     Recovering(Arc<RecoveryProgress>),
     Serving(Arc<OpenEngine>),
+    /// Of a group's member that does not lead. Only [`ServerState::get_phase`] returns it.
+    Following(MemberReport),
     Stopping,
 }
 
@@ -58,6 +65,7 @@ impl Phase {
                     _ => NodeState::Serving,
                 }
             }
+            Self::Following(report) => get_follower_state(report),
             Self::Stopping => NodeState::Stopping,
         }
     }
@@ -67,14 +75,16 @@ pub(crate) struct ServerState {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
     pub mirroring: Arc<MirroredNode>,
+    pub member: Option<Arc<GroupMember>>,
     pub sessions: Arc<SessionRegistry>,
     pub request_metrics: RequestMetrics,
 }
 
 impl ServerState {
-    pub fn new(mirroring: Arc<MirroredNode>) -> Self {
+    pub fn new(mirroring: Arc<MirroredNode>, member: Option<Arc<GroupMember>>) -> Self {
         Self {
             mirroring,
+            member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
             sessions: Arc::default(),
@@ -82,22 +92,29 @@ impl ServerState {
         }
     }
 
+    /// Asks the member itself, because a stalled sync may block the thread that closes a deposed engine.
     pub fn get_phase(&self) -> Phase {
-        self.phase.borrow().clone()
+        match (self.phase.borrow().clone(), self.member.as_deref().map(GroupMember::get_report)) {
+            (_, Some(report)) if report.role != MemberRole::Leader => Phase::Following(report),
+            (phase, _) => phase,
+        }
     }
 
     /// Returns the engine for a call, after checking the store ID in its `metadata`.
     pub async fn wait_for_engine(&self, metadata: &MetadataMap) -> Result<Arc<OpenEngine>, Status> {
-        if matches!(*self.phase.borrow(), Phase::Recovering(_)) {
+        if matches!(self.get_phase(), Phase::Recovering(_)) {
             let mut receiver = self.phase.subscribe();
-            let _ = timeout(RECOVERY_WAIT, receiver.wait_for(|phase| !matches!(phase, Phase::Recovering(_))))
-                .await;
+            tokio::select! {
+                _ = timeout(RECOVERY_WAIT, receiver.wait_for(|phase| !matches!(phase, Phase::Recovering(_)))) => {}
+                Some(()) = OptionFuture::from(self.member.as_deref().map(GroupMember::wait_until_not_leader)) => {}
+            }
         }
         match self.get_phase() {
             Phase::Serving(engine) => check_store_id(&engine, metadata).map(|()| engine),
             Phase::Recovering(_) => {
                 Err(convert_to_status(create_error(ErrorCode::Unavailable, "the node is recovering")))
             }
+            Phase::Following(report) => Err(convert_to_status(create_not_leader_error(report.leader))),
             Phase::Stopping => Err(convert_to_status(create_stopping_error())),
         }
     }

@@ -40,7 +40,11 @@ pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::
 
 async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
     let state = node.get_phase().get_state().await;
-    let code = if state == NodeState::Serving { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    let code = if matches!(state, NodeState::Serving | NodeState::Following) {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    };
     (code, format!("{state:?}\n").to_lowercase())
 }
 

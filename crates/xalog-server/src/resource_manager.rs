@@ -7,6 +7,7 @@ use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
     connection::ConnectionInfo,
+    group::add_member_addresses,
     node::ServerState,
     pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
@@ -38,8 +39,9 @@ impl ResourceManagerService {
             wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await
         };
         let stopping = || convert_to_status(create_stopping_error());
-        let reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
+        let mut reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
         drop(reservation);
+        add_member_addresses(self.node.member.as_deref(), &mut reply.response);
         let mut extensions = Extensions::new();
         if let Some(reservation) = reserve_reply(&reply_budget, &reply) {
             extensions.insert(Arc::new(reservation));

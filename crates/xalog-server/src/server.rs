@@ -5,7 +5,7 @@ use std::{
 };
 
 use axum::{middleware, routing::any};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, future::OptionFuture};
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::JoinHandle,
@@ -19,18 +19,21 @@ use tonic::{
 use tonic_health::pb::health_server::HealthServer;
 use xalog_client::TlsOptions;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
+use xalog_log::LogError;
 use xalog_mirror::{
-    MirrorError, MirroredNode,
+    AppendServer, MirrorError, MirroredNode,
+    group::{GroupMember, VmGeneration},
     grpc::{GrpcTransport, create_service},
 };
 use xalog_proto::{
-    MAX_REQUEST_SIZE, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
+    MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
 
 use crate::{
     admin::AdminService,
     framing::receive_unary_request,
     health::HealthService,
+    mirror::route_connections,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
     presence::PING_INTERVAL,
@@ -72,6 +75,16 @@ pub struct ServerOptions {
     /// In addition to the mirrors that the store remembers.
     pub mirror_addresses: Vec<String>,
     pub mirror_transport: GrpcTransport,
+    pub group: GroupOptions,
+}
+
+#[derive(Default)]
+pub struct GroupOptions {
+    /// Makes this node and its two mirrors a group, in which the others reach it at this address. A
+    /// directory that has joined a group needs neither.
+    pub own_address: Option<String>,
+    /// The VMClock device, which shows that a memory snapshot was restored.
+    pub vm_clock_path: Option<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -136,7 +149,10 @@ fn build_router(node: &Arc<ServerState>, tls: Option<TlsOptions>) -> Result<Rout
     Ok(builder
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
-        .add_service(create_service(node.mirroring.create_peer()).max_decoding_message_size(MAX_CONTROL_SIZE))
+        .add_service(match &node.member {
+            Some(member) => create_service(member.create_peer()),
+            None => create_service(node.mirroring.create_peer()).max_decoding_message_size(MAX_CONTROL_SIZE),
+        })
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
         .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in")))
@@ -153,11 +169,14 @@ impl Recovery {
         let progress = Arc::<RecoveryProgress>::default();
         node.phase.send_replace(Phase::Recovering(progress.clone()));
         let (mirroring, options, shared) = (node.mirroring.clone(), options.engine.clone(), progress.clone());
-        let task = tokio::spawn(async move { mirroring.open_engine(options, shared).await });
+        let task = match node.member.clone() {
+            Some(member) => tokio::spawn(async move { member.open_engine(options, shared).await }),
+            None => tokio::spawn(async move { mirroring.open_engine(options, shared).await }),
+        };
         Self { progress, task }
     }
 
-    async fn wait_for_engine(&mut self) -> Result<Engine, ServerError> {
+    async fn wait_for_engine(&mut self, node: &ServerState) -> Result<Engine, ServerError> {
         loop {
             if let Ok(result) = timeout(PROGRESS_INTERVAL, &mut self.task).await {
                 return result.expect("recovery panicked").map_err(ServerError::Open);
@@ -168,7 +187,14 @@ impl Recovery {
                 let percent = 100 * completed_bytes / total_bytes.max(1);
                 tracing::info!(percent, completed_bytes, total_bytes, "rebuilding the index from the log");
             } else {
-                tracing::info!("replaying the log, or waiting for a mirror");
+                match node.get_phase().get_state().await {
+                    NodeState::Following => {}
+                    NodeState::Joining => {
+                        tracing::info!("catching up, or waiting for the other members; see `xalog mirrors`")
+                    }
+                    NodeState::Electing => tracing::warn!("the group has no leader; see `xalog mirrors`"),
+                    _ => tracing::info!("replaying the log, or waiting for a mirror"),
+                }
             }
         }
     }
@@ -177,7 +203,7 @@ impl Recovery {
 /// Serves until `shutdown` completes or the engine fails. Calls `on_listening` with the gRPC
 /// address once it is bound and the store is locked, which is before recovery ends.
 pub async fn run_server(
-    mut options: ServerOptions,
+    options: ServerOptions,
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
@@ -190,26 +216,41 @@ pub async fn run_server(
         addresses,
         options.expected_store_id,
     );
-    let node = Arc::new(ServerState::new(mirroring));
-    let router = build_router(&node, options.tls.take())?;
+    let GroupOptions { own_address, vm_clock_path } = &options.group;
+    let member = (own_address.is_some() || mirroring.is_group_member()).then(|| {
+        let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
+        GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
+    });
+    let node = Arc::new(ServerState::new(mirroring, member.clone()));
+    let router = build_router(&node, options.tls.clone())?;
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
         tracing::info!(%address, "serving /metrics and /health");
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
     let drain_token = CancellationToken::new();
-    let transport = start_transport(
-        &router,
-        accept_connections(listener),
-        options.thread_count,
-        &node.pools.replies,
-        drain_token.clone(),
-    );
+    let append_server =
+        member.as_ref().map(|member| AppendServer::new(member.create_peer(), options.tls.as_ref()));
+    let connections = match append_server.transpose().map_err(ServerError::Open)? {
+        Some(server) => route_connections(listener, server).left_stream(),
+        None => accept_connections(listener).right_stream(),
+    };
+    let transport =
+        start_transport(&router, connections, options.thread_count, &node.pools.replies, drain_token.clone());
     let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
+    let shutdown = async {
+        shutdown.await;
+        if let Some(member) = &member {
+            member.prepare_shutdown().await;
+        }
+    };
     let result = tokio::select! {
         biased;
         () = shutdown => Ok(()),
+        Some(error) = OptionFuture::from(member.as_deref().map(GroupMember::wait_for_failure)) => {
+            Err(ServerError::MirrorFailed(error))
+        }
         Err(error) = run_engine(&node, &options, || on_listening(address)) => Err(error),
     };
     let phase = node.phase.send_replace(Phase::Stopping);
@@ -233,7 +274,7 @@ async fn run_engine(
     let progress = recovery.progress.clone();
     // A missing, newer or locked store ends the join with its error, so it is never announced.
     let announce = progress.wait_until_locked().map(|()| on_locked()).map(Ok);
-    let ((), mut engine) = tokio::try_join!(announce, recovery.wait_for_engine())?;
+    let ((), mut engine) = tokio::try_join!(announce, recovery.wait_for_engine(node))?;
     loop {
         let stop_token = CancellationToken::new();
         node.phase.send_replace(Phase::Serving(Arc::new(OpenEngine {
@@ -245,13 +286,18 @@ async fn run_engine(
             Failure::IndexDamaged(reason) => {
                 tracing::error!(reason, "the index is damaged; reopening the store to rebuild it")
             }
+            Failure::Storage(LogError::Superseded(reason))
+                if node.member.as_deref().is_some_and(GroupMember::has_elections) =>
+            {
+                tracing::warn!(reason, "becoming a follower")
+            }
             failure => return Err(ServerError::Failed(failure)),
         }
         node.phase.send_replace(Phase::Recovering(Arc::default()));
         stop_token.cancel();
         engine.close().await;
         drop(engine);
-        engine = Recovery::start(node, options).wait_for_engine().await?;
+        engine = Recovery::start(node, options).wait_for_engine(node).await?;
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Topology {
     SingleNode,
     /// A node with mirrors and backups.
     Mirrored,
+    /// Three members that elect their leader.
+    Group,
     /// Several nodes, the owner of marked transactions, and resolvers.
     Coordinated,
 }
@@ -60,6 +62,7 @@ impl Campaign {
                 let result = catch_unwind(AssertUnwindSafe(|| match self.topology {
                     Topology::SingleNode => world.run_schedules(seed),
                     Topology::Mirrored => world.run_mirrored_schedules(),
+                    Topology::Group => world.run_group_schedules(),
                     Topology::Coordinated => world.run_coordinated_schedules(),
                 }));
                 let report = &mut lock_state().1;

@@ -5,6 +5,7 @@ mod campaign;
 pub mod clients;
 mod coordinated;
 pub mod coverage;
+mod group;
 pub mod inspection;
 mod mirrored;
 pub mod model;

@@ -25,6 +25,9 @@ struct Arguments {
     /// Simulates one-sync transactions on three nodes, with an owner that fails and two resolvers.
     #[arg(long, conflicts_with = "mirrored")]
     coordinated: bool,
+    /// Simulates three members that elect their leader, with pauses, partitions, lost disks and replacements.
+    #[arg(long, conflicts_with_all = ["mirrored", "coordinated"])]
+    group: bool,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<std::num::NonZeroUsize>,
@@ -44,6 +47,7 @@ fn main() -> std::io::Result<ExitCode> {
         topology: match arguments {
             Arguments { mirrored: true, .. } => Topology::Mirrored,
             Arguments { coordinated: true, .. } => Topology::Coordinated,
+            Arguments { group: true, .. } => Topology::Group,
             _ => Topology::SingleNode,
         },
     };

@@ -2,7 +2,7 @@
 //! come back old, empty or damaged. One copy at a time loses data, as `docs/mirror.md` assumes.
 
 mod deployment;
-mod network;
+pub mod network;
 mod operator_errors;
 mod round;
 
@@ -15,6 +15,7 @@ use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, metadata_file};
 use xalog_mirror::{Mirror, MirrorError, TransferProgress, accept_data_loss, restore_store};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 
+pub use self::round::probe_replaced_node;
 use self::{
     deployment::{Deployment, LOG_DIRECTORY},
     operator_errors::OperatorSchedule,

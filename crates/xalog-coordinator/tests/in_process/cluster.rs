@@ -137,6 +137,7 @@ impl Node {
             metrics_address: None,
             tls: None,
             expected_store_id: None,
+            group: Default::default(),
             mirror_addresses: Vec::new(),
             mirror_transport: xalog_mirror::grpc::GrpcTransport(Default::default()),
         };

@@ -107,6 +107,13 @@ impl Node {
                 synced_position,
             )
         {
+            if self.log.get_replicator().is_some() {
+                // A deposed leader lacks the points of its successor, and is not stale.
+                let rounds = self.log.get_epoch_rounds();
+                let round = rounds.get_next_round();
+                self.log.request_epoch_round(round);
+                rounds.wait_for_confirmation(round).await.map_err(|_| self.refuse_stopped())?;
+            }
             let reason = format!(
                 "a client saw position {} of incarnation {}, which this log does not contain",
                 point.synced_position, point.incarnation

@@ -7,7 +7,6 @@ use crate::protocol::Request;
 
 impl Replica {
     /// Only the first call has an effect. Blocks.
-    #[allow(dead_code, reason = "no member leads yet")]
     pub fn start_standby(&self, options: EngineOptions) {
         let files = &self.files;
         self.standby

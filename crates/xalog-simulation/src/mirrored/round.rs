@@ -479,7 +479,7 @@ impl<'a> Round<'a> {
 
 /// Keeps reading from a node and appending to its log. Nothing that starts after its successor has
 /// started may be answered or become durable.
-async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Result<()> {
+pub async fn probe_replaced_node(engine: &Engine, is_replaced: &Cell<bool>) -> Result<()> {
     let (mut late_replies, mut first_late_sequence) = (Vec::new(), u64::MAX);
     for request in [build_recover(0), build_read(vec![build_get(b"absent", false)])].iter().cycle() {
         let is_late = is_replaced.get();

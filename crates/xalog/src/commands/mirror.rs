@@ -4,6 +4,7 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::select_ok;
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -90,17 +91,25 @@ pub async fn run_promote(arguments: PromoteArguments) -> Result<()> {
     Ok(print_line(format_args!("promoted the mirror of store {store_id} at record {sequence}; {remaining}"))?)
 }
 
-struct NodeLink<'a>(Link, &'a ConnectionArguments);
+pub(super) struct NodeLink {
+    link: Link,
+    pub endpoint: String,
+    timeout: Duration,
+}
 
-impl<'a> NodeLink<'a> {
-    fn connect(connection: &'a ConnectionArguments) -> Result<Self> {
-        let peer = GrpcTransport(connection.build_client_options()?).connect(&connection.endpoint)?;
-        Ok(Self(Link::new(peer, 0), connection))
+impl NodeLink {
+    pub fn connect_to(connection: &ConnectionArguments, endpoint: &str) -> Result<Self> {
+        let peer = GrpcTransport(connection.build_client_options()?).connect(endpoint)?;
+        Ok(Self { link: Link::new(peer, 0), endpoint: endpoint.into(), timeout: connection.timeout })
     }
 
-    async fn call(&self, request: Request) -> Result<Vec<MirrorSummary>> {
-        let ConnectionArguments { endpoint, timeout: limit, .. } = self.1;
-        let result = timeout(*limit, self.0.call_for_mirrors(request)).await;
+    pub fn connect(connection: &ConnectionArguments) -> Result<Self> {
+        Self::connect_to(connection, &connection.endpoint)
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Vec<MirrorSummary>> {
+        let Self { link, endpoint, timeout: limit } = self;
+        let result = timeout(*limit, link.call_for_mirrors(request)).await;
         let result = result.map_err(|_| {
             ExitStatus::OutcomeUnknown.with_message(format!("{endpoint} did not answer within {limit:?}"))
         })?;
@@ -127,10 +136,26 @@ fn format_phase(phase: MirrorPhase) -> &'static str {
         MirrorPhase::CatchingUp => "catching_up",
         MirrorPhase::Counting => "counting",
         MirrorPhase::Dropping => "dropping",
+        MirrorPhase::Leading => "leading",
     }
 }
 
-/// List a node's mirrors
+/// Asks every address of `endpoint`, and returns the first answer.
+pub(super) async fn list_mirrors(
+    connection: &ConnectionArguments,
+    endpoint: &str,
+) -> Result<Vec<MirrorSummary>> {
+    let ask_node = async |address: &str| {
+        NodeLink::connect_to(connection, address.trim())?.call(Request::ListMirrors).await
+    };
+    Ok(select_ok(endpoint.split('+').map(|address| Box::pin(ask_node(address)))).await?.0)
+}
+
+pub(super) fn find_leader(members: &[MirrorSummary]) -> Option<&str> {
+    members.iter().find(|member| member.phase == MirrorPhase::Leading).map(|member| &*member.address)
+}
+
+/// List a node's mirrors, or the members of a group
 #[derive(Args)]
 pub struct ListArguments {
     /// Print one JSON object for each mirror
@@ -143,7 +168,14 @@ pub struct ListArguments {
 pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
     check_store_id(&connection).await?;
     let mut rows = Vec::new();
-    for mirror in NodeLink::connect(&connection)?.call(Request::ListMirrors).await? {
+    let mut mirrors = list_mirrors(&connection, &connection.endpoint).await?;
+    // Only the leader knows why a member does not count.
+    if let Some(leader) = find_leader(&mirrors)
+        && let Ok(members) = list_mirrors(&connection, leader).await
+    {
+        mirrors = members;
+    }
+    for mirror in mirrors {
         let MirrorSummary { address, phase, lag_record_count, last_error } = mirror;
         let state = format_phase(phase);
         if json {

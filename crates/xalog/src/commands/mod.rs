@@ -7,6 +7,7 @@ mod daemon;
 mod decisions;
 mod dump;
 mod fleet_backup;
+mod group;
 #[cfg(feature = "harness")]
 mod harness;
 mod init;
@@ -57,6 +58,9 @@ pub enum Command {
     AddMirror(mirror::AddArguments),
     DropMirror(mirror::DropArguments),
     Promote(mirror::PromoteArguments),
+    TransferLeadership(group::TransferArguments),
+    ReplaceMember(group::ReplaceArguments),
+    AdmitMember(group::AdmitArguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     AcceptDataLoss(backup::AcceptArguments),
@@ -95,6 +99,9 @@ impl Command {
             Self::AddMirror(arguments) => block_on(mirror::run_add(arguments)),
             Self::DropMirror(arguments) => block_on(mirror::run_drop(arguments)),
             Self::Promote(arguments) => block_on(mirror::run_promote(arguments)),
+            Self::TransferLeadership(arguments) => block_on(group::run_transfer(arguments)),
+            Self::ReplaceMember(arguments) => block_on(group::run_replace(arguments)),
+            Self::AdmitMember(arguments) => block_on(group::run_admit(arguments)),
             Self::Backup(arguments) => block_on(backup::run_backup(arguments)),
             Self::Restore(arguments) => block_on(backup::run_restore(arguments)),
             Self::AcceptDataLoss(arguments) => block_on(backup::run_accept(arguments)),

@@ -1,11 +1,14 @@
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, thread, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathBuf, thread, time::Duration};
 
 use bytesize::ByteSize;
 use clap::Args;
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
-use xalog_mirror::grpc::GrpcTransport;
-use xalog_server::{ServerOptions, run_server};
+use xalog_mirror::{
+    group::{MEMBER_COUNT, VM_CLOCK_PATH},
+    grpc::GrpcTransport,
+};
+use xalog_server::{GroupOptions, ServerOptions, run_server};
 
 use super::{
     daemon::{DaemonArguments, parse_address},
@@ -14,6 +17,7 @@ use super::{
 use crate::{
     allocator::configure_heap,
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size, parse_store_id},
+    exit_status::ExitStatus,
     file_system_check::warn_of_unsupported_file_systems,
 };
 
@@ -33,8 +37,20 @@ pub struct Arguments {
     store_id: Option<[u8; 16]>,
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
-    #[arg(value_parser = parse_address)]
-    listen: SocketAddr,
+    #[arg(value_parser = parse_listen_address)]
+    listen: ListenAddress,
+    /// Another member of a group of three that elects its leader; pass both. Run `xalog init` on one member
+    /// only. The group remembers its members until `xalog replace-member`
+    #[arg(long = "peer", env = "XALOG_PEER", value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_parser = parse_mirror_address, conflicts_with = "mirrors")]
+    peers: Vec<String>,
+    /// The address at which peers and clients reach this member [default: --listen]
+    #[arg(long, env = "XALOG_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_mirror_address)]
+    #[arg(requires = "peers")]
+    advertise: Option<String>,
+    /// The VMClock device, from which a member learns that its machine was restored from a memory snapshot
+    #[arg(long, hide = true, default_value = VM_CLOCK_PATH)]
+    vm_clock: PathBuf,
     /// A mirror that keeps a synchronous copy of the log; may be repeated. The store remembers it
     /// until `xalog drop-mirror`
     #[arg(long = "mirror", env = "XALOG_MIRROR", value_name = "HOST:PORT", value_delimiter = ',')]
@@ -76,6 +92,42 @@ pub struct Arguments {
     sync_poll_interval: Duration,
     #[command(flatten)]
     daemon: DaemonArguments,
+}
+
+#[derive(Clone)]
+struct ListenAddress {
+    /// Keeps the host's name, which a TLS certificate must match.
+    text: String,
+    socket_address: SocketAddr,
+}
+
+fn parse_listen_address(text: &str) -> Result<ListenAddress, String> {
+    Ok(ListenAddress { text: text.trim().into(), socket_address: parse_address(text)? })
+}
+
+/// Returns `None` without `--peer`.
+fn find_own_address(
+    Arguments { listen, peers, advertise, .. }: &Arguments,
+) -> Result<Option<String>, String> {
+    if peers.is_empty() {
+        return Ok(None);
+    }
+    let own_address = advertise.as_ref().unwrap_or(&listen.text);
+    if own_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
+        || own_address.ends_with(":0")
+    {
+        return Err(format!(
+            "peers cannot connect to {own_address}; pass this member's address as --advertise"
+        ));
+    }
+    if peers.len() + 1 != MEMBER_COUNT
+        || BTreeSet::from_iter(peers.iter().chain([own_address])).len() != MEMBER_COUNT
+    {
+        return Err(format!(
+            "--peer is {peers:?}; expected two different addresses other than {own_address}"
+        ));
+    }
+    Ok(Some(own_address.clone()))
 }
 
 fn parse_segment_size(text: &str) -> Result<u64, String> {
@@ -120,11 +172,16 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         thread_count,
         data_directory: arguments.data_directory.clone(),
         engine,
-        listen_address: arguments.listen,
+        listen_address: arguments.listen.socket_address,
         metrics_address: arguments.daemon.metrics_listen,
-        tls: arguments.daemon.read_server_tls(arguments.listen)?,
+        tls: arguments.daemon.read_server_tls(arguments.listen.socket_address)?,
         expected_store_id: arguments.store_id.map(StoreId),
-        mirror_addresses: arguments.mirrors.clone(),
+        mirror_addresses: [&arguments.mirrors[..], &arguments.peers].concat(),
+        group: GroupOptions {
+            own_address: find_own_address(arguments)
+                .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
+            vm_clock_path: Some(arguments.vm_clock.clone()),
+        },
         mirror_transport: GrpcTransport(arguments.daemon.tls.build_client_options()?),
     })
 }

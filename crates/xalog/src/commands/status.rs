@@ -113,7 +113,7 @@ fn format_error_state(error: &ClientError) -> &'static str {
 
 fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStatus> {
     match result.as_ref().map(NodeStatus::state) {
-        Ok(NodeState::Serving) => None,
+        Ok(NodeState::Serving | NodeState::Following) => None,
         Ok(NodeState::Stale) => Some(ExitStatus::DamagedStore),
         Ok(_) => Some(ExitStatus::Retryable),
         Err(error @ ClientError::Node(_)) => Some(error.into()),

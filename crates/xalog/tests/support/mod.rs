@@ -3,6 +3,8 @@
 // Each test binary uses a part of this module.
 #![allow(dead_code)]
 
+pub mod group;
+
 use std::{
     collections::BTreeMap,
     fmt::Debug,

@@ -1,0 +1,78 @@
+//! Before a node starts an epoch, it copies the latest log of those that have promised it.
+
+use tokio::time::Instant;
+use xalog_engine::mirroring::STALE_PROPERTY;
+use xalog_log::{LogTip, MIN_SEGMENT_SIZE};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    node::MirroredNode,
+    protocol::{Link, Request},
+    replica::Replica,
+    startup::Statuses,
+    transfer::{Pace, Transfer},
+};
+
+/// Copies from the mirror with the most recent log, or from an equal one if that fails.
+/// `destination` writes to `replica`, and has the epoch that the mirrors have promised.
+pub async fn adopt_latest_log(
+    node: &MirroredNode,
+    replica: &Replica,
+    destination: &Link,
+    statuses: &Statuses,
+) -> Result<()> {
+    let best_tip = statuses.values().filter_map(|status| status.tip).max();
+    let mut result = Ok(());
+    for (address, _) in statuses.iter().filter(|(_, status)| status.tip == best_tip) {
+        let Some(tip) = best_tip.filter(|tip| Some(*tip) > replica.get_tip()) else { break };
+        let start_time = Instant::now();
+        tracing::info!(address, last_record = tip.sequence, "catching up from a mirror");
+        result =
+            copy_from_mirror(node, replica, destination, address, tip).await.map_err(|error| match error {
+                MirrorError::DamagedFile(name) => {
+                    MirrorError::Incomplete(format!("{name} of mirror {address} is damaged"))
+                }
+                MirrorError::Refused(reason) => {
+                    MirrorError::Unreachable(format!("mirror {address}: {reason}"))
+                }
+                error => error,
+            });
+        if result.is_ok() {
+            tracing::info!(address, elapsed_ms = start_time.elapsed().as_millis() as u64, "caught up");
+        }
+    }
+    result
+}
+
+async fn copy_from_mirror(
+    node: &MirroredNode,
+    replica: &Replica,
+    destination: &Link,
+    address: &str,
+    best_tip: LogTip,
+) -> Result<()> {
+    let epoch = destination.epoch;
+    let source = node.connect(address, epoch)?;
+    // A snapshot also replaces the mark of a stale store.
+    let is_stale =
+        replica.get_manifest().is_some_and(|manifest| manifest.properties.contains_key(STALE_PROPERTY));
+    let is_near =
+        |tip: &LogTip| !is_stale && tip.next_batch.segment.get_successor() >= best_tip.last_batch.segment;
+    while let Some(tip) = replica.get_tip().filter(is_near).filter(|tip| *tip < best_tip) {
+        let batches = source.call(Request::ReadAfter { tip }).await?;
+        if batches.is_empty() {
+            break;
+        }
+        destination.append_batches(tip, MIN_SEGMENT_SIZE, batches).await?;
+    }
+    if replica.get_tip() < Some(best_tip) {
+        let (snapshot, _) = source.open_snapshot().await?;
+        let connect =
+            || Ok((Link::new(node.transport.connect_for_files(address)?, epoch), destination.clone()));
+        Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &node.progress).await?;
+    }
+    if replica.get_tip() < Some(best_tip) {
+        fail!(Unreachable, "the copy from mirror {address} is not complete yet");
+    }
+    Ok(())
+}

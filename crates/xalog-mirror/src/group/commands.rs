@@ -1,0 +1,96 @@
+//! The operator's requests to a member.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::member::GroupMember;
+use crate::{
+    error::{Result, fail},
+    mirror_set::{MirrorSet, MirrorState, SetState},
+    protocol::{MirrorSummary, Request, run_blocking},
+};
+
+/// For the successor to catch up while the leader still serves, and again for its election.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl GroupMember {
+    pub(super) async fn run_command(&self, request: Request) -> Result<Vec<MirrorSummary>> {
+        match request {
+            Request::TransferLeadership { address } => self.transfer_leadership(address.as_deref()).await?,
+            Request::ReplaceMember { old_address, new_address } => {
+                self.require_leadership()?.start_replacement(&old_address, &new_address).await?;
+            }
+            Request::ForceAdmission => {
+                let Some(follower) = self.get_follower() else {
+                    fail!(Refused, "this member leads or is starting")
+                };
+                run_blocking(&self.node.environment, move || follower.force_admission()).await?;
+            }
+            _ => {}
+        }
+        Ok(self.list_members())
+    }
+
+    /// A leader adds what its sessions know, and the directories that are to become members.
+    pub fn list_members(&self) -> Vec<MirrorSummary> {
+        let mut members = self.election.lock().list_members();
+        if self.election.lock().is_leader() {
+            members.splice(0..0, self.node.list_mirrors());
+            members.sort_by(|left, right| left.address.cmp(&right.address));
+            members.dedup_by(|right, left| left.address == right.address);
+        }
+        members
+    }
+
+    fn require_leadership(&self) -> Result<std::sync::Arc<MirrorSet>> {
+        let is_leader = self.election.lock().is_leader();
+        match self.node.get_mirror_set().filter(|_| is_leader) {
+            Some(set) if self.has_elections() => Ok(set),
+            Some(_) => fail!(Refused, "the group forms once exactly two peers count; see `xalog mirrors`"),
+            None => fail!(Unreachable, "this member does not lead its group"),
+        }
+    }
+
+    /// A leader hands over if it can, so that its group does not wait for the election timeout.
+    pub async fn prepare_shutdown(&self) {
+        if self.require_leadership().is_ok()
+            && let Err(error) = self.transfer_leadership(None).await
+        {
+            tracing::warn!(%error, "stopping without a successor");
+        }
+    }
+
+    /// Steps down in favor of the follower at `address`, or of the one with the latest log. The followers
+    /// then hold an ordinary election, without its timeout.
+    async fn transfer_leadership(&self, address: Option<&str>) -> Result<()> {
+        let set = self.require_leadership()?;
+        if address.is_some_and(|address| {
+            set.state.lock().membership.find_id(address) == Some(set.store.get_directory_id())
+        }) {
+            return Ok(());
+        }
+        let (tip, required_address) = (set.get_tip(), address.map(str::to_owned));
+        let find_successor = move |state: &SetState| {
+            let is_eligible = |(address, mirror): &(&String, &MirrorState)| {
+                required_address.as_ref().is_none_or(|required| required == *address)
+                    && state.is_counting(mirror)
+            };
+            let followers = state.list_members().filter(is_eligible);
+            followers.filter_map(|(_, mirror)| Some((mirror.confirmed_tip?, mirror.id))).max()
+        };
+        let find = find_successor.clone();
+        let is_settled = move |state: &SetState| find(state).is_none_or(|(confirmed, _)| confirmed >= tip);
+        let _ = timeout(TRANSFER_TIMEOUT, set.state.wait_until(is_settled)).await;
+        let Some((_, id)) = find_successor(&set.state.lock()).filter(|(confirmed, _)| *confirmed >= tip)
+        else {
+            let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
+            fail!(Refused, "{subject} an admitted follower that keeps up; see `xalog mirrors`")
+        };
+        drop(set);
+        self.election.modify(|election| election.transfer_leadership(id));
+        let election = self.election.wait_until(|election| election.find_leader().is_some());
+        let _ = timeout(TRANSFER_TIMEOUT, election).await;
+        Ok(())
+    }
+}

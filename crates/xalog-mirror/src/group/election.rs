@@ -1,0 +1,482 @@
+//! Decides when a member starts an election, and when a leader steps down. No promise depends on it.
+//!
+//! It has no I/O, clock or random source. Time is counted in ticks of the member's own thread, so a
+//! member that was paused or starved does not take its own delay for the silence of another.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use xalog_log::LogTip;
+
+use super::MEMBER_COUNT;
+use crate::{
+    protocol::{MirrorPhase, MirrorSummary, ReplicaStatus},
+    state::{Member, Membership},
+};
+
+/// Also the interval of heartbeats.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A member that is silent for this long has failed.
+const ELECTION_TIMEOUT_TICKS: u32 = 8;
+/// A member waits this long for each better candidate, which avoids split votes.
+const CANDIDATE_DELAY_TICKS: u32 = 3;
+/// A leader steps down if no follower has answered for this long, so that its clients look for another.
+const QUORUM_TIMEOUT_TICKS: u32 = 12;
+/// The same if it has not synced a batch that a follower has, or has not opened its engine.
+const SYNC_TIMEOUT_TICKS: u32 = 20;
+const RECOVERY_TIMEOUT_TICKS: u32 = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberRole {
+    /// It opens its directory as a follower, and cannot vote yet.
+    Opening,
+    Follower,
+    Candidate,
+    /// From its quorum on, so also while it adopts a log and opens its engine.
+    Leader,
+}
+
+/// What each member sends to the others at every tick, and what they answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// It may be a tick old, so votes do not use it.
+    pub status: ReplicaStatus,
+    pub role: MemberRole,
+    /// `PRE_VOTE`: the sender is a follower that has lost its leader.
+    pub grants_pre_vote: bool,
+    /// The sender was chosen in a leadership transfer.
+    pub is_successor: bool,
+    /// The member that the sender chose when it stepped down.
+    pub successor_id: Option<u64>,
+    /// Orders the heartbeats of one process, which arrive on two connections.
+    pub serial_number: u64,
+}
+
+impl Heartbeat {
+    /// Votes go only to the latest membership, and the latest log needs no adoption.
+    fn compute_rank(&self) -> impl Ord + use<> {
+        let ReplicaStatus { membership, is_admitted, tip, id, .. } = &self.status;
+        (membership.version, *is_admitted, self.is_successor, *tip, *id)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeaderHint {
+    pub address: String,
+    pub epoch: u64,
+}
+
+/// What a member shows to clients and operators.
+#[derive(Clone, Debug)]
+pub struct MemberReport {
+    pub role: MemberRole,
+    pub is_admitted: bool,
+    pub promised_epoch: u64,
+    /// Another member.
+    pub leader: Option<LeaderHint>,
+    /// The elections that this process has started.
+    pub election_count: u64,
+}
+
+struct PeerRecord {
+    heartbeat: Heartbeat,
+    /// Since its last reply, which shows that both directions of the link work.
+    silent_tick_count: u32,
+}
+
+/// `VOTER_ADMISSION`: a member that is not admitted may have lost promises and records.
+pub fn has_quorum<'a>(voters: impl Iterator<Item = &'a ReplicaStatus> + Clone) -> bool {
+    let count_voters = |condition: fn(&&ReplicaStatus) -> bool| voters.clone().filter(condition).count();
+    count_voters(|voter| voter.is_admitted) > MEMBER_COUNT / 2
+        || (count_voters(|_| true) == MEMBER_COUNT
+            && count_voters(|voter| voter.tip.is_some()) > MEMBER_COUNT / 2)
+}
+
+pub struct Election {
+    role: MemberRole,
+    status: ReplicaStatus,
+    /// By ID.
+    peers: BTreeMap<u64, PeerRecord>,
+    /// The sender of the last heartbeat of a leader.
+    leader_id: Option<u64>,
+    successor_id: Option<u64>,
+    /// Of a follower: since that heartbeat. Of a leader: since the last reply.
+    silent_tick_count: u32,
+    /// Of a follower: since it could have started an election.
+    eligible_tick_count: u32,
+    /// Of a leader: since its recovery began, or its log fell behind a follower's.
+    stalled_tick_count: u32,
+    /// Of a leader: `None` during its recovery.
+    is_behind_follower: Option<bool>,
+    step_down_reason: &'static str,
+    serial_number: u64,
+    election_count: u64,
+}
+
+impl Election {
+    pub fn new() -> Self {
+        Self {
+            role: MemberRole::Opening,
+            status: ReplicaStatus::default(),
+            peers: BTreeMap::new(),
+            leader_id: None,
+            successor_id: None,
+            silent_tick_count: 0,
+            eligible_tick_count: 0,
+            stalled_tick_count: 0,
+            is_behind_follower: None,
+            step_down_reason: "",
+            serial_number: 0,
+            election_count: 0,
+        }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.role == MemberRole::Leader
+    }
+
+    pub fn get_status(&self) -> &ReplicaStatus {
+        &self.status
+    }
+
+    pub fn get_step_down_reason(&self) -> &'static str {
+        self.step_down_reason
+    }
+
+    /// The recipients of heartbeats. A directory that is not a member asks all three for their leader.
+    pub fn list_peers(&self) -> impl Iterator<Item = &Member> {
+        let Membership { members, has_elections, .. } = &self.status.membership;
+        members.iter().filter(|member| *has_elections && member.id != self.status.id)
+    }
+
+    /// A change of this value is sent without waiting for the next tick.
+    pub fn get_urgent_state(&self) -> (MemberRole, bool) {
+        (self.role, self.grants_pre_vote())
+    }
+
+    fn grants_pre_vote(&self) -> bool {
+        self.role == MemberRole::Follower
+            && self.status.has_joined()
+            && self.silent_tick_count >= ELECTION_TIMEOUT_TICKS
+    }
+
+    fn describe_member(&self) -> Heartbeat {
+        Heartbeat {
+            status: self.status.clone(),
+            role: self.role,
+            grants_pre_vote: self.grants_pre_vote(),
+            is_successor: self.successor_id == Some(self.status.id),
+            successor_id: self.successor_id,
+            serial_number: self.serial_number,
+        }
+    }
+
+    pub fn create_heartbeat(&mut self) -> Heartbeat {
+        self.serial_number += 1;
+        self.describe_member()
+    }
+
+    fn list_reachable_peers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
+        let peers = self.peers.values().filter(|peer| peer.silent_tick_count < ELECTION_TIMEOUT_TICKS);
+        peers.map(|peer| &peer.heartbeat)
+    }
+
+    /// Returns false if the sender is not another member.
+    fn record_peer(&mut self, heartbeat: &Heartbeat) -> bool {
+        let id = heartbeat.status.id;
+        if !self.list_peers().any(|member| member.id == id) {
+            return false;
+        }
+        let create_record = || PeerRecord { heartbeat: heartbeat.clone(), silent_tick_count: u32::MAX };
+        let known = &mut self.peers.entry(id).or_insert_with(create_record).heartbeat;
+        if known.status.process_id != heartbeat.status.process_id
+            || known.serial_number < heartbeat.serial_number
+        {
+            *known = heartbeat.clone();
+        }
+        if self.leader_id == Some(id) && known.role != MemberRole::Leader {
+            (self.leader_id, self.successor_id) = (None, known.successor_id);
+            self.silent_tick_count = ELECTION_TIMEOUT_TICKS;
+        }
+        if heartbeat.status.promised_epoch >> 32 > self.status.promised_epoch >> 32 {
+            self.step_down("another member has promised a later epoch");
+        }
+        true
+    }
+
+    /// Only a leader that can open connections to this member keeps it from timing out.
+    pub fn receive_heartbeat(&mut self, heartbeat: &Heartbeat) {
+        if self.record_peer(heartbeat)
+            && !self.is_leader()
+            && self.is_current_leader(&self.peers[&heartbeat.status.id].heartbeat)
+        {
+            (self.leader_id, self.successor_id) = (Some(heartbeat.status.id), None);
+            self.silent_tick_count = 0;
+        }
+    }
+
+    /// `reply` is `None` if the call to the member with `id` has failed.
+    pub fn receive_reply(&mut self, id: u64, reply: Option<&Heartbeat>) {
+        let has_answered = reply.is_some_and(|reply| reply.status.id == id && self.record_peer(reply));
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.silent_tick_count = if has_answered { 0 } else { u32::MAX };
+        }
+        if has_answered && self.is_leader() {
+            self.silent_tick_count = 0;
+        }
+    }
+
+    fn is_current_leader(&self, peer: &Heartbeat) -> bool {
+        peer.role == MemberRole::Leader
+            && peer.status.promised_epoch >> 32 >= self.status.promised_epoch >> 32
+    }
+
+    pub fn advance_tick(&mut self) {
+        let peer_counts = self.peers.values_mut().map(|peer| &mut peer.silent_tick_count);
+        for tick_count in peer_counts.chain([&mut self.silent_tick_count, &mut self.stalled_tick_count]) {
+            *tick_count = tick_count.saturating_add(1);
+        }
+        self.eligible_tick_count = self.count_better_candidates().map_or(0, |_| self.eligible_tick_count + 1);
+        if !self.status.membership.has_elections {
+            return;
+        }
+        if self.silent_tick_count >= QUORUM_TIMEOUT_TICKS {
+            self.step_down("no follower answers");
+        }
+        // A slow leader is better than none.
+        if has_quorum(self.list_followers().map(|peer| &peer.status)) {
+            match (self.is_behind_follower, self.stalled_tick_count) {
+                (None, RECOVERY_TIMEOUT_TICKS..) => self.step_down("its recovery takes too long"),
+                (Some(true), SYNC_TIMEOUT_TICKS..) => self.step_down("a sync of its log has stalled"),
+                _ => {}
+            }
+        }
+    }
+
+    fn list_followers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
+        self.list_reachable_peers().filter(|peer| peer.role == MemberRole::Follower)
+    }
+
+    /// Returns `None` unless the pre-votes are a quorum, and no other election is in progress.
+    fn count_better_candidates(&self) -> Option<u32> {
+        let voters = self.list_reachable_peers().filter(|peer| {
+            peer.grants_pre_vote && peer.status.membership.version <= self.status.membership.version
+        });
+        let is_eligible = self.grants_pre_vote()
+            && self.list_reachable_peers().all(|peer| peer.role != MemberRole::Candidate)
+            && has_quorum(voters.clone().map(|peer| &peer.status).chain([&self.status]));
+        let own_rank = is_eligible.then(|| self.describe_member().compute_rank())?;
+        Some(voters.filter(|peer| peer.compute_rank() > own_rank).count() as u32)
+    }
+
+    pub fn should_start_election(&self) -> bool {
+        self.count_better_candidates()
+            .is_some_and(|better_count| self.eligible_tick_count >= better_count * CANDIDATE_DELAY_TICKS)
+    }
+
+    /// Returns the latest promise that it knows of, if it has become a candidate.
+    pub fn start_election(&mut self) -> Option<u64> {
+        if !self.should_start_election() {
+            return None;
+        }
+        (self.role, self.leader_id, self.successor_id) = (MemberRole::Candidate, None, None);
+        self.election_count += 1;
+        let statuses = self.list_reachable_peers().map(|peer| &peer.status).chain([&self.status]);
+        statuses.map(|status| status.promised_epoch).max()
+    }
+
+    fn set_status(&mut self, status: ReplicaStatus) {
+        // The first heartbeat of a new leader or membership may follow the promise.
+        let get_view = |status: &ReplicaStatus| (status.promised_epoch, status.membership.version);
+        if get_view(&status) != get_view(&self.status) {
+            self.silent_tick_count = 0;
+        }
+        self.peers.retain(|id, _| status.membership.contains_id(*id));
+        // A mirror's stored admission does not hold in a group.
+        let is_admitted = status.is_admitted && status.membership.has_elections;
+        self.status = ReplicaStatus { is_admitted, incarnations: Vec::new(), ..status };
+    }
+
+    /// Reports the directory of a follower, which a candidate that has failed is too.
+    pub fn observe_follower(&mut self, status: ReplicaStatus) {
+        self.role = MemberRole::Follower;
+        self.set_status(status);
+    }
+
+    pub fn become_leader(&mut self, status: ReplicaStatus) {
+        (self.role, self.leader_id, self.is_behind_follower) = (MemberRole::Leader, None, None);
+        (self.silent_tick_count, self.stalled_tick_count) = (0, 0);
+        self.set_status(status);
+    }
+
+    /// Reports the open log of a leader. A follower has confirmed `confirmed_tip`.
+    pub fn observe_leader(&mut self, status: ReplicaStatus, confirmed_tip: Option<LogTip>) {
+        if self.is_behind_follower != Some(true) || status.tip != self.status.tip {
+            self.stalled_tick_count = 0;
+        }
+        self.is_behind_follower = Some(confirmed_tip > status.tip);
+        self.set_status(status);
+    }
+
+    /// Does nothing unless this member leads.
+    pub fn step_down(&mut self, reason: &'static str) {
+        if self.is_leader() {
+            (self.role, self.step_down_reason) = (MemberRole::Opening, reason);
+            self.silent_tick_count = ELECTION_TIMEOUT_TICKS;
+        }
+    }
+
+    pub fn transfer_leadership(&mut self, successor_id: u64) {
+        self.successor_id = Some(successor_id);
+        self.step_down("it transfers the leadership");
+    }
+
+    pub fn find_leader(&self) -> Option<LeaderHint> {
+        let leaders = self.list_reachable_peers().filter(|peer| self.is_current_leader(peer));
+        let status = leaders.map(|peer| &peer.status).max_by_key(|status| status.promised_epoch)?;
+        let member = self.list_peers().find(|member| member.id == status.id)?;
+        Some(LeaderHint { address: member.address.clone(), epoch: status.promised_epoch })
+    }
+
+    pub fn create_report(&self) -> MemberReport {
+        MemberReport {
+            role: self.role,
+            is_admitted: self.status.is_admitted,
+            promised_epoch: self.status.promised_epoch,
+            leader: self.find_leader(),
+            election_count: self.election_count,
+        }
+    }
+
+    /// All members, as their heartbeats describe them.
+    pub fn list_members(&self) -> Vec<MirrorSummary> {
+        let own_heartbeat = self.describe_member();
+        let heartbeats = self.list_reachable_peers().chain([&own_heartbeat]);
+        let get_sequence = |heartbeat: &Heartbeat| heartbeat.status.tip.map_or(0, |tip| tip.sequence);
+        let last_sequence = heartbeats.clone().map(get_sequence).max().unwrap_or(0);
+        let describe = |member: &Member| {
+            let heartbeat = heartbeats.clone().find(|heartbeat| heartbeat.status.id == member.id);
+            MirrorSummary {
+                address: member.address.clone(),
+                phase: match heartbeat {
+                    None => MirrorPhase::Unreachable,
+                    Some(Heartbeat { role: MemberRole::Leader, .. }) => MirrorPhase::Leading,
+                    Some(heartbeat) if heartbeat.status.is_admitted => MirrorPhase::Counting,
+                    Some(_) => MirrorPhase::CatchingUp,
+                },
+                lag_record_count: heartbeat.map_or(0, |heartbeat| last_sequence - get_sequence(heartbeat)),
+                last_error: None,
+            }
+        };
+        self.status.membership.members.iter().map(describe).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_log::{Location, SegmentId};
+
+    use super::*;
+
+    fn create_tip(sequence: u64) -> Option<LogTip> {
+        let location = Location { segment: SegmentId::from_head_number(0), offset: sequence as u32 };
+        Some(LogTip { incarnation: 1 << 32, last_batch: location, next_batch: location, sequence })
+    }
+
+    /// Member 0 leads. Each member's ID is its index.
+    struct Group([Election; MEMBER_COUNT]);
+
+    impl Group {
+        fn new() -> Self {
+            let members = (0..3).map(|id| Member { address: format!("member-{id}"), id }).collect();
+            let membership = Membership { version: (1 << 32, 0), members, has_elections: true };
+            let mut group = Self([0, 1, 2].map(|id| {
+                let mut election = Election::new();
+                election.observe_follower(ReplicaStatus {
+                    id,
+                    promised_epoch: 1 << 32,
+                    membership: membership.clone(),
+                    is_admitted: true,
+                    tip: create_tip(1),
+                    ..ReplicaStatus::default()
+                });
+                election
+            }));
+            group.0[0].become_leader(group.0[0].status.clone());
+            group.confirm_tip(1);
+            group
+        }
+
+        fn confirm_tip(&mut self, sequence: u64) {
+            self.0[0].observe_leader(self.0[0].status.clone(), create_tip(sequence));
+        }
+
+        /// Returns the first members that would start an election, if any does within `tick_count`.
+        fn run_ticks(&mut self, tick_count: u32, can_call: impl Fn(usize, usize) -> bool) -> Vec<usize> {
+            for _ in 0..tick_count {
+                self.0.iter_mut().for_each(Election::advance_tick);
+                for (sender, recipient) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+                    if can_call(sender, recipient) {
+                        let heartbeat = self.0[sender].create_heartbeat();
+                        self.0[recipient].receive_heartbeat(&heartbeat);
+                        let reply = self.0[recipient].create_heartbeat();
+                        self.0[sender].receive_reply(recipient as u64, Some(&reply));
+                    }
+                }
+                let candidates: Vec<_> =
+                    (0..3).filter(|index| self.0[*index].should_start_election()).collect();
+                if !candidates.is_empty() {
+                    return candidates;
+                }
+            }
+            Vec::new()
+        }
+    }
+
+    fn isolate_leader(sender: usize, recipient: usize) -> bool {
+        sender != 0 && recipient != 0
+    }
+
+    #[test]
+    fn only_the_follower_with_the_later_log_replaces_a_silent_leader() {
+        let mut group = Group::new();
+        group.0[1].status.tip = create_tip(2);
+        assert!(group.run_ticks(100, |_, _| true).is_empty());
+        assert!(group.run_ticks(ELECTION_TIMEOUT_TICKS - 1, isolate_leader).is_empty());
+        assert_eq!(group.run_ticks(1, isolate_leader), [1]);
+    }
+
+    #[test]
+    fn a_follower_with_a_bad_link_deposes_nobody() {
+        let mut group = Group::new();
+        assert!(group.run_ticks(1000, |sender, recipient| sender + recipient != 2).is_empty());
+        assert!(group.0[0].is_leader());
+    }
+
+    #[test]
+    fn an_isolated_leader_steps_down_and_a_restarted_follower_is_no_quorum() {
+        let mut group = Group::new();
+        group.0[2].status.is_admitted = false;
+        assert!(group.run_ticks(QUORUM_TIMEOUT_TICKS, isolate_leader).is_empty());
+        assert!(!group.0[0].is_leader());
+        group.0[0].observe_follower(group.0[0].status.clone());
+        assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn a_leader_with_a_stalled_sync_steps_down_only_if_the_followers_can_replace_it() {
+        let mut group = Group::new();
+        group.confirm_tip(2);
+        assert!(group.run_ticks(1000, |sender, recipient| sender != 2 && recipient != 2).is_empty());
+        assert!(group.0[0].is_leader());
+        assert_eq!(group.run_ticks(2, |_, _| true), [2]);
+    }
+
+    #[test]
+    fn a_transfer_starts_the_election_of_the_successor_without_a_timeout() {
+        let mut group = Group::new();
+        group.run_ticks(1, |_, _| true);
+        group.0[0].transfer_leadership(1);
+        assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+}

@@ -1,0 +1,113 @@
+//! The leader's changes of the membership: a node with two mirrors becomes a group, and a directory that
+//! has caught up replaces one follower.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{sleep, timeout};
+
+use super::MEMBER_COUNT;
+use crate::{
+    error::{Result, fail},
+    mirror_set::{MirrorSet, MirrorState, SetState},
+    protocol::Request,
+    state::{Member, ReplicaState, Role},
+};
+
+/// Writes depend on the retained follower alone for at most this long. The next attempt waits as long.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl SetState {
+    /// Both mirrors count and run `xalog serve --peer`, so no other node can have replaced this one.
+    pub fn can_form_group(&self) -> bool {
+        let is_peer = |mirror: &MirrorState| {
+            mirror.process_id.is_some()
+                && mirror.confirmed_tip.is_some()
+                && mirror.dropped_at.is_none()
+                && mirror.stored_version == self.membership.version
+                && self.is_counting(mirror)
+        };
+        self.mirrors.len() == MEMBER_COUNT - 1 && self.mirrors.values().all(is_peer)
+    }
+
+    /// Returns a directory that has caught up and is no member, and the address of the one that it replaces.
+    fn find_replacement(&self) -> Option<(Member, &String)> {
+        self.mirrors.iter().find_map(|(address, mirror)| {
+            let is_ready = mirror.is_ready && mirror.confirmed_tip.is_some() && mirror.process_id.is_some();
+            let old_address = mirror.replaced_address.as_ref().unwrap_or(address);
+            (is_ready && !self.membership.contains_id(mirror.id))
+                .then(|| (Member { address: address.clone(), id: mirror.id }, old_address))
+        })
+    }
+}
+
+impl MirrorSet {
+    /// Returns `stored` with this node as the third member.
+    pub fn plan_group(&self, stored: &ReplicaState, own_address: &str) -> ReplicaState {
+        let log = self.engine.get_log();
+        let (store_id, promised_epoch) = (Some(log.get_store_id()), log.get_incarnation());
+        let mut planned = ReplicaState { role: Role::Member, store_id, promised_epoch, ..stored.clone() };
+        planned.membership.has_elections = true;
+        planned.membership.members.push(Member { address: own_address.into(), id: stored.id });
+        planned
+    }
+
+    /// Starts filling the directory at `new_address`, and gives up any earlier one.
+    pub(super) async fn start_replacement(
+        self: &Arc<Self>,
+        old_address: &str,
+        new_address: &str,
+    ) -> Result<()> {
+        let store_id = self.engine.get_store_id();
+        let id = match self.connect(new_address)?.call_for_status(Request::GetStatus).await {
+            Err(error) => fail!(Refused, "{new_address}: {error}"),
+            Ok(status) if status.process_id.is_none() || status.store_id.is_some_and(|id| id != store_id) => {
+                fail!(Refused, "{new_address} must run `xalog serve --peer` on an empty directory")
+            }
+            Ok(status) => status.id,
+        };
+        let _guard = self.replacement_lock.lock().await;
+        let is_new = self.state.modify(|SetState { membership, mirrors, .. }| {
+            if !membership.contains_address(old_address) || !mirrors.contains_key(old_address) {
+                fail!(Refused, "{old_address:?} is not a follower in this group; see `xalog mirrors`");
+            }
+            if membership.contains_address(new_address) || membership.contains_id(id) {
+                fail!(Refused, "{new_address} is already a member, or has a copy of a member's directory");
+            }
+            mirrors.retain(|address, _| membership.contains_address(address) || address == new_address);
+            let is_new = !mirrors.contains_key(new_address);
+            mirrors.entry(new_address.into()).or_default().replaced_address = Some(old_address.into());
+            Ok(is_new)
+        })?;
+        if is_new {
+            self.spawn_task(self.clone().run_sessions(new_address.into()));
+        }
+        Ok(())
+    }
+
+    /// An empty directory at a member's address has a new ID, so it replaces that member too.
+    pub async fn replace_members(&self, mut stored: ReplicaState) {
+        loop {
+            self.state.wait_until(|state| state.find_replacement().is_some()).await;
+            let guard = self.replacement_lock.lock().await;
+            let replacement = self.state.lock().find_replacement().map(|(new, old)| (new, old.clone()));
+            let Some((new_member, old_address)) = replacement else { continue };
+            // `RETAINED_LOG`: what only the old follower has confirmed must be on the retained one.
+            let tip = self.state.modify(|state| {
+                state.leaving_id = stored.membership.find_id(&old_address);
+                state.sent_tip
+            });
+            let is_retained = timeout(REPLACEMENT_TIMEOUT, self.wait_for_copy(tip)).await.is_ok();
+            if is_retained {
+                let mut planned = stored.clone();
+                planned.membership.members.retain(|member| member.address != old_address);
+                planned.membership.members.push(new_member);
+                self.change_membership(&mut stored, planned).await;
+            }
+            self.state.modify(|state| state.leaving_id = None);
+            drop(guard);
+            if !is_retained {
+                sleep(REPLACEMENT_TIMEOUT).await;
+            }
+        }
+    }
+}

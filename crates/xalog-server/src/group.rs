@@ -1,0 +1,44 @@
+//! What clients and operators see of a group's member.
+
+use xalog_mirror::group::{GroupMember, LeaderHint, MemberReport, MemberRole};
+use xalog_proto::{Error, ErrorCode, NodeState, Response};
+
+use crate::{
+    metrics::{Metric, list_metrics},
+    status_code::create_error,
+};
+
+pub(crate) fn create_not_leader_error(leader: Option<LeaderHint>) -> Error {
+    let Some(LeaderHint { address, epoch }) = leader else {
+        return create_error(
+            ErrorCode::NotLeader,
+            "this member does not lead its group, and knows no leader",
+        );
+    };
+    let error = create_error(ErrorCode::NotLeader, format!("the leader of this group is {address}"));
+    Error { leader_address: address, leader_epoch: epoch, ..error }
+}
+
+pub(crate) fn get_follower_state(report: &MemberReport) -> NodeState {
+    match report {
+        MemberReport { is_admitted: false, .. } => NodeState::Joining,
+        MemberReport { role: MemberRole::Follower, leader: Some(_), .. } => NodeState::Following,
+        _ => NodeState::Electing,
+    }
+}
+
+pub(crate) fn add_member_addresses(member: Option<&GroupMember>, response: &mut Response) {
+    if let (Some(member), Response::GetStoreInfo(info)) = (member, response) {
+        info.member_addresses = member.list_member_addresses();
+    }
+}
+
+pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
+    let report = member.get_report();
+    list_metrics! {
+        member_leader = u8::from(report.role == MemberRole::Leader), "1 if this member leads its group";
+        member_admitted = u8::from(report.is_admitted), "1 if this member counts in elections and confirms records";
+        member_epoch = report.promised_epoch >> 32, "Counter of the epoch that this member leads or follows";
+        elections_total = report.election_count, "Elections that this process has started";
+    }
+}

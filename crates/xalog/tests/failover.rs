@@ -1,0 +1,285 @@
+//! Groups of three members, as an operator uses them. The simulation covers the interleavings.
+
+mod support;
+
+use std::{fs, os::unix::fs::FileExt, path::Path, process::Command, time::Duration};
+
+use support::{group::TestGroup, *};
+use tokio::time::{sleep, timeout};
+use xalog_client::operation;
+use xalog_proto::{
+    ErrorCode, GetStoreInfoRequest, NodeState, resource_manager_client::ResourceManagerClient,
+};
+
+/// Several election timeouts, for what must not happen. A slow machine only makes the test weaker.
+const OBSERVATION_TIME: Duration = Duration::from_millis(1500);
+
+async fn fill_store(group: &TestGroup) {
+    let client = group.connect_to_leader().await;
+    try_put(&client, "row", "value").await.unwrap();
+    prepare_branch(&client, "in-doubt", vec![operation::put("locked", "pending")]).await;
+}
+
+async fn check_store(group: &TestGroup) {
+    let client = group.connect_to_leader().await;
+    assert_eq!(try_get(&client, "row").await.unwrap().as_deref(), Some("value"));
+    assert_eq!(list_in_doubt(&client).await, ["in-doubt"]);
+    assert_refused(try_get(&client, "locked").await, ErrorCode::LockConflict);
+    try_put(&client, "other", "value").await.unwrap();
+}
+
+/// Returns the indexes of the leader and of both followers.
+async fn start_filled_group() -> (TestGroup, [usize; 3]) {
+    let group = TestGroup::start().await;
+    fill_store(&group).await;
+    let leader = group.wait_for_leader().await;
+    (group, [0, 1, 2].map(|offset| (leader + offset) % 3))
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let _ = fs::remove_dir_all(destination);
+    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+}
+
+async fn get_store_info(
+    group: &TestGroup,
+    index: usize,
+    request: GetStoreInfoRequest,
+) -> Result<xalog_proto::GetStoreInfoResponse, xalog_proto::Error> {
+    let address = format!("http://{}", group.members[index].get_endpoint());
+    let result = ResourceManagerClient::connect(address).await.unwrap().get_store_info(request).await;
+    result.map(tonic::Response::into_inner).map_err(|status| {
+        let trailer = status.metadata().get_bin(xalog_proto::ERROR_TRAILER).unwrap();
+        prost::Message::decode(trailer.to_bytes().unwrap()).unwrap()
+    })
+}
+
+#[tokio::test]
+async fn a_follower_replaces_each_killed_leader_with_its_commits_and_locks() {
+    let (mut group, _) = start_filled_group().await;
+    for _ in 0..3 {
+        let leader = group.wait_for_leader().await;
+        group.members[leader].kill().unwrap();
+        check_store(&group).await;
+        group.members[leader].start().unwrap();
+        group.wait_until_redundant().await;
+    }
+}
+
+#[tokio::test]
+async fn a_follower_names_the_leader_which_lists_the_members() {
+    let (group, [leader, follower, _]) = start_filled_group().await;
+    let info = get_store_info(&group, leader, Default::default()).await.unwrap();
+    let mut addresses: Vec<_> = group.get_endpoint().split('+').map(String::from).collect();
+    addresses.sort();
+    assert_eq!(info.member_addresses, addresses);
+    let error = get_store_info(&group, follower, Default::default()).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::NotLeader);
+    let expected_hint = (group.members[leader].get_endpoint(), info.point.unwrap().incarnation);
+    assert_eq!((error.leader_address, error.leader_epoch), expected_hint);
+
+    let listing = group.run_command(follower, &["mirrors", "--json"]).assert_success();
+    assert_eq!(
+        (listing.matches("leading").count(), listing.matches("counting").count()),
+        (1, 2),
+        "{listing}"
+    );
+    let status = &group.run_command(follower, &["status", "--json"]).parse_json()[0];
+    assert_eq!((&status["state"], &status["member_admitted"]), (&"following".into(), &1.into()));
+    group.run_command(leader, &["drop-mirror", &addresses[0]]).assert_failure(4, "replace-member");
+}
+
+#[tokio::test]
+async fn a_paused_leader_is_not_marked_stale_and_rejoins_in_the_same_process() {
+    let (group, [leader, ..]) = start_filled_group().await;
+    let old_client = group.connect_to_leader().await;
+    group.members[leader].pause().unwrap();
+    let lost_put = tokio::spawn(async move { try_put(&old_client, "unconfirmed", "value").await });
+    let successor = group.wait_for_leader().await;
+    check_store(&group).await;
+    let known_point = get_store_info(&group, successor, Default::default()).await.unwrap().point;
+    let request = get_store_info(&group, leader, GetStoreInfoRequest { known_point, ..Default::default() });
+    let resume = async {
+        sleep(Duration::from_millis(50)).await;
+        group.members[leader].resume().unwrap();
+    };
+    assert!(tokio::join!(request, resume).0.unwrap_err().retryable);
+    group.wait_until_redundant().await;
+    let is_acknowledged = lost_put.await.unwrap().is_ok();
+    group.transfer_leadership(leader).await;
+    check_store(&group).await;
+    let value = try_get(&group.connect_to_leader().await, "unconfirmed").await.unwrap();
+    assert_eq!(value.is_some(), is_acknowledged);
+}
+
+#[tokio::test]
+async fn a_deposed_leader_discards_its_unconfirmed_tail() {
+    let (mut group, [leader, first, second]) = start_filled_group().await;
+    let client = group.connect_to_leader().await;
+    group.members[leader].pause().unwrap();
+    group.wait_for_leader().await;
+    [first, second].iter().for_each(|index| group.members[*index].pause().unwrap());
+    group.members[leader].resume().unwrap();
+    let result = timeout(OBSERVATION_TIME, try_put(&client, "row", "unconfirmed")).await;
+    assert!(!matches!(result, Ok(Ok(()))));
+    drop(client);
+    group.members[leader].kill().unwrap();
+    [first, second].iter().for_each(|index| group.members[*index].resume().unwrap());
+    check_store(&group).await;
+    group.members[leader].start().unwrap();
+    group.transfer_leadership(leader).await;
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_lagging_follower_elect_nobody() {
+    let mut group = TestGroup::start().await;
+    let leader = group.wait_for_leader().await;
+    let (old, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+    let image = group.directory.path().join("image");
+    group.members[old].pause().unwrap();
+    copy_directory(&group.members[old].data_directory, &image);
+    group.members[old].resume().unwrap();
+    group.members[lagging].pause().unwrap();
+    fill_store(&group).await;
+    [leader, old].iter().for_each(|index| group.members[*index].kill().unwrap());
+    copy_directory(&image, &group.members[old].data_directory);
+    group.members[old].start().unwrap();
+    group.members[lagging].resume().unwrap();
+    sleep(OBSERVATION_TIME).await;
+    group.wait_for_state(lagging, NodeState::Electing).await;
+    assert_eq!(group.get_state(old).await, Some(NodeState::Joining));
+    group.members[leader].start().unwrap();
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn an_emptied_member_is_filled_and_can_lead() {
+    let (mut group, [leader, ..]) = start_filled_group().await;
+    group.members[leader].kill().unwrap();
+    fs::remove_dir_all(&group.members[leader].data_directory).unwrap();
+    group.members[leader].start().unwrap();
+    group.transfer_leadership(leader).await;
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_the_group_follows_it() {
+    let mut group = TestGroup::create(3);
+    let image = group.directory.path().join("image");
+    copy_directory(&group.members[0].data_directory, &image);
+    group.start_members().await;
+    fill_store(&group).await;
+    group.members[0].kill().unwrap();
+    copy_directory(&image, &group.members[0].data_directory);
+    group.members[0].start().unwrap();
+    group.transfer_leadership(0).await;
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_leader_has_a_successor_before_it_exits_on_sigterm() {
+    let (mut group, [leader, first, second]) = start_filled_group().await;
+    assert!(group.members[leader].stop().unwrap().success());
+    let has_successor =
+        [first, second].map(|index| group.members[index].read_log_tail().contains("election"));
+    assert!(has_successor.contains(&true));
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
+    let mut group = TestGroup::create(5);
+    group.start_members().await;
+    fill_store(&group).await;
+    for (old, new) in [(0, 3), (1, 4)] {
+        group.members[new].start().unwrap();
+        let [old_address, new_address] = [old, new].map(|index| group.members[index].get_endpoint());
+        group
+            .run_command(2, &["replace-member", "127.0.0.1:1", &new_address])
+            .assert_failure(4, "not a follower");
+        group.run_command(2, &["replace-member", &old_address, &new_address]).assert_success();
+        [0, 1].iter().for_each(|index| group.members[*index].kill().unwrap());
+    }
+    group.members[2].kill().unwrap();
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn two_restarted_members_go_on_without_the_third_only_after_the_operator_admits_them() {
+    let (mut group, _) = start_filled_group().await;
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    for index in [1, 2] {
+        group.members[index].start().unwrap();
+        group.run_command(index, &["admit-member"]).assert_failure(2, "--accept-data-loss-risk");
+    }
+    sleep(OBSERVATION_TIME).await;
+    for index in [1, 2] {
+        assert_eq!(group.get_state(index).await, Some(NodeState::Joining));
+        group.run_command(index, &["admit-member", "--accept-data-loss-risk"]).assert_success();
+    }
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn the_only_surviving_member_starts_a_new_group() {
+    let (mut group, [leader, first, second]) = start_filled_group().await;
+    group.members.iter_mut().for_each(|member| member.kill().unwrap());
+    [first, second]
+        .iter()
+        .for_each(|index| fs::remove_dir_all(&group.members[*index].data_directory).unwrap());
+    assert!(group.members[leader].build_command("accept-data-loss").output().unwrap().status.success());
+    group.start_members().await;
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_node_with_mirrors_becomes_a_group_without_a_snapshot() {
+    let mut group = TestGroup::create(3);
+    let mut options =
+        xalog_harness::cluster::ClusterOptions::new(EXECUTABLE, &group.directory.path().join("old"), 1);
+    options.mirror_count = 2;
+    let process = xalog_harness::cluster::LocalCluster::start(&options).unwrap().nodes.remove(0);
+    let node = TestNode { process, directory: create_directory() };
+    let client = node.create_client();
+    try_put(&client, "row", "value").await.unwrap();
+    prepare_branch(&client, "in-doubt", vec![operation::put("locked", "pending")]).await;
+    let is_redundant =
+        async || node.run_command(&["mirrors"]).assert_success().matches("counting").count() == 2;
+    wait_until("both mirrors count", is_redundant).await;
+    let processes = [&node.process, &node.process.mirrors[0], &node.process.mirrors[1]];
+    let directories = processes.map(|process| process.data_directory.clone());
+    drop(node);
+    group
+        .members
+        .iter_mut()
+        .zip(directories)
+        .for_each(|(member, directory)| member.data_directory = directory);
+    group.start_members().await;
+    assert!(!fs::read_to_string(&group.members[0].log_path).unwrap().contains("sending a snapshot"));
+    group.members[0].kill().unwrap();
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_member_exits_when_its_virtual_machine_has_a_new_generation() {
+    let (mut group, [leader, ..]) = start_filled_group().await;
+    let device = fs::File::options().write(true).open(group.get_vm_clock_path(leader)).unwrap();
+    device.write_all_at(&[1], 104).unwrap();
+    assert!(!group.members[leader].wait_for_exit().unwrap().success());
+    assert!(group.members[leader].read_log_tail().contains("restored from a snapshot"));
+    check_store(&group).await;
+}
+
+#[test]
+fn invalid_peers_are_refused() {
+    let directory = create_directory();
+    let serve = |arguments: &[&str]| {
+        run_xalog(&[&["serve", "--data-directory", directory.path().to_str().unwrap()], arguments].concat())
+    };
+    serve(&["--peer=127.0.0.1:1"]).assert_failure(2, "two different addresses");
+    serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=127.0.0.1:2"]).assert_failure(2, "other than");
+    serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--listen=0.0.0.0:3", "--allow-insecure"])
+        .assert_failure(2, "--advertise");
+    serve(&["--peer=127.0.0.1:1,127.0.0.1:2", "--mirror=127.0.0.1:3"]).assert_failure(2, "--mirror");
+}

@@ -28,6 +28,7 @@ def test_malformed_xid_is_named(text):
         ({"endpoint": "127.0.0.1"}, "HOST:PORT"),
         ({"endpoint": "http://127.0.0.1:7420"}, "HOST:PORT"),
         ({"endpoint": "127.0.0.1:70000"}, "HOST:PORT"),
+        ({"endpoint": "127.0.0.1:7420+"}, "HOST:PORT"),
         ({"store_id": ""}, "32 hexadecimal digits"),
         ({"request_timeout": 0}, "request_timeout is 0"),
         ({"lock_timeout": float("nan")}, "lock_timeout is nan"),
@@ -36,3 +37,11 @@ def test_malformed_xid_is_named(text):
 def test_invalid_setting_is_named(options, message):
     with pytest.raises(ValueError, match=message):
         xalog.Client(**{"endpoint": "127.0.0.1:7420"} | options)
+
+
+def test_two_stores_in_one_endpoint_are_refused(start_node, connect):
+    endpoints = [start_node().endpoint for _ in range(2)]
+    store_ids = [connect(endpoint).get_store_id() for endpoint in endpoints]
+    with pytest.raises(xalog.XalogError, match="different stores"):
+        connect("+".join(endpoints)).get(b"a")
+    assert connect("+".join(endpoints), store_id=store_ids[1]).get_store_id() == store_ids[1]

@@ -1,4 +1,7 @@
 import shutil
+import signal
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -26,6 +29,62 @@ def test_transaction_that_was_active_in_a_crash_cannot_continue(client, node):
     with pytest.raises(xalog.AlreadyDecidedError):
         transaction.commit()
     assert list(client.scan()) == []
+
+
+def test_transaction_that_was_active_in_a_crash_is_retried(client, node):
+    faults = [lambda: node.restart(client), lambda: None]
+
+    def run_attempt():
+        with client.begin_transaction() as transaction:
+            transaction.add(b"n", 1)
+            faults.pop(0)()
+            return transaction.add(b"n", 1)
+
+    assert xalog.run_with_retries(run_attempt, timeout=60) == 2
+    assert not faults
+
+
+HOLD_LOCK = """
+import sys, xalog
+transaction = xalog.Client(sys.argv[1]).begin_transaction(timeout=600)
+transaction.put(b"a", b"1")
+print("locked", flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_dead_client_loses_its_locks_and_an_idle_one_keeps_them(
+    client, node, connect, cleanup, signal_number
+):
+    idle_transaction = client.begin_transaction(timeout=600)
+    idle_transaction.put(b"b", b"2")
+    command = [sys.executable, "-c", HOLD_LOCK, node.endpoint]
+    process = cleanup.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+    cleanup.callback(process.kill)
+    assert process.stdout.readline() == b"locked\n"
+    process.send_signal(signal_number)
+    assert connect(node.endpoint, lock_timeout=30).get(b"a") is None
+    idle_transaction.commit()
+
+
+FORK_WORKERS = """
+import multiprocessing, sys, xalog
+client = xalog.Client(sys.argv[1])
+def add_one():
+    with client.begin_transaction() as transaction:
+        transaction.add(b"n", 1)
+for _ in range(5):
+    add_one()
+    worker = multiprocessing.get_context("fork").Process(target=add_one)
+    worker.start()
+    worker.join()
+"""
+
+
+def test_client_works_in_both_processes_after_a_fork(client, node):
+    subprocess.run([sys.executable, "-c", FORK_WORKERS, node.endpoint], check=True, timeout=120)
+    assert client.get(b"n") == (10).to_bytes(8, "big")
 
 
 def test_unreachable_node_is_named(client, node):

@@ -25,25 +25,26 @@ class MockNode:
         self.clock = clock
         self.advised_delays = iter(())
         self.requests = []
-        methods = {"Execute": self.refuse_execute, "Rollback": self.roll_back_branch}
-        handlers = {name: grpc.unary_unary_rpc_method_handler(method) for name, method in methods.items()}
+        handlers = {"Multiplex": grpc.stream_stream_rpc_method_handler(self.answer_requests)}
         service = grpc.method_handlers_generic_handler("xalog.v1.ResourceManager", handlers)
         self.server = grpc.server(ThreadPoolExecutor(1), [service])
         self.endpoint = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
         self.server.start()
 
-    def refuse_execute(self, request, context):
-        self.requests.append(proto.ExecuteRequest.FromString(request))
-        retry_after_us = int(next(self.advised_delays, 0) * 1e6)
-        error = proto.Error(
-            code=proto.ERROR_CODE_LOCK_CONFLICT, retryable=True, retry_after_us=retry_after_us
-        )
-        context.set_trailing_metadata([("xalog-error-bin", error.SerializeToString())])
-        context.abort(grpc.StatusCode.ABORTED, "lock conflict")
+    def answer_requests(self, messages, context):
+        for request in map(proto.MultiplexRequest.FromString, messages):
+            response = proto.MultiplexResponse(request_id=request.request_id)
+            getattr(response, request.WhichOneof("request")).SetInParent()
+            if request.HasField("execute"):
+                response.error.CopyFrom(self.refuse_execute(request.execute))
+            elif request.HasField("rollback"):
+                self.clock.sleep(0.25)
+            yield response.SerializeToString()
 
-    def roll_back_branch(self, request, context):
-        self.clock.sleep(0.25)
-        return b""
+    def refuse_execute(self, request):
+        self.requests.append(request)
+        retry_after_us = int(next(self.advised_delays, 0) * 1e6)
+        return proto.Error(code=proto.ERROR_CODE_LOCK_CONFLICT, retryable=True, retry_after_us=retry_after_us)
 
 
 @pytest.fixture

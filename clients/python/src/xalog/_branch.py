@@ -79,7 +79,7 @@ class _Session(Reader):
     def rollback(self) -> None:
         """Rolls back an active branch, and does nothing otherwise.
 
-        It cannot fail: if the node is unreachable, the branch's timeout frees its locks.
+        It cannot fail: if the node is unreachable, the end of the stream frees the branch's locks.
         """
         self._abort()
         if self.state is BranchState.ROLLED_BACK:
@@ -91,7 +91,7 @@ class _Session(Reader):
             if self._is_started:
                 with contextlib.suppress(XalogError):
                     request = proto.RollbackRequest(xid=encode_xid(self.xid))
-                    self._channel.call("Rollback", request, proto.RollbackResponse)
+                    self._channel.call(request, proto.RollbackResponse)
 
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
         with self._guard_request():
@@ -121,6 +121,10 @@ class _Session(Reader):
                 self.state = BranchState.ACTIVE
                 # A duplicate XID belongs to another branch, which a rollback from this one would destroy.
                 self._is_started &= failure.code is not ErrorCode.DUPLICATE_XID
+                # The node itself rolled it back: at a restart, or at the end of its stream or timeout.
+                failure.retryable |= failure.code is ErrorCode.UNKNOWN_XID or (
+                    type(failure) is AlreadyDecidedError and failure.state is BranchState.ROLLED_BACK
+                )
             self._abort()
             raise
 
@@ -133,10 +137,11 @@ class _Session(Reader):
             request.remaining_time_ms = retry_state.get_remaining_time_ms()
         if not self._is_started:
             request.branch_timeout_ms = self._timeout_ms
+            request.bind_to_stream = True
         self._is_started = True
         if request.completion != proto.COMPLETION_UNSPECIFIED:
             self.state = BranchState.UNKNOWN
-        response = self._channel.call("Execute", request, proto.ExecuteResponse)
+        response = self._channel.call(request, proto.ExecuteResponse)
         self._token = response.branch_token
         self.state = BranchState(response.state)
         return response
@@ -203,7 +208,7 @@ class Branch(_Session):
                     xid=encode_xid(self.xid), branch_token=self._token, coordinator_context=context
                 )
                 self.state = BranchState.UNKNOWN
-                self.state = BranchState(self._channel.call("Prepare", request, proto.PrepareResponse).state)
+                self.state = BranchState(self._channel.call(request, proto.PrepareResponse).state)
             else:
                 self._send_execute(
                     proto.ExecuteRequest(completion=proto.COMPLETION_PREPARE, coordinator_context=context)
@@ -213,9 +218,7 @@ class Branch(_Session):
 
 def resolve_outcome(channel: Channel, xid: Xid) -> bool:
     try:
-        channel.call_with_retries(
-            "Rollback", proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse
-        )
+        channel.call_with_retries(proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
     except XalogError as error:
         if isinstance(error, AlreadyDecidedError) and error.state is BranchState.COMMITTED:
             record_commit()

@@ -1,17 +1,20 @@
-"""Unary gRPC calls to one node."""
+"""The calls to one store, with their timeouts."""
 
 from __future__ import annotations
 
 import os
 import re
 import time
+import weakref
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 
 import grpc
 from google.protobuf.message import Message
 
+from xalog._connection import Connection
 from xalog._errors import UnavailableError, decode_error
 from xalog.v1 import xalog_pb2 as proto
 
@@ -20,11 +23,15 @@ _Response = TypeVar("_Response", bound=Message)
 _RETRY_INTERVAL = 0.02
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
-    # By default gRPC waits up to two minutes to reconnect, and shares that backoff between channels.
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 500),
+    # By default a new channel would share the reconnection backoff of others.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# The field of MultiplexRequest for each request type. MultiplexResponse uses the same names.
+_FIELD_NAMES = {
+    field.message_type.name: field.name
+    for field in proto.MultiplexRequest.DESCRIPTOR.fields
+    if field.message_type
+}
 
 
 @dataclass(frozen=True)
@@ -52,6 +59,14 @@ def _load_credentials(tls: TlsFiles) -> grpc.ChannelCredentials:
     )
 
 
+def _open_channel(credentials: grpc.ChannelCredentials | None, address: str) -> grpc.Channel:
+    # With the scheme, an address that a member reports can only be a host and a port.
+    target = f"dns:///{address}"
+    if credentials:
+        return grpc.secure_channel(target, credentials, _CHANNEL_OPTIONS)
+    return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
+
+
 def convert_timeout(name: str, seconds: float, *, minimum_milliseconds: int = 1) -> int:
     """Returns the timeout in milliseconds."""
     if not minimum_milliseconds <= seconds * 1000 < 2**31 - 1:
@@ -60,8 +75,6 @@ def convert_timeout(name: str, seconds: float, *, minimum_milliseconds: int = 1)
 
 
 class Channel:
-    """Sends the store ID with every call, so that a node with a replaced disk never answers one."""
-
     def __init__(
         self,
         endpoint: str,
@@ -71,78 +84,42 @@ class Channel:
         lock_timeout: float,
     ) -> None:
         self._endpoint = endpoint.strip()
-        match = re.fullmatch(r"(?:\[[0-9A-Fa-f:.]+\]|[\w.-]+):([0-9]+)", self._endpoint)
-        if not match or not 0 < int(match[1]) < 2**16:
-            raise ValueError(f"endpoint {endpoint!r} does not have the form HOST:PORT")
         if store_id is not None and not re.fullmatch("[0-9A-Fa-f]{32}", store_id.strip()):
             raise ValueError(f"store_id {store_id!r} is not 32 hexadecimal digits")
-        self._store_id = store_id and store_id.strip().lower()
-        request_timeout_ms = convert_timeout("request_timeout", request_timeout)
+        convert_timeout("request_timeout", request_timeout)
         self._request_timeout = request_timeout
         self.lock_timeout_ms = convert_timeout("lock_timeout", lock_timeout, minimum_milliseconds=0)
-        # A deadline ends only its call. Pings replace a connection whose peer is gone.
-        options = [
-            *_CHANNEL_OPTIONS,
-            ("grpc.keepalive_time_ms", request_timeout_ms // 4 + 1),
-            ("grpc.keepalive_timeout_ms", request_timeout_ms),
-            ("grpc.http2.ping_timeout_ms", request_timeout_ms),
-            ("grpc.http2.max_pings_without_data", 0),
-        ]
-        self._channel = (
-            grpc.secure_channel(self._endpoint, _load_credentials(tls), options)
-            if tls
-            else grpc.insecure_channel(self._endpoint, options)
-        )
-
-    def close(self) -> None:
-        self._channel.close()
+        open_channel = partial(_open_channel, _load_credentials(tls) if tls else None)
+        self._connection = Connection(endpoint, open_channel, bytes.fromhex(store_id or ""))
+        # The connection's threads would otherwise outlive a client that was never closed.
+        self.close = weakref.finalize(self, self._connection.close)
 
     def get_store_id(self) -> str:
-        response = self._send_request("GetStoreInfo", proto.GetStoreInfoRequest(), proto.GetStoreInfoResponse)
-        self._store_id = response.point.store_id.hex()
-        return self._store_id
+        return self.call(proto.GetStoreInfoRequest(), proto.GetStoreInfoResponse).point.store_id.hex()
 
     def pin_store_id(self) -> None:
         """Asks the node for its store ID, unless one is pinned already."""
-        if self._store_id is None:
+        if not self._connection.store_id:
             self.get_store_id()
 
-    def call(self, method: str, request: Message, response_class: type[_Response]) -> _Response:
-        self.pin_store_id()
-        return self._send_request(method, request, response_class)
+    def call(self, request: Message, response_class: type[_Response]) -> _Response:
+        name = _FIELD_NAMES[request.DESCRIPTOR.name]
+        lock_timeout = self.lock_timeout_ms / 1000 if name in ("execute", "read") else 0
+        fields: dict[str, Any] = {name: request}
+        response = self._connection.run_request(
+            proto.MultiplexRequest(**fields), self._request_timeout + lock_timeout
+        )
+        if not response.HasField(name):
+            raise decode_error(response.error, self._endpoint)
+        return cast(_Response, getattr(response, name))
 
-    def call_with_retries(self, method: str, request: Message, response_class: type[_Response]) -> _Response:
+    def call_with_retries(self, request: Message, response_class: type[_Response]) -> _Response:
         """Resends an idempotent request until the request timeout has passed."""
         deadline = time.monotonic() + self._request_timeout
         while True:
             try:
-                return self.call(method, request, response_class)
+                return self.call(request, response_class)
             except UnavailableError:
                 if time.monotonic() >= deadline:
                     raise
             time.sleep(_RETRY_INTERVAL)
-
-    def _send_request(self, method: str, request: Message, response_class: type[_Response]) -> _Response:
-        send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self._channel.unary_unary(
-            f"/xalog.v1.ResourceManager/{method}"
-        )
-        lock_timeout = self.lock_timeout_ms / 1000 if method in ("Execute", "Read") else 0
-        try:
-            response = send(
-                request.SerializeToString(),
-                timeout=self._request_timeout + lock_timeout,
-                metadata=(("xalog-store-id", self._store_id),) if self._store_id else (),
-            )
-        except grpc.RpcError as failure:
-            raise decode_error(_extract_error(failure), self._endpoint) from None
-        return response_class.FromString(response)
-
-
-def _extract_error(failure: grpc.RpcError) -> proto.Error:
-    for name, value in failure.trailing_metadata() or ():  # type: ignore[misc]
-        if name == "xalog-error-bin":  # type: ignore[has-type]
-            return proto.Error.FromString(value)  # type: ignore[has-type]
-    # The node's gRPC layer refuses an oversized message with this status.
-    if failure.code() is grpc.StatusCode.OUT_OF_RANGE:
-        return proto.Error(code=proto.ERROR_CODE_INVALID_ARGUMENT, message=failure.details())
-    return proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message=failure.details(), retryable=True)

@@ -50,8 +50,9 @@ class RecoveryList:
 
 
 class Client(Reader):
-    """A thread-safe client of the node at HOST:PORT. It connects on first use. Timeouts are in seconds.
+    """A thread-safe client of the node at HOST:PORT, or of a group whose members' addresses are joined by +.
 
+    It connects on first use. Timeouts are in seconds.
     Its own `get` and `scan` see committed data, outside any transaction. It refuses any store but store_id,
     or without that, any but the first that it reaches.
     """
@@ -89,18 +90,18 @@ class Client(Reader):
     def commit(self, xid: Xid) -> None:
         """Commits a prepared branch. Idempotent; after UndeliveredDecisionError, call it again."""
         record_commit()
-        self._send_decision("Commit", proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
+        self._send_decision(proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
 
     def rollback(self, xid: Xid) -> None:
         """Rolls back an active, prepared or unknown branch. Idempotent, like `commit`."""
-        self._send_decision("Rollback", proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
+        self._send_decision(proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
 
     def recover(self) -> RecoveryList:
         """Returns the node's whole list, or raises."""
         result = RecoveryList([], [])
         request = proto.RecoverRequest()
         while True:
-            page = self._channel.call("Recover", request, proto.RecoverResponse)
+            page = self._channel.call(request, proto.RecoverResponse)
             result.in_doubt.extend(map(_decode_in_doubt_branch, page.branches))
             result.heuristic.extend(map(_decode_heuristic_branch, page.heuristic_branches))
             if not page.next_page_token:
@@ -109,11 +110,11 @@ class Client(Reader):
 
     def forget(self, xid: Xid) -> None:
         """Acknowledges an operator's decision, so that `recover` stops listing it. Idempotent."""
-        self._channel.call("Forget", proto.ForgetRequest(xid=encode_xid(xid)), proto.ForgetResponse)
+        self._channel.call(proto.ForgetRequest(xid=encode_xid(xid)), proto.ForgetResponse)
 
     def get_branch_state(self, xid: Xid) -> BranchState:
         request = proto.GetBranchRequest(xid=encode_xid(xid))
-        return BranchState(self._channel.call("GetBranch", request, proto.GetBranchResponse).state)
+        return BranchState(self._channel.call(request, proto.GetBranchResponse).state)
 
     def resolve_outcome(self, xid: Xid) -> bool:
         """Returns whether an unanswered one-phase commit took effect. If not, it rolls the branch back."""
@@ -122,7 +123,7 @@ class Client(Reader):
     def release_outcomes(self, format_id: int, start_id: bytes, end_id: bytes) -> None:
         """Lets the node discard the outcomes of the finished global transactions in [start_id, end_id)."""
         request = proto.ReleaseOutcomesRequest(format_id=format_id, start_id=start_id, end_id=end_id)
-        self._channel.call("ReleaseOutcomes", request, proto.ReleaseOutcomesResponse)
+        self._channel.call(request, proto.ReleaseOutcomesResponse)
 
     def get_store_id(self) -> str:
         """Asks the node for its store ID, as 32 hexadecimal digits."""
@@ -134,16 +135,15 @@ class Client(Reader):
         )
         if retry_state := current_retry_state.get():
             request.lock_timeout_ms = min(request.lock_timeout_ms, retry_state.get_remaining_time_ms())
-        return self._channel.call("Read", request, proto.ReadResponse).results[0]
+        return self._channel.call(request, proto.ReadResponse).results[0]
 
     def _send_decision(
         self,
-        method: str,
         request: proto.CommitRequest | proto.RollbackRequest,
         response_class: type[proto.CommitResponse | proto.RollbackResponse],
     ) -> None:
         try:
-            response = self._channel.call_with_retries(method, request, response_class)
+            response = self._channel.call_with_retries(request, response_class)
         except UnavailableError as error:
             raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
         except AlreadyDecidedError as error:

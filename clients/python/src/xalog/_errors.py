@@ -6,6 +6,8 @@ import enum
 import time
 from dataclasses import dataclass
 
+import grpc
+
 from xalog._xid import BranchState, Xid, decode_xid
 from xalog.v1 import xalog_pb2 as proto
 
@@ -93,6 +95,24 @@ _ERROR_CLASSES: dict[ErrorCode, type[XalogError]] = {
     ErrorCode.STALE_STORE: StaleStoreError,
     ErrorCode.UNAVAILABLE: UnavailableError,
 }
+
+
+@dataclass(eq=False)
+class ConnectError(Exception):
+    """No stream could be opened. It never leaves this package."""
+
+    error: proto.Error
+
+
+def create_unavailable(message: str) -> proto.Error:
+    return proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message=message, retryable=True)
+
+
+def extract_error(failure: grpc.RpcError) -> proto.Error:
+    for name, value in failure.trailing_metadata() or ():  # type: ignore[misc]
+        if name == "xalog-error-bin":  # type: ignore[has-type]
+            return proto.Error.FromString(value)  # type: ignore[has-type]
+    return create_unavailable(failure.details() or "")
 
 
 def decode_error(error: proto.Error, endpoint: str) -> XalogError:

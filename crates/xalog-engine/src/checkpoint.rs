@@ -7,7 +7,10 @@ use std::{
     io,
     ops::Range,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -20,14 +23,15 @@ use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 
 use crate::{
     background::trigger::{Trigger, answer_requests},
-    engine::Node,
     error::StoreError,
     recovery::counter_recovery::HeldCounters,
+    space::SpaceNeeds,
     state::{branches::PreparedBranch, released::ReleasedRanges, segments::SegmentTable},
+    store_view::StoreView,
 };
 
 pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
-const COMPACTION_THREAD_COUNT: usize = 2;
+pub const COMPACTION_THREAD_COUNT: usize = 2;
 /// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
 const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
 const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
@@ -94,7 +98,7 @@ impl EncodedBranches {
 pub struct PublishedCheckpoint {
     /// `None` after a rebuild, until the first checkpoint.
     pub position: Option<LogPosition>,
-    /// The value of [`Node::get_log_bytes`] at the cut.
+    /// The value of [`Checkpointer::get_log_bytes`] at the cut.
     pub log_bytes: u64,
     pub file_length: u64,
     /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
@@ -118,15 +122,23 @@ impl PublishedCheckpoint {
 pub struct Checkpointer {
     pub trigger: Trigger,
     pub compaction_trigger: Trigger,
+    /// The cleaner is behind, so its retired victims do not wait for [`MAX_REMOVAL_DELAY`].
+    pub is_removal_urgent: AtomicBool,
+    index_directory: PathBuf,
     published: Mutex<Arc<PublishedCheckpoint>>,
+    /// By the start of this process.
+    replayed_bytes: u64,
 }
 
 impl Checkpointer {
-    pub fn new(published: PublishedCheckpoint) -> Self {
+    pub fn new(index_directory: PathBuf, published: PublishedCheckpoint, replayed_bytes: u64) -> Self {
         Self {
             trigger: Trigger::default(),
             compaction_trigger: Trigger::default(),
+            is_removal_urgent: AtomicBool::new(false),
+            index_directory,
             published: Mutex::new(Arc::new(published)),
+            replayed_bytes,
         }
     }
 
@@ -144,83 +156,100 @@ pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -
     file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)
 }
 
-impl Node {
-    pub fn start_checkpointer(self: &Arc<Self>) {
-        self.spawn_worker("checkpoint", |node| Box::pin(node.run_checkpointer()));
-        for _ in 0..COMPACTION_THREAD_COUNT {
-            self.spawn_worker("compaction", |node| Box::pin(node.run_compaction()));
-        }
-    }
-
+impl Checkpointer {
     /// Bytes of head segments, counted from the checkpoint at which this process started.
-    pub fn get_log_bytes(&self) -> u64 {
-        self.recovery_report.replayed_bytes + self.log.get_statistics().written_bytes
+    pub fn get_log_bytes(&self, store: StoreView<'_>) -> u64 {
+        self.replayed_bytes + store.log.get_statistics().written_bytes
     }
 
     /// The bytes that a restart would replay now.
-    pub fn get_replay_bytes(&self) -> u64 {
-        let log_bytes_at_cut = self.checkpointer.get_published().log_bytes;
-        self.get_log_bytes() - log_bytes_at_cut
+    pub fn get_replay_bytes(&self, store: StoreView<'_>) -> u64 {
+        let log_bytes_at_cut = self.get_published().log_bytes;
+        self.get_log_bytes(store) - log_bytes_at_cut
     }
 
     /// The cost of a restart now, in whole checkpoint intervals.
-    fn get_backlog_factor(&self) -> f64 {
-        self.get_replay_bytes() as f64 / self.options.get_checkpoint_log_bytes().max(1) as f64
+    fn get_backlog_factor(&self, store: StoreView<'_>) -> f64 {
+        self.get_replay_bytes(store) as f64 / store.options.get_checkpoint_log_bytes().max(1) as f64
     }
 
     /// 0 where new branches begin to be slowed, and 1 where they stop.
-    pub fn compute_checkpoint_pressure(&self) -> f64 {
-        (self.get_backlog_factor() - SLOWDOWN_BACKLOG_FACTOR) / (MAX_BACKLOG_FACTOR - SLOWDOWN_BACKLOG_FACTOR)
+    pub fn compute_checkpoint_pressure(&self, store: StoreView<'_>) -> f64 {
+        (self.get_backlog_factor(store) - SLOWDOWN_BACKLOG_FACTOR)
+            / (MAX_BACKLOG_FACTOR - SLOWDOWN_BACKLOG_FACTOR)
     }
 
     /// Likewise for the last checkpoint interval below the memory limit of the memtables.
-    pub fn compute_memtable_pressure(&self) -> f64 {
+    pub fn compute_memtable_pressure(&self, store: StoreView<'_>) -> f64 {
         let excess_bytes =
-            self.state.index.get_memtable_bytes() as f64 - self.options.get_max_memtable_bytes() as f64;
-        1.0 + excess_bytes / self.options.checkpoint_memtable_bytes.max(1) as f64
+            store.state.index.get_memtable_bytes() as f64 - store.options.get_max_memtable_bytes() as f64;
+        1.0 + excess_bytes / store.options.checkpoint_memtable_bytes.max(1) as f64
     }
 
-    pub fn is_checkpoint_due(&self) -> bool {
-        let published = self.checkpointer.get_published();
+    pub fn compute_space_needs(&self, store: StoreView<'_>) -> SpaceNeeds {
+        let checkpoint_length = self.get_published().file_length;
+        SpaceNeeds::new(&store.log.get_manifest(), &store.state.index, checkpoint_length, store.options)
+    }
+
+    fn has_space_for_compaction(&self, store: StoreView<'_>) -> bool {
+        let needs = self.compute_space_needs(store);
+        store
+            .space
+            .measure_usable_bytes()
+            .is_ok_and(|usable_bytes| needs.permits_compaction_step(usable_bytes))
+    }
+
+    pub fn is_checkpoint_due(&self, store: StoreView<'_>) -> bool {
+        let published = self.get_published();
         let Some(position) = published.position else { return true };
-        let is_storage_full = self.space.is_full();
-        let interval_bytes = self.options.get_checkpoint_log_bytes().max(1);
+        let is_storage_full = store.space.is_full();
+        let interval_bytes = store.options.get_checkpoint_log_bytes().max(1);
         let interval_share = published.compute_interval_share(interval_bytes);
         // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.
         let delay_factor = interval_share * (0.75 + (position.sequence % 512) as f64 / 1024.0);
         let has_waited =
             |delay: Duration| is_storage_full || published.time.elapsed() >= delay.mul_f64(delay_factor);
         let has_removable_files = || {
-            !self.state.segments.lock().retired.is_empty()
-                || self.state.index.get_statistics().obsolete_bytes > 0
+            !store.state.segments.lock().retired.is_empty()
+                || store.state.index.get_statistics().obsolete_bytes > 0
         };
-        self.state.index.get_memtable_bytes() >= self.options.checkpoint_memtable_bytes.max(1)
-            || self.get_replay_bytes() as f64 >= interval_share * interval_bytes as f64
+        store.state.index.get_memtable_bytes() >= store.options.checkpoint_memtable_bytes.max(1)
+            || self.get_replay_bytes(store) as f64 >= interval_share * interval_bytes as f64
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
-            || (self.is_cleaner_behind() && !self.state.segments.lock().retired.is_empty())
+            || (self.is_removal_urgent.load(Ordering::Relaxed)
+                && !store.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
-                && self.log.get_end_position().batch.segment != position.batch.segment)
+                && store.log.get_end_position().batch.segment != position.batch.segment)
     }
 
-    async fn run_checkpointer(&self) {
-        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
+    /// Wakes `cleaner_trigger` after each checkpoint, which makes more head segments cleanable.
+    pub async fn run_checkpoints(
+        &self,
+        store: StoreView<'_>,
+        cleaner_trigger: &Trigger,
+        report_error: impl Fn(StoreError),
+    ) {
+        store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
         loop {
-            let requests = self.checkpointer.trigger.take_requests();
-            if !requests.is_empty() || self.is_checkpoint_due() {
-                let result = self.write_checkpoint().await;
+            let requests = self.trigger.take_requests();
+            if !requests.is_empty() || self.is_checkpoint_due(store) {
+                let result = self.write_checkpoint(store).await;
                 answer_requests(requests, &result);
-                if let Err(error) = result {
-                    self.report_background_error(error);
-                    sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                match result {
+                    Ok(()) => cleaner_trigger.wake_workers(),
+                    Err(error) => {
+                        report_error(error);
+                        sleep(STORAGE_FULL_RETRY_INTERVAL).await;
+                    }
                 }
             }
-            self.checkpointer.trigger.wait_for_wake().await;
+            self.trigger.wait_for_wake().await;
         }
     }
 
-    async fn write_checkpoint(&self) -> Result<(), StoreError> {
-        let state = &self.state;
-        self.environment.yield_at("checkpoint.before_cut").await;
+    async fn write_checkpoint(&self, store: StoreView<'_>) -> Result<(), StoreError> {
+        let state = &store.state;
+        store.environment.yield_at("checkpoint.before_cut").await;
         let (position, log_bytes, segments, released, prepared, counters) = {
             // The table is held across the freeze. So every swap of a retired victim is in the frozen
             // memtable, and every segment that the frozen memtable points at is in the table.
@@ -228,29 +257,28 @@ impl Node {
 
             state.index.freeze();
             let prepared: Vec<_> = shards.iter().flat_map(|shard| shard.prepared.values().cloned()).collect();
-            let (position, released) = (self.log.get_end_position(), state.read_released().clone());
-            let log_bytes = self.get_log_bytes();
+            let (position, released) = (store.log.get_end_position(), state.read_released().clone());
+            let log_bytes = self.get_log_bytes(store);
             let counters = HeldCounters::from_live_branches(&prepared);
             segments.collect_changes(shards);
             (position, log_bytes, segments.to_snapshot(), released, prepared, counters)
         };
-        let previous_sequence =
-            self.checkpointer.get_published().position.map_or(0, |position| position.sequence);
+        let previous_sequence = self.get_published().position.map_or(0, |position| position.sequence);
         let stalled_count =
             prepared.iter().filter(|branch| branch.sequence <= previous_sequence).count() as u64;
-        self.environment.yield_at("checkpoint.after_cut").await;
-        self.log.wait_until_durable(position.sequence).await?;
-        let filter = self.create_outcome_filter(released.clone());
-        state.index.set_small_writes(self.log.is_busy());
+        store.environment.yield_at("checkpoint.after_cut").await;
+        store.log.wait_until_durable(position.sequence).await?;
+        let filter = store.create_outcome_filter(released.clone());
+        state.index.set_small_writes(store.log.is_busy());
         state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
-        self.checkpointer.compaction_trigger.wake_workers();
-        self.environment.yield_at("checkpoint.after_flush").await;
+        self.compaction_trigger.wake_workers();
+        store.environment.yield_at("checkpoint.after_flush").await;
 
-        self.log.persist_incarnations()?;
+        store.log.persist_incarnations()?;
         let index_pin = state.index.pin_state();
         let checkpoint = Checkpoint {
-            store_id: self.log.get_store_id(),
-            incarnation: self.log.get_incarnation(),
+            store_id: store.log.get_store_id(),
+            incarnation: store.log.get_incarnation(),
             position,
             index: index_pin.get_state(),
             segments,
@@ -259,11 +287,11 @@ impl Node {
         };
         let bytes = metadata_file::encode(&checkpoint);
         metadata_file::replace(
-            &*self.environment.file_system,
+            &*store.environment.file_system,
             &self.index_directory.join(CHECKPOINT_FILE_NAME),
             &bytes,
         )?;
-        *self.checkpointer.published.lock() = Arc::new(PublishedCheckpoint {
+        *self.published.lock() = Arc::new(PublishedCheckpoint {
             position: Some(position),
             log_bytes,
             file_length: bytes.len() as u64,
@@ -272,42 +300,41 @@ impl Node {
             released,
             index_pin,
         });
-        self.counters.add_checkpoint(bytes.len());
+        store.counters.add_checkpoint(bytes.len());
         // Compaction may now drop the outcomes of the newly published ranges.
-        self.checkpointer.compaction_trigger.wake_workers();
-        self.environment.yield_at("checkpoint.after_publish").await;
+        self.compaction_trigger.wake_workers();
+        store.environment.yield_at("checkpoint.after_publish").await;
 
         state.index.delete_obsolete_tables()?;
         let retired = checkpoint.segments.retired;
-        self.log.remove_segments(&retired)?;
+        store.log.remove_segments(&retired)?;
         state.segments.lock().retired.retain(|segment| !retired.contains(segment));
-        self.cleaner.trigger.wake_workers();
         Ok(())
     }
 
-    async fn run_compaction(&self) {
-        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
-        while !self.is_stopped() {
-            self.environment.yield_at("compaction.before_step").await;
-            let allocation_guard = self.space.lock_allocation_if_full().await;
-            if allocation_guard.is_some() && !self.has_space_for_compaction() {
+    pub async fn run_compaction(&self, store: StoreView<'_>, report_error: impl Fn(StoreError)) {
+        store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
+        while store.check_running().is_ok() {
+            store.environment.yield_at("compaction.before_step").await;
+            let allocation_guard = store.space.lock_allocation_if_full().await;
+            if allocation_guard.is_some() && !self.has_space_for_compaction(store) {
                 drop(allocation_guard);
                 sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 continue;
             }
-            let filter = self.create_outcome_filter(self.checkpointer.get_published().released.clone());
-            self.state.index.set_small_writes(self.log.is_busy());
-            let result = self.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
+            let filter = store.create_outcome_filter(self.get_published().released.clone());
+            store.state.index.set_small_writes(store.log.is_busy());
+            let result = store.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
             drop(allocation_guard);
             match result.map_err(StoreError::from) {
                 Ok(true) => {}
-                Ok(false) => self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await,
+                Ok(false) => self.compaction_trigger.wait_for_wake_or_timeout().await,
                 Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
                     tracing::warn!(%error, "a compaction step will be tried again");
-                    self.checkpointer.compaction_trigger.wait_for_wake_or_timeout().await;
+                    self.compaction_trigger.wait_for_wake_or_timeout().await;
                 }
                 Err(error) => {
-                    self.report_background_error(error);
+                    report_error(error);
                     sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 }
             }

@@ -18,7 +18,7 @@ use crate::{
     admission::{Admission, AdmissionQueue},
     background::warm_up::WarmUp,
     checkpoint::{self, Checkpointer},
-    cleaner::Cleaner,
+    cleaner::{self, Cleaner},
     error::{Failure, StoreError},
     locks::{LockTable, contention::ContentionPolicy},
     mirroring::ReadBarrier,
@@ -26,13 +26,9 @@ use crate::{
     recovery::{RecoveryProgress, recover_node, standby::Promotion},
     request_error::RequestError,
     space::DiskSpace,
-    state::{
-        State,
-        released::{OutcomeFilter, ReleasedRanges},
-        retention::RetentionClock,
-        stream_presence::StreamPresence,
-    },
+    state::{State, retention::RetentionClock, stream_presence::StreamPresence},
     status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
+    store_view::StoreView,
     xa::commit_hold::CommitHolds,
 };
 
@@ -163,8 +159,33 @@ impl Node {
         self.retention_clock.get_expiry_timestamp()
     }
 
-    pub fn create_outcome_filter(&self, released: Arc<ReleasedRanges>) -> OutcomeFilter {
-        OutcomeFilter { released, expiry_unix_s: self.get_outcome_expiry() }
+    pub fn get_store_view(&self) -> StoreView<'_> {
+        let Self { environment, options, log, state, space, retention_clock, counters, .. } = self;
+        let is_stopped = &self.lifetime.is_stopped;
+        StoreView { environment, options, log, state, space, retention_clock, counters, is_stopped }
+    }
+
+    fn start_storage_workers(self: &Arc<Self>) {
+        self.spawn_worker("checkpoint", |node| {
+            let report_error = |error| node.report_background_error(error);
+            Box::pin(node.checkpointer.run_checkpoints(
+                node.get_store_view(),
+                &node.cleaner.trigger,
+                report_error,
+            ))
+        });
+        for _ in 0..checkpoint::COMPACTION_THREAD_COUNT {
+            self.spawn_worker("compaction", |node| {
+                let report_error = |error| node.report_background_error(error);
+                Box::pin(node.checkpointer.run_compaction(node.get_store_view(), report_error))
+            });
+        }
+        for _ in 0..cleaner::THREAD_COUNT {
+            self.spawn_worker("cleaner", |node| {
+                let report_error = |error| node.report_background_error(error);
+                Box::pin(node.cleaner.run_cleaning(node.get_store_view(), &node.checkpointer, report_error))
+            });
+        }
     }
 
     pub fn reply_at_log_end(&self, response: Response) -> Reply {
@@ -239,8 +260,7 @@ impl Engine {
         let engine = Self(Arc::new(Handle(node.clone())));
         node.start_monitor()?;
         node.start_admission();
-        node.start_checkpointer();
-        node.start_cleaner();
+        node.start_storage_workers();
         node.start_warm_up();
         tokio::spawn(async move {
             tokio::select! {

@@ -14,6 +14,7 @@ mod cleaner;
 mod engine;
 mod error;
 mod format;
+mod live_list;
 mod locks;
 pub mod mirroring;
 pub mod offline;
@@ -25,6 +26,7 @@ mod request_error;
 mod space;
 mod state;
 mod status;
+mod store_view;
 mod xa;
 
 pub use engine::{Engine, Reply};

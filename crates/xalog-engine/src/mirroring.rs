@@ -15,10 +15,11 @@ use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
 pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, xa::queries::STALE_PROPERTY};
 use crate::{
     checkpoint::PublishedCheckpoint,
-    engine::{Engine, Node, Reply},
+    engine::{Engine, Reply},
     error::{Failure, StoreError},
     format::records::LogRecord,
     options::EngineOptions,
+    store_view::StoreView,
     xa::commit_hold::CommitHold,
 };
 
@@ -102,7 +103,7 @@ impl ReadBarrier {
     }
 }
 
-impl Node {
+impl StoreView<'_> {
     /// The cleaner starts before the replicator is set.
     pub(crate) fn may_have_mirrors(&self) -> bool {
         self.options.has_mirrors || self.log.get_replicator().is_some()

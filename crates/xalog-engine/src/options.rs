@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-/// Segment histories may take this much memory beside the cache. More is taken from the cache.
-const BASE_HISTORY_BYTES: usize = 16 << 20;
+/// The cleaner's marks may take this much memory beside the cache. More is taken from the cache.
+const BASE_MARK_BYTES: usize = 16 << 20;
 const MIN_ADMISSION_QUEUE_BYTES: usize = 16 << 20;
 
 /// Limits on new work. None applies at restart or to the decision of a prepared branch.
@@ -117,16 +117,17 @@ impl Default for EngineOptions {
 impl EngineOptions {
     pub(crate) fn to_index_options(&self) -> xalog_index::IndexOptions {
         xalog_index::IndexOptions {
-            cache_size: self.cache_size - self.get_history_bytes().saturating_sub(BASE_HISTORY_BYTES),
+            cache_size: self.cache_size - self.get_mark_bytes().saturating_sub(BASE_MARK_BYTES),
             table_size: self.index_table_size,
             has_fixed_shares: self.has_fixed_cache_shares,
             ..Default::default()
         }
     }
 
-    /// The memory limit of [`crate::state::liveness::Histories`].
-    pub(crate) fn get_history_bytes(&self) -> usize {
-        (self.cache_size / 16).min(BASE_HISTORY_BYTES).max(self.cache_size / 64)
+    /// The memory limit of one sweep's [`crate::state::liveness::SegmentMarks`]. It is proportional to the cache, so
+    /// that sweeps cost the same for each copied row at one ratio of data to memory.
+    pub(crate) fn get_mark_bytes(&self) -> usize {
+        self.cache_size / 16
     }
 
     /// The size of the active and frozen memtables at which new branches and the cleaner stop: one that is

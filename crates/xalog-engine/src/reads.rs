@@ -147,7 +147,7 @@ impl Node {
                 ReadFailure::DamagedValue(error) => {
                     self.counters.add_damaged_read();
                     tracing::error!(%error, "cannot read a value");
-                    if !self.repair_from_mirror(&error).await {
+                    if !self.get_store_view().repair_from_mirror(&error).await {
                         return Err(RequestError::new(ErrorCode::DataCorrupted, error.to_string()));
                     }
                     read(self, ReadMode::CachedOnly)

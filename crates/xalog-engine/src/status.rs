@@ -45,6 +45,8 @@ pub(crate) struct Counters {
     checkpoint_written_bytes: AtomicU64,
     cleaned_segment_count: AtomicU64,
     cleaner_written_bytes: AtomicU64,
+    index_sweep_count: AtomicU64,
+    cleaner_lookup_count: AtomicU64,
 }
 
 impl Counters {
@@ -82,6 +84,14 @@ impl Counters {
 
     pub fn add_cleaned_segments(&self, count: usize) {
         self.cleaned_segment_count.fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    pub fn add_index_sweep(&self) {
+        self.index_sweep_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn add_cleaner_lookups(&self, key_count: usize) {
+        self.cleaner_lookup_count.fetch_add(key_count as u64, Ordering::Relaxed);
     }
 
     pub fn add_cleaner_output(&self, length: u32) {
@@ -134,6 +144,8 @@ pub struct EngineStatus {
     pub replay_bytes: u64,
     pub cleaned_segment_count: u64,
     pub cleaner_written_bytes: u64,
+    pub index_sweep_count: u64,
+    pub cleaner_lookup_count: u64,
     pub is_throttled: bool,
     pub throttle_count: u64,
     pub admission_waiter_count: u64,
@@ -269,7 +281,7 @@ impl Node {
                 .chain(oldest_prepare_time)
                 .min();
         }
-        let filter = self.create_outcome_filter(self.state.read_released().clone());
+        let filter = self.get_store_view().create_outcome_filter(self.state.read_released().clone());
         let manifest = self.log.get_manifest();
         let (space, damaged_segment_count) = {
             let (mut table, shards) = self.state.lock_segments_and_shards();
@@ -320,9 +332,11 @@ impl Node {
                 .position
                 .map_or(0, |position| position.sequence),
             checkpoint_written_bytes: load(&counters.checkpoint_written_bytes),
-            replay_bytes: self.get_replay_bytes(),
+            replay_bytes: self.checkpointer.get_replay_bytes(self.get_store_view()),
             cleaned_segment_count: load(&counters.cleaned_segment_count),
             cleaner_written_bytes: load(&counters.cleaner_written_bytes),
+            index_sweep_count: load(&counters.index_sweep_count),
+            cleaner_lookup_count: load(&counters.cleaner_lookup_count),
             is_throttled: self.is_throttled(),
             throttle_count: load(&counters.throttle_count),
             admission_waiter_count: self.admission_queue.get_waiter_count() as u64,

@@ -24,6 +24,7 @@ mod shard;
 mod sort;
 mod state;
 mod storage;
+mod sweep;
 mod table;
 mod tree;
 mod value_cache;
@@ -41,6 +42,7 @@ pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 pub use storage::is_table_file_name;
+pub use sweep::{KeySpaceSize, Sweep};
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
 pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;

@@ -121,7 +121,7 @@ impl IndexState {
 /// A state whose files are not deleted while this value or a clone of it exists.
 #[derive(Clone)]
 pub struct PinnedState {
-    trees: Arc<BTreeMap<u8, Tree>>,
+    pub(crate) trees: Arc<BTreeMap<u8, Tree>>,
 }
 
 impl PinnedState {

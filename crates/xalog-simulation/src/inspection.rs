@@ -7,7 +7,7 @@ use xalog_engine::{
     BranchId, LOG_DIRECTORY_NAME,
     records::{LockedKey, LogRecord, decode_record, unpack_decisions},
 };
-use xalog_log::{LogError, LogOptions, Record, RecoveringLog};
+use xalog_log::{LogError, LogOptions, Record, RecoveringLog, SegmentId};
 use xalog_platform::{
     simulated_disk::SimulatedDisk,
     simulated_scheduler::{SimulatedScheduler, build_runtime},
@@ -28,6 +28,8 @@ pub struct LogContents {
     pub relocated_prepares: BTreeSet<u64>,
     /// A crash between the two ends of a relocation leaves two copies.
     pub duplicated_prepare_count: u64,
+    /// The segments and horizons of live lists.
+    pub live_lists: BTreeSet<(SegmentId, u64)>,
     pub has_torn_tail: bool,
 }
 
@@ -86,6 +88,7 @@ impl LogContents {
                 let decisions = unpack_decisions(&packed, record)?;
                 self.decided_branches.extend(decisions.into_iter().map(|(_, decision)| decision.id));
             }
+            LogRecord::LiveList(list) => self.live_lists.extend([(list.segment, list.horizon)]),
             _ => {}
         }
         Ok(())
@@ -103,6 +106,14 @@ impl LogContents {
             ("dropped decisions", earlier.decided_branches.difference(&self.decided_branches).count()),
             ("relocated prepares", self.relocated_prepares.difference(&earlier.relocated_prepares).count()),
             ("prepares with two copies", self.duplicated_prepare_count as usize),
+            (
+                "live lists of head segments",
+                self.live_lists
+                    .difference(&earlier.live_lists)
+                    .filter(|(segment, _)| segment.is_head())
+                    .count(),
+            ),
+            ("dropped live lists", earlier.live_lists.difference(&self.live_lists).count()),
             ("torn tails", self.has_torn_tail.into()),
         ];
         counts.into_iter().for_each(|(name, count)| coverage.add_count("log", name, count as u64));

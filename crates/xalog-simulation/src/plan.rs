@@ -49,13 +49,14 @@ impl FullDisk {
 /// The points at which a thread may stall. Most stalls are in the log's writer, so that much is
 /// unsynced while other work goes on.
 const WRITER_POINTS: [&str; 2] = ["log.before_write", "log.before_sync"];
-const OTHER_POINTS: [&str; 12] = [
+const OTHER_POINTS: [&str; 13] = [
     "log.before_allocating_head",
     "checkpoint.before_cut",
     "checkpoint.after_cut",
     "checkpoint.after_flush",
     "checkpoint.after_publish",
     "compaction.before_step",
+    "cleaner.before_sweep",
     "cleaner.before_lookups",
     "cleaner.after_copy",
     "cleaner.after_publish",

@@ -280,6 +280,8 @@ impl World {
         let status = process.engine.get_status();
         let counts = [
             ("checkpoints", status.checkpoint_count),
+            ("index sweeps", status.index_sweep_count),
+            ("cleaner lookups", status.cleaner_lookup_count),
             ("cleaned segments", status.cleaned_segment_count),
             ("lock waits", status.lock_wait_count),
             ("escrow waits", status.escrow_wait_count),

@@ -64,12 +64,19 @@ impl Node {
             true => self.admission_queue.get_pressure() + COMPACTION_PRESSURE_STEP,
             false => 0.0,
         };
+        let store = self.get_store_view();
         let backlogs = [
-            Backlog { pressure: self.compute_checkpoint_pressure(), work_name: "checkpointing" },
+            Backlog {
+                pressure: self.checkpointer.compute_checkpoint_pressure(store),
+                work_name: "checkpointing",
+            },
             Backlog { pressure: compaction_pressure, work_name: "index compaction" },
-            Backlog { pressure: self.compute_cleaner_pressure(), work_name: "log cleaning" },
+            Backlog { pressure: self.cleaner.compute_pressure(store), work_name: "log cleaning" },
         ];
-        let flush = Backlog { pressure: self.compute_memtable_pressure(), work_name: "the memtable flush" };
+        let flush = Backlog {
+            pressure: self.checkpointer.compute_memtable_pressure(store),
+            work_name: "the memtable flush",
+        };
         // On a full volume, background work may be waiting for the deletes that this would delay. A flush
         // is not, because deletes free nothing without one.
         let backlogs = backlogs.into_iter().filter(|_| !self.space.is_full()).chain([flush]);

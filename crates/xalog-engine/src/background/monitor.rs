@@ -22,14 +22,16 @@ impl Node {
     }
 
     async fn run_monitor(self: &Arc<Self>) {
+        let store = self.get_store_view();
         let (mut needs, mut is_busy) = (self.compute_space_needs(), false);
-        let (mut previous_time, mut previous_log_bytes) = (Instant::now(), self.get_log_bytes());
+        let (mut previous_time, mut previous_log_bytes) =
+            (Instant::now(), self.checkpointer.get_log_bytes(store));
         let mut collected_log_bytes = 0;
         loop {
             let is_throttled = self.update_throttle();
             sleep(if is_busy || is_throttled { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
             if previous_time.elapsed() >= IDLE_INTERVAL {
-                let log_bytes = self.get_log_bytes();
+                let log_bytes = self.checkpointer.get_log_bytes(store);
                 is_busy = log_bytes - previous_log_bytes > self.options.get_checkpoint_log_bytes() / 16;
                 if log_bytes != previous_log_bytes || self.space.is_full() {
                     needs = self.compute_space_needs();
@@ -47,21 +49,14 @@ impl Node {
             if let Err(error) = self.update_space(needs) {
                 self.report_background_error(error.into());
             }
-            if self.is_checkpoint_due() {
+            if self.checkpointer.is_checkpoint_due(store) {
                 self.checkpointer.trigger.wake_workers();
             }
         }
     }
 
-    pub fn has_space_for_compaction(&self) -> bool {
-        self.space
-            .measure_usable_bytes()
-            .is_ok_and(|usable_bytes| self.compute_space_needs().permits_compaction_step(usable_bytes))
-    }
-
     pub fn compute_space_needs(&self) -> SpaceNeeds {
-        let checkpoint_length = self.checkpointer.get_published().file_length;
-        SpaceNeeds::new(&self.log.get_manifest(), &self.state.index, checkpoint_length, &self.options)
+        self.checkpointer.compute_space_needs(self.get_store_view())
     }
 
     fn update_space(&self, needs: SpaceNeeds) -> Result<(), LogError> {

@@ -1,59 +1,45 @@
 //! Decides, record by record, what survives a victim.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
-use xalog_index::{Entry, IndexError, Key, Value};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+use xalog_index::{Entry, Key, Value};
 use xalog_log::{Batch, Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
-use super::{borrowed::decode_prepared_keys, output::Output, policy::Plan};
+use super::{
+    output::{DecisionRetention, Output},
+    plan::PassPlan,
+    tuning::{MAX_LOOKUP_ROW_COUNT, MAX_SMALL_BATCH_LENGTH, MAX_UNDECIDED_DELETE_BYTES, MIN_PAUSE},
+};
 use crate::{
-    engine::Node,
     error::StoreError,
     format::{
-        keys::{KeyRange, ROW_SPACE, describe_key},
+        keys::{KeyRange, describe_key},
         records::{
-            Decision, LockedKey, LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location,
-            list_row_entries, list_writes, unpack_decisions,
+            Access, Decision, LockedKey, LogRecord, PrepareRecord, VALUE_CHECKSUM_SIZE, decode_record,
+            get_payload_location, list_row_entries, list_writes, unpack_decisions,
         },
     },
-    state::liveness::HistoryCursor,
+    state::liveness::{Liveness, LivenessCursor},
+    store_view::StoreView,
 };
 
-/// Lookups that need the disk run this many at a time.
-const COLD_LOOKUP_PARALLELISM: usize = 16;
-
-/// A row takes about 250 bytes during its lookup, which can be ten times its size in the log.
-const MAX_LOOKUP_ROW_COUNT: usize = 8192;
-
-/// A longer batch holds one large record.
-const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
-
-/// The version of a delete whose commit is not known, until [`Copier::assign_tombstone_versions`] replaces it.
+/// The version of a write in a prepare record, until a mark, a lookup or [`Copier::assign_tombstone_versions`]
+/// replaces it.
 const UNKNOWN_VERSION: u64 = u64::MAX;
-
-const MIN_PAUSE: Duration = Duration::from_millis(1);
 
 pub enum CopyError {
     DamagedVictim(SegmentId, LogError),
-    /// The process lacks file descriptors or memory. Nothing is listed yet, so the pass can be repeated.
-    Exhausted(LogError),
     Store(StoreError),
-}
-
-impl CopyError {
-    pub fn separate_exhaustion(self) -> Self {
-        match self {
-            Self::DamagedVictim(_, error) | Self::Store(StoreError::Log(error))
-                if error.is_resource_exhausted() =>
-            {
-                Self::Exhausted(error)
-            }
-            error => error,
-        }
-    }
 }
 
 impl<E: Into<StoreError>> From<E> for CopyError {
@@ -71,9 +57,18 @@ struct Row<'a> {
     stored: &'a [u8],
 }
 
+fn list_deleted_keys(prepare: &PrepareRecord) -> impl Iterator<Item = &Key> {
+    prepare
+        .keys
+        .iter()
+        .filter(|locked| matches!(locked.access, Access::Delete { .. }))
+        .map(|locked| &locked.key)
+}
+
 pub struct Copier<'a> {
-    node: &'a Arc<Node>,
-    plan: &'a Plan,
+    store: StoreView<'a>,
+    plan: &'a PassPlan,
+    large_batch_lock: &'a Mutex<()>,
     pub output: Output<'a>,
     /// The victims that are copied or being copied. Only they are certain to go with this pass.
     copied_count: usize,
@@ -81,21 +76,27 @@ pub struct Copier<'a> {
     /// When the bytes read so far are due at the plan's rate.
     due_time: Instant,
     /// Of the current victim.
-    history: HistoryCursor,
+    liveness: LivenessCursor,
+    /// Decided prepare records with deletes, by sequence number, with their metadata lengths. The decision
+    /// usually follows in the same victim, and spares the deletes their lookups.
+    undecided_deletes: BTreeMap<u64, (Arc<PrepareRecord>, usize)>,
+    undecided_delete_bytes: usize,
     released_ranges: BTreeSet<KeyRange>,
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(node: &'a Arc<Node>, plan: &'a Plan) -> Self {
-        let output = Output::new(node.log.get_directory(), plan.horizon);
+    pub fn new(store: StoreView<'a>, plan: &'a PassPlan, large_batch_lock: &'a Mutex<()>) -> Self {
         Self {
-            node,
+            store,
             plan,
-            output,
+            large_batch_lock,
+            output: Output::new(store.log.get_directory(), plan.start.horizon),
             copied_count: 0,
             min_horizon: 0,
             due_time: Instant::now(),
-            history: HistoryCursor::default(),
+            liveness: LivenessCursor::default(),
+            undecided_deletes: BTreeMap::new(),
+            undecided_delete_bytes: 0,
             released_ranges: BTreeSet::new(),
         }
     }
@@ -104,25 +105,25 @@ impl<'a> Copier<'a> {
     pub async fn copy_victim(&mut self, victim: SegmentId) -> Result<(), CopyError> {
         self.copied_count += 1;
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
-        let history = self.node.state.segments.lock().start_copy(victim);
-        self.history = HistoryCursor::new(history);
+        self.liveness = self.store.state.segments.lock().liveness.start_copy(victim);
+        self.liveness.sort_offsets();
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;
-        let mut reader = self.node.log.open_reader(victim).map_err(damaged)?;
+        let mut reader = self.store.log.open_reader(victim).map_err(damaged)?;
         loop {
-            if self.node.is_stopped() {
-                return Err(LogError::Closed.into());
-            }
+            self.store.check_running()?;
             if large_batch_guard.is_none()
                 && reader.peek_batch_length().map_err(damaged)? > MAX_SMALL_BATCH_LENGTH
             {
-                large_batch_guard = Some(self.node.cleaner.large_batch_lock.lock().await);
+                large_batch_guard = Some(self.large_batch_lock.lock().await);
             }
-            let Some(batch) = reader.read_next_batch().map_err(damaged)? else { return Ok(()) };
+            let Some(batch) = reader.read_next_batch().map_err(damaged)? else {
+                return self.copy_undecided_deletes().await;
+            };
             // A copy would hide the damage under a new checksum, and replace the mirror's intact batch.
-            if self.node.may_have_mirrors() && !batch.is_intact() {
-                let path = self.node.log.get_segment_path(victim);
+            if self.store.may_have_mirrors() && !batch.is_intact() {
+                let path = self.store.log.get_segment_path(victim);
                 return Err(damaged(LogError::from_corruption(
                     &path,
                     batch.location.offset,
@@ -145,23 +146,16 @@ impl<'a> Copier<'a> {
 
     async fn copy_batch(&mut self, batch: &Batch<'_>) -> Result<(), CopyError> {
         let damaged = |error| CopyError::DamagedVictim(batch.location.segment, error);
-        let (mut rows, mut keys) = (Vec::new(), Vec::new());
+        let mut rows = Vec::new();
         for record in batch.parse_records() {
             if rows.len() >= MAX_LOOKUP_ROW_COUNT {
                 self.copy_live_rows(&mut rows).await?;
             }
             let record = record.map_err(damaged)?;
-            let commit_version = self.history.find_version(&record);
-            if let Some(version) = commit_version
-                && decode_prepared_keys(&record, &mut keys).is_some()
-            {
-                self.add_writes(&mut rows, &record, &keys, version, commit_version)?;
-                continue;
-            }
             match decode_record(&record).map_err(damaged)? {
                 LogRecord::Prepare(vote) => {
                     let in_doubt_location = {
-                        let shard = self.node.state.branches.lock_shard(&vote.id);
+                        let shard = self.store.state.branches.lock_shard(&vote.id);
                         shard
                             .prepared
                             .get(&vote.id)
@@ -174,16 +168,23 @@ impl<'a> Copier<'a> {
                         }
                         // A crash left two copies, and the branch uses the other.
                         Some(_) => {}
-                        None => self.add_writes(&mut rows, &record, &vote.keys, UNKNOWN_VERSION, None)?,
+                        None => {
+                            if self.undecided_delete_bytes > MAX_UNDECIDED_DELETE_BYTES {
+                                self.copy_undecided_deletes().await?;
+                            }
+                            self.add_decided_prepare(&mut rows, &record, vote)?
+                        }
                     }
                 }
                 LogRecord::Update { decision, writes } => {
-                    self.add_writes(&mut rows, &record, &writes, record.sequence, commit_version)?;
-                    decision.map_or(Ok(()), |decision| self.copy_decision(record.sequence, decision))?;
+                    self.add_writes(&mut rows, &record, &writes, record.sequence)?;
+                    decision.map_or(Ok(()), |decision| {
+                        self.copy_decision(&mut rows, record.sequence, decision)
+                    })?;
                 }
                 LogRecord::Release(range) => {
                     // One merged range replaces every record that it covers.
-                    let merged = self.plan.filter.released.find_range(&range.start);
+                    let merged = self.plan.start.filter.released.find_range(&range.start);
                     self.released_ranges.insert(
                         merged.map_or(range, |(start, end)| KeyRange {
                             start: start.clone(),
@@ -193,15 +194,22 @@ impl<'a> Copier<'a> {
                 }
                 LogRecord::Rows(relocated) => {
                     for (key, entry) in list_row_entries(&relocated, get_payload_location(&record)) {
-                        self.add_row(&mut rows, &record, key, entry, None)?;
+                        self.add_row(&mut rows, &record, key, entry)?;
                     }
                 }
                 LogRecord::Decisions(packed) => {
                     for (sequence, decision) in unpack_decisions(&packed, &record).map_err(damaged)? {
-                        self.copy_decision(sequence, decision)?;
+                        self.copy_decision(&mut rows, sequence, decision)?;
                     }
                 }
-                LogRecord::Summary(_) => {}
+                LogRecord::LiveList(list) if list.horizon > self.min_horizon => {
+                    let reason = format!(
+                        "the live list at horizon {} is needed for horizon {}",
+                        list.horizon, self.min_horizon
+                    );
+                    return Err(damaged(record.to_error(reason)));
+                }
+                LogRecord::Summary(_) | LogRecord::LiveList(_) => {}
             }
         }
         self.copy_live_rows(&mut rows).await
@@ -210,10 +218,12 @@ impl<'a> Copier<'a> {
     /// Empties `rows`.
     async fn copy_live_rows(&mut self, rows: &mut Vec<Row<'_>>) -> Result<(), CopyError> {
         self.assign_tombstone_versions(rows);
-        self.node.environment.yield_at("cleaner.before_lookups").await;
+        self.store.environment.yield_at("cleaner.before_lookups").await;
         for group in rows.chunks(MAX_LOOKUP_ROW_COUNT) {
-            let current_entries = self.look_up_rows(group).await?;
-            self.copy_current_rows(group, current_entries)?;
+            let keys: Vec<&[u8]> = group.iter().map(|row| &*row.key).collect();
+            let current_entries = self.store.state.index.peek_all(&keys, ReadMode::Blocking);
+            self.store.counters.add_cleaner_lookups(keys.len());
+            self.copy_current_rows(group, current_entries.into_iter().collect::<Result<_, _>>()?)?;
         }
         rows.clear();
         Ok(())
@@ -254,120 +264,141 @@ impl<'a> Copier<'a> {
                 return true;
             }
             entry.version = *applied_sequence.get_or_insert_with(|| {
-                let sequence = self.node.log.get_end_position().sequence;
+                let sequence = self.store.log.get_end_position().sequence;
                 // A record is applied before its shard is unlocked, so the lookup sees all up to `sequence`.
-                self.node.state.branches.lock_each_shard().for_each(drop);
+                self.store.state.branches.lock_each_shard().for_each(drop);
                 sequence
             });
             entry.version >= self.min_horizon
         });
     }
 
-    /// `version` is the one that a copy of a tombstone gets.
+    /// Looks up the deletes whose decisions have not been read.
+    async fn copy_undecided_deletes(&mut self) -> Result<(), CopyError> {
+        let mut rows = Vec::new();
+        self.undecided_delete_bytes = 0;
+        for (prepare, _) in mem::take(&mut self.undecided_deletes).into_values() {
+            let entry = Entry { version: UNKNOWN_VERSION, value: Value::Tombstone };
+            rows.extend(list_deleted_keys(&prepare).map(|key| Row { key: key.clone(), entry, stored: &[] }));
+        }
+        self.copy_live_rows(&mut rows).await
+    }
+
+    fn add_decided_prepare<'b>(
+        &mut self,
+        rows: &mut Vec<Row<'b>>,
+        record: &Record<'b>,
+        prepare: Arc<PrepareRecord>,
+    ) -> Result<(), StoreError> {
+        self.add_writes(rows, record, &prepare.keys, UNKNOWN_VERSION)?;
+        if list_deleted_keys(&prepare).next().is_some() {
+            self.undecided_delete_bytes += record.metadata.len();
+            self.undecided_deletes.insert(record.sequence, (prepare, record.metadata.len()));
+        }
+        Ok(())
+    }
+
+    /// Skips the deletes if `version` is [`UNKNOWN_VERSION`].
     fn add_writes<'b>(
         &mut self,
         rows: &mut Vec<Row<'b>>,
         record: &Record<'b>,
-        keys: &[LockedKey<impl AsRef<[u8]>>],
+        keys: &[LockedKey],
         version: u64,
-        commit_version: Option<u64>,
     ) -> Result<(), StoreError> {
-        list_writes(keys, get_payload_location(record)).try_for_each(|write| {
-            self.add_row(
-                rows,
-                record,
-                write.key.as_ref(),
-                Entry { version, value: write.value },
-                commit_version,
-            )
-        })
+        list_writes(keys, get_payload_location(record))
+            .filter(|write| write.value != Value::Tombstone || version != UNKNOWN_VERSION)
+            .try_for_each(|write| {
+                self.add_row(rows, record, write.key, Entry { version, value: write.value })
+            })
     }
 
-    /// Drops the row, copies it, or adds it to the `rows` that need a lookup. `commit_version` is set if
-    /// the history lists the commit of `record`.
+    /// Drops the row, copies it, or adds it to the `rows` that need a lookup.
     fn add_row<'b>(
         &mut self,
         rows: &mut Vec<Row<'b>>,
         record: &Record<'b>,
-        key: &[u8],
+        key: &Key,
         entry: Entry,
-        commit_version: Option<u64>,
     ) -> Result<(), StoreError> {
-        let stored = match entry.value {
-            Value::Location { offset, .. } if self.history.is_dead(offset) => return Ok(()),
-            Value::Location { offset, length, .. } => {
-                let stored = &record.payload[(offset - get_payload_location(record).offset) as usize..]
-                    [..(length + VALUE_CHECKSUM_SIZE) as usize];
-                // `Forget` does not name the heuristic row that it deletes.
-                if let Some(version) = commit_version.filter(|_| key[0] == ROW_SPACE) {
-                    if cfg!(debug_assertions) {
-                        self.check_against_index(key, Entry { version, ..entry })?;
-                    }
-                    let source = Location { offset, ..record.location };
-                    return Ok(self.output.add_value(key, version, stored, source)?);
-                }
-                stored
-            }
-            _ if entry.version < self.min_horizon => return Ok(()),
-            _ => &[],
+        let Value::Location { offset, length, .. } = entry.value else {
+            return Ok(self.add_tombstone(rows, key, entry.version)?);
         };
-        rows.push(Row { key: key.into(), entry, stored });
+        let stored = &record.payload[(offset - get_payload_location(record).offset) as usize..]
+            [..(length + VALUE_CHECKSUM_SIZE) as usize];
+        let stated_version = Some(entry.version).filter(|version| *version != UNKNOWN_VERSION);
+        let liveness = self.liveness.find_liveness(key, record.location.offset, offset, stated_version);
+        if cfg!(debug_assertions) {
+            self.check_against_index(key, entry.value, liveness)?;
+        }
+        match liveness {
+            Liveness::Dead => {}
+            Liveness::Live { version } => {
+                self.output.add_value(key, version, stored, Location { offset, ..record.location })?
+            }
+            Liveness::Unknown => rows.push(Row { key: key.clone(), entry, stored }),
+        }
         Ok(())
     }
 
-    /// Fails if the index shows that `entry` was dead when the pass started, or has another version.
-    fn check_against_index(&self, key: &[u8], entry: Entry) -> Result<(), StoreError> {
-        let min_later_version = self.plan.horizon.max(entry.version.saturating_add(1));
-        match self.node.state.index.peek_all(&[key], ReadMode::CachedOnly)[0] {
-            Ok(Some(current)) if current != entry && current.version < min_later_version => {
-                Err(StoreError::IndexDamaged(format!(
-                    "key {} has {current:?}, but its history has {entry:?}",
-                    describe_key(key)
-                )))
-            }
-            // Otherwise they agree, the read would block, or a later tombstone has been dropped.
-            _ => Ok(()),
+    /// A lookup could show that the key has a value again, but keeping the tombstone is harmless.
+    fn add_tombstone(&mut self, rows: &mut Vec<Row<'_>>, key: &Key, version: u64) -> Result<(), LogError> {
+        if version < self.min_horizon {
+            return Ok(());
         }
+        if self.liveness.has_marks() {
+            return self.output.add_tombstone(key, version);
+        }
+        rows.push(Row { key: key.clone(), entry: Entry { version, value: Value::Tombstone }, stored: &[] });
+        Ok(())
     }
 
-    fn copy_decision(&mut self, sequence: u64, mut decision: Decision) -> Result<(), LogError> {
+    /// Fails if the index contradicts `liveness`, which is as of the start of the pass or later.
+    fn check_against_index(&self, key: &[u8], value: Value, liveness: Liveness) -> Result<(), StoreError> {
+        // Otherwise the read would block, or a tombstone has been dropped.
+        let Ok(Some(current)) = self.store.state.index.peek_all(&[key], ReadMode::CachedOnly)[0] else {
+            return Ok(());
+        };
+        let is_consistent = match liveness {
+            Liveness::Dead => current.value != value,
+            Liveness::Live { version } => {
+                current == Entry { version, value }
+                    || current.version >= self.plan.start.horizon.max(version.saturating_add(1))
+            }
+            Liveness::Unknown => true,
+        };
+        is_consistent.then_some(()).ok_or_else(|| {
+            let key = describe_key(key);
+            StoreError::IndexDamaged(format!("key {key} has {current:?}, but its {value:?} is {liveness:?}"))
+        })
+    }
+
+    fn copy_decision(
+        &mut self,
+        rows: &mut Vec<Row<'_>>,
+        sequence: u64,
+        mut decision: Decision,
+    ) -> Result<(), LogError> {
+        if let Some((prepare, metadata_length)) =
+            decision.prepare_sequence.and_then(|sequence| self.undecided_deletes.remove(&sequence))
+        {
+            self.undecided_delete_bytes -= metadata_length;
+            if decision.outcome.is_committed() {
+                list_deleted_keys(&prepare).try_for_each(|key| self.add_tombstone(rows, key, sequence))?;
+            }
+        }
         decision.prepare_sequence.take_if(|prepare_sequence| {
             !self.plan.may_hold_prepare(*prepare_sequence, sequence, self.copied_count)
         });
-        let is_obsolete = self.plan.filter.is_decision_obsolete(&decision);
+        let is_obsolete = self.plan.start.filter.is_decision_obsolete(&decision);
         if is_obsolete && decision.prepare_sequence.is_none() {
             return Ok(());
         }
-        self.output.add_decision(sequence, decision, is_obsolete)
-    }
-
-    async fn look_up_rows(&self, rows: &[Row<'_>]) -> Result<Vec<Option<Entry>>, StoreError> {
-        let mut entries = vec![None; rows.len()];
-        let mut cold_keys = Vec::new();
-        let keys: Vec<&[u8]> = rows.iter().map(|row| &*row.key).collect();
-        for (index, result) in
-            self.node.state.index.peek_all(&keys, ReadMode::CachedOnly).into_iter().enumerate()
-        {
-            match result {
-                Err(IndexError::WouldBlock) => cold_keys.push((index, rows[index].key.clone())),
-                result => entries[index] = result?,
-            }
-        }
-        // Neighbouring keys share index blocks.
-        cold_keys.sort_by(|(_, left), (_, right)| left.cmp(right));
-        let jobs = cold_keys.chunks(cold_keys.len().div_ceil(COLD_LOOKUP_PARALLELISM).max(1)).map(|chunk| {
-            let (node, chunk) = (self.node.clone(), chunk.to_vec());
-            self.node.environment.run_blocking(move || {
-                let keys: Vec<&[u8]> = chunk.iter().map(|(_, key)| &**key).collect();
-                let results = node.state.index.peek_all(&keys, ReadMode::Blocking);
-                chunk.iter().map(|(index, _)| *index).zip(results).collect::<Vec<_>>()
-            })
-        });
-        for results in join_all(jobs).await {
-            for (index, entry) in results.ok_or(LogError::Closed)? {
-                entries[index] = entry?;
-            }
-        }
-        Ok(entries)
+        let retention = match is_obsolete {
+            false => DecisionRetention::UntilRelease,
+            true if sequence < self.min_horizon => DecisionRetention::Indefinite,
+            true => DecisionRetention::UntilHorizon,
+        };
+        self.output.add_decision(sequence, decision, retention)
     }
 }

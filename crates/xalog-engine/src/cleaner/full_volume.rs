@@ -4,23 +4,18 @@
 //! With small rows that takes more space than the pass frees. Merges therefore go first when space
 //! is short, and passes that lose space run only while a merge still fits. See `journal/full-volume.md`.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
-use xalog_log::{LogError, SegmentId, batch::BLOCK_SIZE};
+use xalog_log::{LogError, batch::BLOCK_SIZE};
 
 use super::{
     Cleaner,
-    policy::{Candidate, FULL_MODE_PINNED_RATIO, MIN_DEAD_SHARE, SpaceUsage, take_victims},
+    policy::{Candidate, Policy, take_victims},
+    tuning::{FULL_MODE_PINNED_RATIO, MERGE_ENTRY_RATIO, MIN_DEAD_SHARE, MIN_STALL_DURATION},
 };
-use crate::engine::Node;
+use crate::{checkpoint::Checkpointer, store_view::StoreView};
 
 /// Padding of the output and of the index table that a pass causes.
 const ROUNDING_BYTES: u64 = 2 * BLOCK_SIZE as u64;
-/// Without a shortage, the index is merged once one entry in this many may be obsolete.
-const MERGE_ENTRY_RATIO: u64 = 10;
-/// A shorter stall may only be waiting for removed files to be closed and deleted.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
 
 pub struct VolumeState {
     /// What a pass may take, the reserve included, and still leave room for its checkpoint.
@@ -37,6 +32,25 @@ pub struct VolumeState {
 }
 
 impl VolumeState {
+    pub(super) fn inspect_volume(
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+    ) -> Result<Self, LogError> {
+        let (needs, statistics) =
+            (checkpointer.compute_space_needs(store), store.state.index.get_statistics());
+        let usable_bytes = store.space.measure_usable_bytes()?;
+        Ok(VolumeState {
+            spendable_bytes: needs.get_spendable_bytes(usable_bytes),
+            is_space_low: !needs.permits_index_growth(usable_bytes),
+            can_compact: needs.permits_compaction_step(usable_bytes),
+            is_log_blocked: store.log.is_out_of_space(),
+            is_checkpoint_due: checkpointer.is_checkpoint_due(store),
+            index_bytes: statistics.disk_bytes,
+            entry_count: statistics.entry_count,
+            mergeable_entry_count: store.state.index.count_mergeable_entries(),
+        })
+    }
+
     /// Whether only a pass or more deletes can end the refusal of deletes.
     pub(super) fn is_stalled(&self) -> bool {
         self.is_log_blocked
@@ -44,14 +58,9 @@ impl VolumeState {
             && !(self.can_compact && self.mergeable_entry_count > 0)
     }
 
-    /// Returns the victims, and whether to merge the whole index.
-    pub(super) fn choose_work(
-        &self,
-        candidates: &mut [Candidate],
-        space: &SpaceUsage,
-        min_horizon: u64,
-        output_size: u64,
-    ) -> (Vec<SegmentId>, bool) {
+    /// Returns the victims, and whether to merge the whole index. `candidates` must descend by dead share.
+    pub(super) fn choose_work(&self, candidates: &[Candidate], policy: &Policy) -> (Vec<Candidate>, bool) {
+        let Policy { ref space, min_horizon, output_size, .. } = *policy;
         let index_ratio = (self.index_bytes as f64 / space.live_bytes.max(1) as f64).min(1.0);
         let budget =
             (self.spendable_bytes.saturating_sub(ROUNDING_BYTES) as f64 / (1.0 + index_ratio)) as u64;
@@ -62,15 +71,13 @@ impl VolumeState {
                 .filter(|candidate| candidate.get_kept_bytes() <= budget && is_eligible(candidate));
             take_victims(eligible, &mut victims, output_size.min(budget));
             victims.sort_by_key(|victim| victim.horizon);
-            Some(victims.iter().map(|victim| victim.segment).collect::<Vec<_>>())
-                .filter(|list| !list.is_empty())
+            Some(victims.into_iter().copied().collect::<Vec<_>>()).filter(|list| !list.is_empty())
         };
         let gains_at = |ratio: f64| {
             move |candidate: &Candidate| {
                 candidate.dead_bytes > (ratio * candidate.get_kept_bytes() as f64) as u64 + ROUNDING_BYTES
             }
         };
-        candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
         if self.is_space_low && self.mergeable_entry_count > 0 {
             // An entry is never larger than its row, so a ratio of 1 needs no estimate.
             let ratio = if self.can_compact { 1.0 } else { index_ratio };
@@ -84,10 +91,11 @@ impl VolumeState {
         };
         // Rewriting the oldest segments frees nothing until all of them are done, so it comes last.
         let victims = victims.or_else(|| {
+            let mut candidates = candidates.to_vec();
             candidates.sort_by_key(|candidate| candidate.horizon);
             let oldest = candidates.first().filter(|oldest| oldest.horizon == min_horizon)?;
             let is_useful = space.pinned_bytes > max_pinned_bytes && oldest.get_kept_bytes() <= budget;
-            select(candidates, &|_| is_useful)
+            select(&candidates, &|_| is_useful)
         });
         let should_merge = victims.is_none()
             && (self.is_log_blocked || self.mergeable_entry_count * MERGE_ENTRY_RATIO >= self.entry_count);
@@ -104,22 +112,5 @@ impl Cleaner {
     /// Whether the room for a merge should go to deletes, because nothing else can free space.
     pub fn needs_deletes(&self) -> bool {
         self.stall_start_time.lock().is_some_and(|start_time| start_time.elapsed() >= MIN_STALL_DURATION)
-    }
-}
-
-impl Node {
-    pub(super) fn inspect_volume(&self) -> Result<VolumeState, LogError> {
-        let (needs, statistics) = (self.compute_space_needs(), self.state.index.get_statistics());
-        let usable_bytes = self.space.measure_usable_bytes()?;
-        Ok(VolumeState {
-            spendable_bytes: needs.get_spendable_bytes(usable_bytes),
-            is_space_low: !needs.permits_index_growth(usable_bytes),
-            can_compact: needs.permits_compaction_step(usable_bytes),
-            is_log_blocked: self.log.is_out_of_space(),
-            is_checkpoint_due: self.is_checkpoint_due(),
-            index_bytes: statistics.disk_bytes,
-            entry_count: statistics.entry_count,
-            mergeable_entry_count: self.state.index.count_mergeable_entries(),
-        })
     }
 }

@@ -1,211 +1,260 @@
 //! The cleaner: it copies what is live in some segments, the victims, into one sealed segment.
 //!
-//! A pass plans (`policy`), copies (`copy`, into `output`), waits until all that it observed is
-//! durable, lists the output, points the index and the in-doubt branches at it (`swap`), and
-//! retires the victims. The next checkpoint removes them. A crash at any step leaves the victims
-//! listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
+//! A `sweep` of the index marks the live values of the next victims. A pass copies them (`copy`, into
+//! `output`), waits until all that it observed is durable, lists the output, points the index and the
+//! in-doubt branches at it (`swap`), and retires the victims. The next checkpoint removes them. A crash at any
+//! step leaves the victims listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
 
-mod borrowed;
 mod copy;
 mod full_volume;
 mod output;
+mod plan;
+mod planner;
 mod policy;
 mod swap;
+mod sweep;
+mod tuning;
+mod usage;
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xalog_log::SegmentId;
 use xalog_platform::thread_priority::ThreadPriority;
 
-pub use self::policy::measure_space;
 use self::{
     copy::{Copier, CopyError},
-    policy::{CleaningMode, Plan},
+    full_volume::VolumeState,
+    plan::PassPlan,
+    planner::Work,
+    policy::{CleaningMode, compute_space_pressure},
+    swap::Swapper,
+    sweep::SweepPlan,
 };
+pub use self::{tuning::THREAD_COUNT, usage::measure_space};
 use crate::{
     background::trigger::{Trigger, answer_requests},
-    checkpoint::STORAGE_FULL_RETRY_INTERVAL,
-    engine::Node,
+    checkpoint::{Checkpointer, STORAGE_FULL_RETRY_INTERVAL},
     error::StoreError,
-    state::segments::Availability,
+    state::segments::{Availability, SegmentUsage},
+    store_view::StoreView,
 };
 
-const THREAD_COUNT: usize = 2;
-/// New branches are slowed within this share of the limit on the log's files.
-const SLOWDOWN_SHARE: f64 = 1.0 / 32.0;
+/// As of the latest plan.
+#[derive(Clone, Copy)]
+struct Backlog {
+    max_log_bytes: u64,
+    dead_bytes: u64,
+    /// A pass or a sweep is running or due.
+    has_work: bool,
+}
 
 #[derive(Default)]
 pub struct Cleaner {
     pub trigger: Trigger,
-    /// A thorough pass takes each of these once, however little of it is dead.
+    /// [`CleaningMode::Full`] takes each of these once, however little of it is dead.
     pub requested_segments: Mutex<BTreeSet<SegmentId>>,
-    /// As of the latest plan: the limit on the log's files, and whether a pass is running or due.
-    max_log_bytes: AtomicU64,
-    has_victims: AtomicBool,
+    backlog: Mutex<Option<Backlog>>,
+    last_sweep_times: Mutex<Option<Range<Instant>>>,
     /// Since when deletes are refused for lack of space, and no pass, merge or checkpoint can free any.
     stall_start_time: Mutex<Option<Instant>>,
+    /// Held during a sweep too, which has claimed the best victims.
+    planning_lock: tokio::sync::Mutex<()>,
     /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
     large_batch_lock: tokio::sync::Mutex<()>,
 }
 
-impl Node {
-    /// 0 where new branches begin to be slowed, and 1 at the limit on the log's files, where they stop. It
-    /// is 0 unless a pass or a checkpoint is going to remove some, so throttling always ends.
-    pub fn compute_cleaner_pressure(&self) -> f64 {
-        // The limit is zero before the first plan.
-        let max_log_bytes = self.cleaner.max_log_bytes.load(Ordering::Relaxed);
-        let will_remove_files = self.options.is_cleaner_enabled
-            && max_log_bytes > 0
-            && (self.cleaner.has_victims.load(Ordering::Relaxed)
-                || !self.state.segments.lock().retired.is_empty());
-        if !will_remove_files {
+impl Cleaner {
+    /// 0 where new branches begin to be slowed, and 1 where they stop. It is 0 unless a pass or a checkpoint
+    /// is going to remove files, so throttling always ends.
+    pub fn compute_pressure(&self, store: StoreView<'_>) -> f64 {
+        let Some(Backlog { max_log_bytes, dead_bytes, has_work }) = *self.backlog.lock() else { return 0.0 };
+        let will_remove_files = has_work || !store.state.segments.lock().retired.is_empty();
+        if !(store.options.is_cleaner_enabled && will_remove_files) {
             return 0.0;
         }
-        let log_bytes = self.log.get_manifest().sum_segment_lengths() + self.log.get_recyclable_bytes();
-        1.0 + (log_bytes as f64 / max_log_bytes as f64 - 1.0) / SLOWDOWN_SHARE
+        let log_bytes = store.log.get_manifest().sum_segment_lengths() + store.log.get_recyclable_bytes();
+        let free_bytes = store.space.get_free_bytes_for_values();
+        compute_space_pressure(log_bytes as f64 - max_log_bytes as f64, dead_bytes, free_bytes)
     }
 
-    pub fn is_cleaner_behind(&self) -> bool {
-        self.compute_cleaner_pressure() > 0.0
-    }
-
-    pub fn start_cleaner(self: &Arc<Self>) {
-        for _ in 0..THREAD_COUNT {
-            self.spawn_worker("cleaner", |node| Box::pin(node.run_cleaner()));
-        }
-    }
-
-    async fn run_cleaner(self: &Arc<Self>) {
-        self.environment.scheduler.set_worker_priority(ThreadPriority::Background);
-        while !self.is_stopped() {
-            let requests = self.cleaner.trigger.take_requests();
+    /// Each of [`THREAD_COUNT`] workers runs this.
+    pub async fn run_cleaning(
+        &self,
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+        report_error: impl Fn(StoreError),
+    ) {
+        store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
+        while store.check_running().is_ok() {
+            let requests = self.trigger.take_requests();
             let result = if !requests.is_empty() {
-                let result = self.clean_thoroughly().await;
+                let result = self.clean_fully(store, checkpointer).await;
                 answer_requests(requests, &result);
                 result.map(|()| true)
-            } else if !self.options.is_cleaner_enabled {
-                Ok(false)
-            } else if self.space.is_full() {
-                self.run_pass(CleaningMode::Full).await
+            } else if store.options.is_cleaner_enabled {
+                let mode = if store.space.is_full() { CleaningMode::Full } else { CleaningMode::Normal };
+                self.run_step(store, checkpointer, mode).await
             } else {
-                self.run_pass(CleaningMode::Normal).await
+                Ok(false)
             };
             match result {
                 Ok(true) => {}
-                Ok(false) => self.cleaner.trigger.wait_for_wake_or_timeout().await,
+                Ok(false) => self.trigger.wait_for_wake_or_timeout().await,
                 Err(error) => {
-                    self.report_background_error(error);
+                    report_error(error);
                     sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                 }
             }
         }
     }
 
-    /// Under load new garbage never stops coming, so the number of passes is bounded. A segment
+    /// Under load new garbage never stops coming, so the number of steps is bounded. A segment
     /// takes up to three: for its values, to advance its horizon, and for its tombstones.
-    async fn clean_thoroughly(self: &Arc<Self>) -> Result<(), StoreError> {
-        let mut remaining_pass_count = 3 * self.log.get_manifest().segments.len();
-        while remaining_pass_count > 0 && !self.is_stopped() {
-            let has_other_pass = self
-                .state
-                .segments
-                .lock()
-                .segments
-                .values()
-                .any(|usage| usage.availability == Availability::Busy);
-            if !self.run_pass(CleaningMode::Full).await? {
-                if !has_other_pass {
-                    break;
-                }
+    async fn clean_fully(&self, store: StoreView<'_>, checkpointer: &Checkpointer) -> Result<(), StoreError> {
+        let mut remaining_step_count = 3 * store.log.get_manifest().segments.len();
+        while remaining_step_count > 0 && store.check_running().is_ok() {
+            let has_other_work = store.state.segments.lock().has_busy_segments();
+            if self.run_step(store, checkpointer, CleaningMode::Full).await? {
+                remaining_step_count -= 1;
+            } else if has_other_work || store.state.segments.lock().has_busy_segments() {
                 sleep(Duration::from_millis(10)).await;
-                continue;
+            } else {
+                break;
             }
-            remaining_pass_count -= 1;
         }
         Ok(())
     }
 
-    /// Returns whether there was anything to clean.
-    async fn run_pass(self: &Arc<Self>, mode: CleaningMode) -> Result<bool, StoreError> {
-        self.environment.yield_at("cleaner.before_plan").await;
-        let allocation_guard = self.acquire_cleaning_permit().await;
-        let volume = allocation_guard.as_ref().map(|_| self.inspect_volume()).transpose()?;
-        let Some(plan) = self.plan_pass(mode, volume) else { return Ok(false) };
-        let result = match self.clean_victims(&plan).await {
-            Err(CopyError::DamagedVictim(_, error)) if self.repair_from_mirror(&error).await => Ok(()),
+    /// Runs at most one sweep, and then at most one pass. Returns whether there was anything to do.
+    async fn run_step(
+        &self,
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+        mode: CleaningMode,
+    ) -> Result<bool, StoreError> {
+        let mut has_swept = false;
+        loop {
+            store.environment.yield_at("cleaner.before_plan").await;
+            let planning_guard = self.planning_lock.lock().await;
+            let allocation_guard = store.acquire_cleaning_permit().await;
+            let volume = allocation_guard.as_ref().map(|_| VolumeState::inspect_volume(store, checkpointer));
+            let result = match self.plan_work(store, checkpointer, mode, volume.transpose()?, !has_swept) {
+                None => Ok(has_swept),
+                Some(Work::Pass(plan)) => {
+                    drop(planning_guard);
+                    self.run_pass(store, checkpointer, &plan).await.map(|()| true)
+                }
+                Some(Work::Sweep(plan)) => match self.run_sweep(store, checkpointer, &plan).await {
+                    Ok(()) => {
+                        has_swept = true;
+                        continue;
+                    }
+                    Err(error) => Err(error),
+                },
+            };
+            return match result {
+                Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
+                    tracing::warn!(%error, "the cleaner will try again");
+                    Ok(false)
+                }
+                result => result,
+            };
+        }
+    }
+
+    async fn run_sweep(
+        &self,
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+        plan: &SweepPlan,
+    ) -> Result<(), StoreError> {
+        let start_time = Instant::now();
+        let result = plan.run_sweep(store, checkpointer).await;
+        *self.last_sweep_times.lock() = Some(start_time..Instant::now());
+        let mut table = store.state.segments.lock();
+        plan.targets.iter().for_each(|target| table.release_segment(target.segment));
+        result.inspect(|()| store.counters.add_index_sweep())
+    }
+
+    async fn run_pass(
+        &self,
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+        plan: &PassPlan,
+    ) -> Result<(), StoreError> {
+        let result = match self.clean_victims(store, &checkpointer.trigger, plan).await {
+            Err(CopyError::DamagedVictim(_, error)) if error.is_resource_exhausted() => Err(error.into()),
+            Err(CopyError::DamagedVictim(_, error)) if store.repair_from_mirror(&error).await => Ok(()),
             result => result,
         };
-        let mut segments = self.state.segments.lock();
-        plan.victims.iter().for_each(|victim| segments.set_availability(*victim, Availability::Cleanable));
+        checkpointer.is_removal_urgent.store(self.compute_pressure(store) > 0.0, Ordering::Relaxed);
+        let mut table = store.state.segments.lock();
+        plan.victims.iter().for_each(|victim| table.release_segment(*victim));
         match result {
-            Ok(()) => Ok(true),
-            Err(CopyError::Exhausted(error)) => {
-                tracing::warn!(%error, "the cleaner will try a segment again");
-                Ok(false)
-            }
+            Ok(()) => Ok(()),
             Err(CopyError::DamagedVictim(victim, error)) => {
                 tracing::error!(%error, "the cleaner leaves a damaged segment as it is");
-                segments.set_availability(victim, Availability::Damaged);
-                Ok(true)
+                table.set_availability(victim, Availability::Damaged);
+                Ok(())
             }
             Err(CopyError::Store(error)) => Err(error),
         }
     }
 
-    async fn clean_victims(self: &Arc<Self>, plan: &Plan) -> Result<(), CopyError> {
-        let mut copier = Copier::new(self, plan);
+    async fn clean_victims(
+        &self,
+        store: StoreView<'_>,
+        checkpoint_trigger: &Trigger,
+        plan: &PassPlan,
+    ) -> Result<(), CopyError> {
+        let mut copier = Copier::new(store, plan, &self.large_batch_lock);
         for victim in &plan.victims {
-            copier.copy_victim(*victim).await.map_err(CopyError::separate_exhaustion)?;
+            copier.copy_victim(*victim).await?;
             // The estimate was low. The remaining victims are left for another pass.
             if copier.output.get_length() >= plan.output_size {
                 break;
             }
         }
         let (victims, output) = copier.finish()?;
-        self.environment.yield_at("cleaner.after_copy").await;
+        store.environment.yield_at("cleaner.after_copy").await;
         // Records were dropped because of newer ones, which a crash must not take back.
-        self.log.wait_until_durable(self.log.get_end_position().sequence).await?;
+        store.log.wait_until_durable(store.log.get_end_position().sequence).await?;
         let Some(output) = output.publish()? else {
-            self.retire_victims(&victims, None);
+            retire_victims(store, &victims, None);
             return Ok(());
         };
-        self.counters.add_cleaner_output(output.length);
+        store.counters.add_cleaner_output(output.length);
         {
-            let mut segments = self.state.segments.lock();
-            let usage = segments.segments.entry(output.segment).or_default();
-            (usage.summary, usage.availability) = (output.summary.clone(), Availability::Busy);
+            let mut table = store.state.segments.lock();
+            table.segments.insert(output.segment, SegmentUsage::from_summary(output.summary.clone()));
+            table.add_live_bytes(output.segment, output.summary.copied_bytes as i64);
+            table.set_availability(output.segment, Availability::Busy);
         }
-        self.environment.yield_at("cleaner.after_publish").await;
-        let superseded_bytes = self.swap_locations(&output.relocations, plan.generation).await?;
-        self.environment.yield_at("cleaner.after_swap").await;
-        self.retire_victims(
-            &victims,
-            Some((output.segment, output.summary.copied_bytes as i64 - superseded_bytes)),
-        );
+        store.environment.yield_at("cleaner.after_publish").await;
+        let swapper = Swapper::new(store, checkpoint_trigger, &victims, plan.start.generation);
+        let result = swapper.swap_locations(&output.relocations).await;
+        let superseded_bytes = result.inspect_err(|_| {
+            let mut table = store.state.segments.lock();
+            victims.iter().for_each(|victim| table.record_moved_values(*victim));
+            table.release_segment(output.segment);
+        })?;
+        store.environment.yield_at("cleaner.after_swap").await;
+        retire_victims(store, &victims, Some((output.segment, superseded_bytes)));
         Ok(())
     }
+}
 
-    /// `output` comes with its live bytes.
-    fn retire_victims(&self, victims: &[SegmentId], output: Option<(SegmentId, i64)>) {
-        let (mut segments, shards) = self.state.lock_segments_and_shards();
-        // Earlier changes to the victims are already reflected in the output's live bytes.
-        segments.collect_changes(shards);
-        if let Some((segment, live_bytes)) = output {
-            segments.add_live_bytes(segment, live_bytes);
-            segments.set_availability(segment, Availability::Cleanable);
-        }
-        victims
-            .iter()
-            .for_each(|victim| segments.retire_segment(*victim, output.map(|(segment, _)| segment)));
-        self.counters.add_cleaned_segments(victims.len());
+/// `output` comes with the bytes of its rows that died before their swap.
+fn retire_victims(store: StoreView<'_>, victims: &[SegmentId], output: Option<(SegmentId, i64)>) {
+    let (mut table, shards) = store.state.lock_segments_and_shards();
+    // Earlier changes to the victims must not be forwarded to the output, which already reflects them.
+    table.collect_changes(shards);
+    if let Some((segment, superseded_bytes)) = output {
+        table.add_live_bytes(segment, -superseded_bytes);
+        table.release_segment(segment);
     }
+    victims.iter().for_each(|victim| table.retire_segment(*victim, output.map(|(segment, _)| segment)));
+    store.counters.add_cleaned_segments(victims.len());
 }

@@ -2,11 +2,9 @@
 
 use std::{mem, sync::Arc};
 
-use serde_bytes::Bytes;
 use xalog_log::{Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
-use super::borrowed::{BorrowedRow, EncodedRows};
 use crate::{
     format::{
         keys::KeyRange,
@@ -32,11 +30,16 @@ pub struct RelocatedRecord {
 }
 
 impl RelocatedRecord {
-    pub fn read_metadata(&self, directory: &LogDirectory) -> Result<Vec<u8>, LogError> {
+    pub fn read_rows(&self, directory: &LogDirectory) -> Result<Vec<RelocatedRow>, LogError> {
         let location = Location { offset: self.payload.offset - self.metadata_length, ..self.payload };
         let mut metadata = vec![0; self.metadata_length as usize];
         match directory.read_at(location, &mut metadata, ReadMode::Blocking) {
-            Ok(()) if crc32c::crc32c(&metadata) == self.metadata_checksum => Ok(metadata),
+            Ok(()) if crc32c::crc32c(&metadata) == self.metadata_checksum => {
+                match postcard::from_bytes(&metadata) {
+                    Ok(LogRecord::Rows(rows)) => Ok(rows),
+                    _ => unreachable!("flush_rows encoded the metadata"),
+                }
+            }
             Err(ReadError::Failed(error)) => Err(error),
             _ => Err(LogError::from_corruption(
                 &directory.get_segment_path(location.segment),
@@ -58,6 +61,17 @@ pub enum Relocation {
     },
 }
 
+/// When a copied decision will count as dead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DecisionRetention {
+    UntilRelease,
+    /// It is obsolete, and kept only for the sake of its prepare record.
+    UntilHorizon,
+    /// Likewise, but a live list has advanced the horizon of that record's segment. Counting the decision as
+    /// dead would make the cleaner copy it for ever.
+    Indefinite,
+}
+
 pub struct PublishedOutput {
     pub segment: SegmentId,
     pub length: u32,
@@ -67,7 +81,7 @@ pub struct PublishedOutput {
 
 #[derive(Default)]
 struct PendingRows {
-    rows: EncodedRows,
+    rows: Vec<RelocatedRow>,
     payload: Vec<u8>,
     /// One for each row that is not a tombstone.
     source_offsets: Vec<u32>,
@@ -83,7 +97,8 @@ pub struct Output<'a> {
     relocations: Vec<Relocation>,
     pending_rows: PendingRows,
     pending_decisions: Vec<(u64, Decision)>,
-    pending_obsolete_count: usize,
+    pending_outcome_count: usize,
+    pending_pinned_count: usize,
     /// The outcome with the lowest hash is a uniform sample.
     sample_hash: u32,
 }
@@ -97,7 +112,8 @@ impl<'a> Output<'a> {
             relocations: Vec::new(),
             pending_rows: PendingRows::default(),
             pending_decisions: Vec::new(),
-            pending_obsolete_count: 0,
+            pending_outcome_count: 0,
+            pending_pinned_count: 0,
             sample_hash: u32::MAX,
         }
     }
@@ -153,18 +169,18 @@ impl<'a> Output<'a> {
         self.pending_rows.source_segment = Some(source.segment);
         self.pending_rows.source_offsets.push(source.offset);
         self.summary.copied_bytes += get_row_size(key, length) as u64;
-        self.add_row(RelocatedRow { key: Bytes::new(key), version, length: Some(length) })
+        self.add_row(RelocatedRow { key: key.into(), version, length: Some(length) })
     }
 
     pub fn add_tombstone(&mut self, key: &[u8], version: u64) -> Result<(), LogError> {
         self.summary.pinned_bytes += (get_row_size(key, 0) - i64::from(VALUE_CHECKSUM_SIZE)) as u64;
         self.add_pinned_sequence(version);
-        self.add_row(RelocatedRow { key: Bytes::new(key), version, length: None })
+        self.add_row(RelocatedRow { key: key.into(), version, length: None })
     }
 
-    fn add_row(&mut self, row: BorrowedRow<'_>) -> Result<(), LogError> {
-        self.pending_rows.byte_count += get_row_size(row.key, row.length.unwrap_or(0)) as usize;
-        self.pending_rows.rows.add_row(&row);
+    fn add_row(&mut self, row: RelocatedRow) -> Result<(), LogError> {
+        self.pending_rows.byte_count += get_row_size(&row.key, row.length.unwrap_or(0)) as usize;
+        self.pending_rows.rows.push(row);
         if self.pending_rows.byte_count >= ROWS_RECORD_SIZE { self.flush_rows() } else { Ok(()) }
     }
 
@@ -173,7 +189,8 @@ impl<'a> Output<'a> {
             return Ok(());
         }
         let mut pending = mem::take(&mut self.pending_rows);
-        let metadata = pending.rows.to_metadata();
+        let rows = LogRecord::Rows(mem::take(&mut pending.rows));
+        let metadata = postcard::to_allocvec(&rows).expect("encoding into memory cannot fail");
         let (metadata_length, metadata_checksum) = (metadata.len() as u32, crc32c::crc32c(&metadata));
         let record = RecordBuffer::from_metadata(metadata);
         let location = self.open_writer()?.append_with_payload(&record, &pending.payload)?;
@@ -187,26 +204,28 @@ impl<'a> Output<'a> {
                 source_offsets: pending.source_offsets[..].into(),
             }));
         }
-        pending.rows.clear_rows();
         pending.payload.clear();
         pending.source_offsets.clear();
         self.pending_rows = PendingRows { byte_count: 0, ..pending };
         Ok(())
     }
 
-    /// An obsolete decision is kept only for the sake of its prepare record.
     pub fn add_decision(
         &mut self,
         sequence: u64,
         decision: Decision,
-        is_obsolete: bool,
+        retention: DecisionRetention,
     ) -> Result<(), LogError> {
-        if is_obsolete {
-            self.add_pinned_sequence(sequence);
-            self.pending_obsolete_count += 1;
+        match retention {
+            DecisionRetention::UntilRelease => self.pending_outcome_count += 1,
+            DecisionRetention::UntilHorizon => {
+                self.add_pinned_sequence(sequence);
+                self.pending_pinned_count += 1;
+            }
+            DecisionRetention::Indefinite => {}
         }
         let hash = crc32c::crc32c_append(self.summary.horizon as u32, decision.id.as_key());
-        if !is_obsolete && hash <= self.sample_hash {
+        if retention == DecisionRetention::UntilRelease && hash <= self.sample_hash {
             (self.sample_hash, self.summary.outcome_sample) = (hash, Some(decision.clone()));
         }
         self.pending_decisions.push((sequence, decision));
@@ -214,15 +233,15 @@ impl<'a> Output<'a> {
     }
 
     fn flush_decisions(&mut self) -> Result<(), LogError> {
-        let (decisions, obsolete_count) =
-            (mem::take(&mut self.pending_decisions), mem::take(&mut self.pending_obsolete_count));
+        let decisions = mem::take(&mut self.pending_decisions);
         if decisions.is_empty() {
             return Ok(());
         }
         let record = RecordBuffer::encode(&LogRecord::Decisions(pack_decisions(&decisions)), 0);
-        let pinned_bytes = record.get_length() * obsolete_count / decisions.len();
-        self.summary.pinned_bytes += pinned_bytes as u64;
-        self.summary.outcome_bytes += (record.get_length() - pinned_bytes) as u64;
+        let take_share =
+            |count: &mut usize| (record.get_length() * mem::take(count) / decisions.len()) as u64;
+        self.summary.pinned_bytes += take_share(&mut self.pending_pinned_count);
+        self.summary.outcome_bytes += take_share(&mut self.pending_outcome_count);
         self.append_record(&record).map(drop)
     }
 

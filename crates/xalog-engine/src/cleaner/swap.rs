@@ -1,25 +1,25 @@
 //! Points the index and the in-doubt branches at a published output, unless they have moved on.
 
-use std::time::Duration;
+use std::collections::HashSet;
 
+use foldhash::fast::FixedState;
 use tokio::time::sleep;
 use xalog_index::{Entry, Generation, Replacement, Value};
-use xalog_log::{Location, LogError};
+use xalog_log::{Location, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
-use super::{borrowed::decode_rows, output::Relocation};
+use super::{
+    output::Relocation,
+    tuning::{MAX_RECORDS_PER_SWAP, MEMTABLE_POLL_INTERVAL, ROWS_PER_SWAP},
+};
 use crate::{
+    background::trigger::Trigger,
     checkpoint::STORAGE_FULL_RETRY_INTERVAL,
-    engine::Node,
     error::StoreError,
     format::records::{PrepareRecord, get_row_size, list_row_entries, list_writes},
+    state::liveness::UnlocatedKeys,
+    store_view::StoreView,
 };
-
-/// Rows are swapped in groups of about this many, so that several of them share each lock of a shard.
-const ROWS_PER_SWAP: usize = 4096;
-/// Bounds the memory of a group with long keys or many tombstones.
-const MAX_RECORDS_PER_SWAP: usize = 32;
-const MEMTABLE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Splits off one prepare record, or consecutive records of rows.
 fn split_off_group<'a>(relocations: &mut &'a [Relocation]) -> Option<&'a [Relocation]> {
@@ -35,22 +35,64 @@ fn split_off_group<'a>(relocations: &mut &'a [Relocation]) -> Option<&'a [Reloca
     relocations.split_off(..length.max(1))
 }
 
-impl Node {
-    /// `generation` was taken before the copy. Returns the bytes that died since then.
-    pub(super) async fn swap_locations(
-        &self,
-        mut relocations: &[Relocation],
-        generation: Generation,
-    ) -> Result<i64, StoreError> {
+fn get_value_length(entry: Entry) -> u32 {
+    if let Value::Location { length, .. } = entry.value { length } else { 0 }
+}
+
+/// The values of the victims that died between their copy and the start of `generation`, at least. With them
+/// a swap needs to search only the active memtable, and reads no index table.
+struct Overwrites {
+    generation: Generation,
+    dead_locations: HashSet<(SegmentId, u32), FixedState>,
+    unlocated_keys: UnlocatedKeys,
+}
+
+impl Overwrites {
+    fn collect_from(store: StoreView<'_>, victims: &[SegmentId]) -> Self {
+        let (mut table, shards) = store.state.lock_segments_and_shards();
+        let generation = store.state.index.get_generation();
+        table.collect_changes(shards);
+        let list_locations =
+            |&victim| table.liveness.get_dead_offsets(victim).iter().map(move |offset| (victim, *offset));
+        let dead_locations = victims.iter().flat_map(list_locations).collect();
+        Self { generation, dead_locations, unlocated_keys: table.liveness.get_unlocated_keys() }
+    }
+}
+
+pub struct Swapper<'a> {
+    store: StoreView<'a>,
+    checkpoint_trigger: &'a Trigger,
+    victims: &'a [SegmentId],
+    /// Taken before the copy.
+    start_generation: Generation,
+    overwrites: Overwrites,
+}
+
+impl<'a> Swapper<'a> {
+    pub fn new(
+        store: StoreView<'a>,
+        checkpoint_trigger: &'a Trigger,
+        victims: &'a [SegmentId],
+        start_generation: Generation,
+    ) -> Self {
+        Self {
+            store,
+            checkpoint_trigger,
+            victims,
+            start_generation,
+            overwrites: Overwrites::collect_from(store, victims),
+        }
+    }
+
+    /// Returns the bytes that died after their copy.
+    pub async fn swap_locations(mut self, mut relocations: &[Relocation]) -> Result<i64, StoreError> {
         let mut superseded_bytes = 0;
         while let Some(group) = split_off_group(&mut relocations) {
-            self.environment.yield_at("cleaner.before_swap").await;
+            self.store.environment.yield_at("cleaner.before_swap").await;
             self.wait_for_memtable_capacity().await;
             superseded_bytes += loop {
-                if self.is_stopped() {
-                    return Err(LogError::Closed.into());
-                }
-                match self.swap_group(group, generation) {
+                self.store.check_running()?;
+                match self.swap_group(group) {
                     // The output is listed, so the pass must end. Rows that the failed attempt swapped
                     // count as superseded, which affects only the choice of victims.
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
@@ -66,15 +108,15 @@ impl Node {
 
     /// Each swapped row is a memtable insert, which the throttling of new branches does not limit.
     async fn wait_for_memtable_capacity(&self) {
-        while self.state.index.get_memtable_bytes() > self.options.get_max_memtable_bytes() {
-            self.checkpointer.trigger.wake_workers();
+        while self.store.state.index.get_memtable_bytes() > self.store.options.get_max_memtable_bytes() {
+            self.checkpoint_trigger.wake_workers();
             sleep(MEMTABLE_POLL_INTERVAL).await;
         }
     }
 
-    fn swap_group(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
+    fn swap_group(&mut self, group: &[Relocation]) -> Result<i64, StoreError> {
         match &group[0] {
-            Relocation::Rows(_) => self.swap_rows(group, generation),
+            Relocation::Rows(_) => self.swap_rows(group),
             Relocation::Prepare { vote, source, destination, .. }
                 if self.move_in_doubt_branch(vote, *source, *destination) =>
             {
@@ -91,43 +133,47 @@ impl Node {
         }
     }
 
-    fn swap_rows(&self, group: &[Relocation], generation: Generation) -> Result<i64, StoreError> {
+    fn swap_rows(&mut self, group: &[Relocation]) -> Result<i64, StoreError> {
         let records = group.iter().filter_map(|relocation| match relocation {
-            Relocation::Rows(record) => {
-                Some(record.read_metadata(&self.log).map(|metadata| (record, metadata)))
-            }
+            Relocation::Rows(record) => Some(record.read_rows(self.store.log).map(|rows| (record, rows))),
             Relocation::Prepare { .. } => None,
         });
         let records = records.collect::<Result<Vec<_>, _>>()?;
-        let records: Vec<_> =
-            records.iter().map(|(record, metadata)| (record, decode_rows(metadata))).collect();
+        if self.store.state.index.get_generation() != self.overwrites.generation {
+            self.overwrites = Overwrites::collect_from(self.store, self.victims);
+        }
+        let Overwrites { generation, dead_locations, unlocated_keys } = &self.overwrites;
         let row_count = records.iter().map(|(record, _)| record.source_offsets.len()).sum();
-        let (mut replacements, mut row_sizes) =
-            (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
+        let (mut located, mut unlocated, mut superseded_bytes) =
+            (Vec::with_capacity(row_count), Vec::new(), 0);
         for (record, rows) in &records {
             let values =
-                list_row_entries(rows, record.payload).filter_map(|(key, entry)| match entry.value {
-                    Value::Location { length, .. } => Some((key, entry, length)),
-                    _ => None,
-                });
-            for ((key, new, length), &offset) in values.zip(&record.source_offsets) {
+                list_row_entries(rows, record.payload).filter(|(_, entry)| entry.value != Value::Tombstone);
+            for ((key, new), &offset) in values.zip(&record.source_offsets) {
+                let length = get_value_length(new);
                 let value = Value::Location { segment: record.source_segment.0, offset, length };
-                replacements.push(Replacement { key, expected: Entry { value, ..new }, new });
-                row_sizes.push(get_row_size(key, length));
+                let replacement = Replacement { key, expected: Entry { value, ..new }, new };
+                if dead_locations.contains(&(record.source_segment, offset)) {
+                    superseded_bytes += get_row_size(key, length);
+                } else if unlocated_keys.may_contain(key) {
+                    unlocated.push(replacement);
+                } else {
+                    located.push(replacement);
+                }
             }
         }
-        let is_replaced = self.state.index.replace_all_if_equal(&replacements, generation)?;
-        Ok(row_sizes
-            .into_iter()
-            .zip(is_replaced)
-            .filter(|(_, is_replaced)| !is_replaced)
-            .map(|(size, _)| size)
-            .sum())
+        for (replacements, generation) in [(located, *generation), (unlocated, self.start_generation)] {
+            let is_replaced = self.store.state.index.replace_all_if_equal(&replacements, generation)?;
+            let superseded = replacements.iter().zip(is_replaced).filter(|(_, is_replaced)| !is_replaced);
+            superseded_bytes +=
+                superseded.map(|(row, _)| get_row_size(row.key, get_value_length(row.new))).sum::<i64>();
+        }
+        Ok(superseded_bytes)
     }
 
     /// Returns false if the branch was decided during the pass.
     fn move_in_doubt_branch(&self, vote: &PrepareRecord, source: Location, destination: Location) -> bool {
-        let mut shard = self.state.branches.lock_shard(&vote.id);
+        let mut shard = self.store.state.branches.lock_shard(&vote.id);
         shard
             .prepared
             .get_mut(&vote.id)
@@ -145,7 +191,7 @@ impl Node {
         old_payload: Location,
         new_payload: Location,
     ) -> Result<i64, StoreError> {
-        let index = &self.state.index;
+        let index = &self.store.state.index;
         let mut live_bytes = 0;
         for (old, new) in list_writes(&vote.keys, old_payload).zip(list_writes(&vote.keys, new_payload)) {
             let Value::Location { length, .. } = old.value else { continue };

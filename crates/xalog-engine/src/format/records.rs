@@ -41,6 +41,7 @@ pub enum LogRecord {
     Decisions(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The last record of a sealed segment.
     Summary(SegmentSummary),
+    LiveList(LiveList),
 }
 
 /// Everything that a prepared branch needs after a restart, except the bytes of its values.
@@ -64,8 +65,8 @@ impl PrepareRecord {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LockedKey<K = Key> {
-    pub key: K,
+pub struct LockedKey {
+    pub key: Key,
     pub access: Access,
 }
 
@@ -233,18 +234,28 @@ pub struct HeuristicDetails {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RelocatedRow<K = Key> {
-    pub key: K,
+pub struct RelocatedRow {
+    pub key: Key,
     /// The sequence number of the commit. For a tombstone it may be later.
     pub version: u64,
     /// `None` for a tombstone.
     pub length: Option<u32>,
 }
 
+/// Every other value of `segment` whose version is below `horizon` is dead.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LiveList {
+    pub segment: SegmentId,
+    pub horizon: u64,
+    /// The ascending offsets of the values, each less the previous one.
+    pub offset_deltas: Vec<u32>,
+}
+
 /// What the cleaner knows of a segment without reading it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SegmentSummary {
-    /// No record with a lower sequence number overwrote, deleted or decided anything in the segment.
+    /// No record with a lower sequence number overwrote, deleted or decided anything in the segment. A
+    /// [`LiveList`] advances it for the values, but not for the prepare records.
     pub horizon: u64,
 
     /// Bounds, inclusive, for the sequence numbers of its prepare records.
@@ -262,8 +273,8 @@ pub struct SegmentSummary {
 }
 
 /// One write of a record, with the position of its value.
-pub struct Write<'a, K = Key> {
-    pub key: &'a K,
+pub struct Write<'a> {
+    pub key: &'a Key,
     /// A tombstone, or the location of the value's checksum and the length of the value.
     pub value: Value,
     pub replaced: Option<ReplacedValue>,
@@ -277,7 +288,7 @@ fn advance_past_value(next_value: &mut Location, length: Option<u32>) -> Value {
 }
 
 /// Lists the writes among `keys`, for a record whose payload starts at `payload`.
-pub fn list_writes<K>(keys: &[LockedKey<K>], mut payload: Location) -> impl Iterator<Item = Write<'_, K>> {
+pub fn list_writes(keys: &[LockedKey], mut payload: Location) -> impl Iterator<Item = Write<'_>> {
     keys.iter().filter_map(move |LockedKey { key, access }| {
         let (length, replaced) = access.get_stored_row()?;
         Some(Write { key, value: advance_past_value(&mut payload, length), replaced })
@@ -285,10 +296,7 @@ pub fn list_writes<K>(keys: &[LockedKey<K>], mut payload: Location) -> impl Iter
 }
 
 /// Lists the index entries of `rows`, for a record whose payload starts at `payload`.
-pub fn list_row_entries<K>(
-    rows: &[RelocatedRow<K>],
-    mut payload: Location,
-) -> impl Iterator<Item = (&K, Entry)> {
+pub fn list_row_entries(rows: &[RelocatedRow], mut payload: Location) -> impl Iterator<Item = (&Key, Entry)> {
     rows.iter().map(move |row| {
         (&row.key, Entry { version: row.version, value: advance_past_value(&mut payload, row.length) })
     })
@@ -336,7 +344,7 @@ pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
         LogRecord::Prepare(vote) => measure_keys(&vote.keys),
         LogRecord::Update { writes, .. } => measure_keys(writes),
         LogRecord::Rows(rows) => rows.iter().map(|row| measure(&row.key, row.length)).sum(),
-        LogRecord::Release(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => 0,
+        LogRecord::Release(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) | LogRecord::LiveList(_) => 0,
     };
     if has_empty_key {
         return Err(record.to_error("record has a key without a key space"));

@@ -155,6 +155,7 @@ fn describe_record<'a>(
                 .map(|(sequence, decision)| DumpedRecord::from_decision(record, sequence, &decision))
                 .collect());
         }
+        LogRecord::LiveList(_) => dumped.kind = "live_list",
         LogRecord::Summary(_) => dumped.kind = "summary",
     }
     Ok(vec![dumped])

@@ -247,7 +247,7 @@ impl Verifier<'_> {
                 unpack_decisions(packed, record)?.iter().for_each(|(_, decision)| apply_decision(decision));
                 Vec::new()
             }
-            LogRecord::Release(_) | LogRecord::Summary(_) => Vec::new(),
+            LogRecord::Release(_) | LogRecord::Summary(_) | LogRecord::LiveList(_) => Vec::new(),
         };
         for (key, entry) in entries {
             match (self.verify_write(record, key, entry, counts)?, content) {

@@ -206,7 +206,6 @@ fn assemble_node(
             None => rebuild_state(environment, &index_directory, options, &mut log, progress),
         })?
     };
-    state.segments.lock().histories.max_bytes = options.get_history_bytes();
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system
@@ -236,7 +235,7 @@ fn assemble_node(
     Ok(Node {
         environment: environment.clone(),
         options: options.clone(),
-        index_directory,
+        index_directory: index_directory.clone(),
         log,
         state,
         locks,
@@ -244,7 +243,7 @@ fn assemble_node(
         admission,
         admission_queue: AdmissionQueue::new(options.limits.get_admission_queue_bytes()),
         space: DiskSpace::new(reserve),
-        checkpointer: Checkpointer::new(published),
+        checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
         cleaner: Default::default(),
         commit_holds: Default::default(),
         warm_up: Default::default(),

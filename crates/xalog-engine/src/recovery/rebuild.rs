@@ -22,6 +22,7 @@ use crate::{
         Decision, LockedKey, LogRecord, Outcome, decode_record, get_payload_location, get_row_size,
         list_row_entries, list_writes, unpack_decisions,
     },
+    live_list::LiveListReader,
     options::EngineOptions,
     recovery::{RecoveredState, RecoveryProgress, counter_recovery::HeldCounters},
     state::{
@@ -35,24 +36,37 @@ use crate::{
 
 const PAIRING_DIRECTORY_NAME: &str = "rebuild";
 
-/// Sorts a decision directly before its prepare record.
-fn to_pairing_key(prepare_sequence: u64, is_prepare: bool) -> Key {
-    Key::from_parts(&[&prepare_sequence.to_be_bytes(), &[u8::from(is_prepare)]])
+/// Sorts a decision, which has no `prepare_segment`, directly before the copies of its prepare record.
+fn to_pairing_key(prepare_sequence: u64, prepare_segment: Option<SegmentId>) -> Key {
+    let suffix = prepare_segment.map(|segment| segment.0.to_be_bytes());
+    Key::from_parts(&[&prepare_sequence.to_be_bytes(), suffix.as_slice().as_flattened()])
+}
+
+/// Builds the index from the entries that no live list excludes.
+struct RowBuilder {
+    builder: IndexBuilder,
+    live_lists: LiveListReader,
+}
+
+impl RowBuilder {
+    fn add_entry(&mut self, key: Key, entry: Entry) -> Result<(), StoreError> {
+        if self.live_lists.is_dead(&entry)? { Ok(()) } else { Ok(self.builder.add(key, entry)?) }
+    }
 }
 
 fn add_writes(
-    rows: &mut IndexBuilder,
+    rows: &mut RowBuilder,
     keys: &[LockedKey],
     payload: Location,
     version: u64,
 ) -> Result<(), StoreError> {
     list_writes(keys, payload)
-        .try_for_each(|write| Ok(rows.add(write.key.clone(), Entry { version, value: write.value })?))
+        .try_for_each(|write| rows.add_entry(write.key.clone(), Entry { version, value: write.value }))
 }
 
 struct Rebuild<'a> {
     progress: &'a RecoveryProgress,
-    rows: IndexBuilder,
+    rows: RowBuilder,
     /// Prepare records and decisions that did not meet within a segment.
     unpaired: IndexBuilder,
     segments: SegmentTable,
@@ -74,7 +88,8 @@ impl Rebuild<'_> {
                 offset: location.offset,
                 length: record_length,
             };
-            self.unpaired.add(to_pairing_key(sequence, true), Entry { version: sequence, value })?;
+            self.unpaired
+                .add(to_pairing_key(sequence, Some(location.segment)), Entry { version: sequence, value })?;
         }
         if let Some(segment) = self.current_segment.take() {
             self.progress
@@ -85,7 +100,7 @@ impl Rebuild<'_> {
     }
 
     fn add_decision(&mut self, decision: &Decision, sequence: u64) -> Result<(), StoreError> {
-        self.rows.add(Key::from(decision.id.as_key()), decision.to_entry(sequence))?;
+        self.rows.add_entry(Key::from(decision.id.as_key()), decision.to_entry(sequence))?;
         let Some(prepare_sequence) = decision.prepare_sequence else { return Ok(()) };
         // A prepare record is relocated only if its segment ended before its decision, so a pair
         // within one segment has no other copy.
@@ -95,7 +110,7 @@ impl Rebuild<'_> {
             }
             Some(_) => Ok(()),
             None => {
-                Ok(self.unpaired.add(to_pairing_key(prepare_sequence, false), decision.to_entry(sequence))?)
+                Ok(self.unpaired.add(to_pairing_key(prepare_sequence, None), decision.to_entry(sequence))?)
             }
         }
     }
@@ -134,7 +149,7 @@ impl Rebuild<'_> {
             LogRecord::Rows(rows) => {
                 for (key, entry) in list_row_entries(&rows, get_payload_location(record)) {
                     self.check_sequence(record, entry.version)?;
-                    self.rows.add(key.clone(), entry)?;
+                    self.rows.add_entry(key.clone(), entry)?;
                 }
             }
             LogRecord::Decisions(packed) => {
@@ -143,6 +158,7 @@ impl Rebuild<'_> {
                     self.add_decision(&decision, sequence)?;
                 }
             }
+            LogRecord::LiveList(list) => self.check_sequence(record, list.horizon.saturating_sub(1))?,
             LogRecord::Summary(summary) => {
                 self.segments.segments.entry(segment).or_default().summary = summary
             }
@@ -189,7 +205,7 @@ fn read_prepare_record(
 fn pair_records(
     unpaired: IndexBuilder,
     directory: &LogDirectory,
-    rows: &mut IndexBuilder,
+    rows: &mut RowBuilder,
 ) -> Result<Vec<PreparedBranch>, StoreError> {
     let mut in_doubt = Vec::new();
     let mut last_decision: Option<(Key, Entry)> = None;
@@ -200,7 +216,10 @@ fn pair_records(
         };
         let read_branch =
             || read_prepare_record(directory, Location { segment: SegmentId(segment), offset }, length);
-        match last_decision.take().filter(|(key, _)| *key == to_pairing_key(entry.version, false)) {
+        match last_decision.clone().filter(|(key, _)| *key == to_pairing_key(entry.version, None)) {
+            None if in_doubt
+                .last()
+                .is_some_and(|branch: &PreparedBranch| branch.sequence == entry.version) => {}
             None => in_doubt.push(read_branch()?),
             Some((_, Entry { version, value: Value::Outcome { kind, .. } }))
                 if Outcome::from_kind(kind).is_some_and(Outcome::is_committed) =>
@@ -248,7 +267,10 @@ pub(crate) fn rebuild_state(
     };
     let mut rebuild = Rebuild {
         progress,
-        rows: create_builder(index_directory, options.rebuild_memory_bytes / 4 * 3)?,
+        rows: RowBuilder {
+            builder: create_builder(index_directory, options.rebuild_memory_bytes / 4 * 3)?,
+            live_lists: LiveListReader::open(&directory, manifest.segments.keys().copied())?,
+        },
         unpaired: create_builder(&pairing_directory, options.rebuild_memory_bytes / 4)?,
         segments: SegmentTable::default(),
         released: ReleasedRanges::default(),
@@ -272,7 +294,7 @@ pub(crate) fn rebuild_state(
     }
     let clock = RetentionClock::new(&manifest, options.outcome_retention, environment.scheduler.clone());
     let filter = OutcomeFilter { released: Arc::new(released), expiry_unix_s: clock.get_expiry_timestamp() };
-    let index_state = rows.finish(&mut |key, entry| {
+    let index_state = rows.builder.finish(&mut |key, entry| {
         if let Value::Location { segment, length, .. } = entry.value {
             segments.add_live_bytes(SegmentId(segment), get_row_size(key, length));
         }

@@ -130,7 +130,7 @@ fn replay_record(
             return Ok(branch);
         }
         LogRecord::Release(range) => state.apply_release(range),
-        LogRecord::Rows(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) => {
+        LogRecord::Rows(_) | LogRecord::Decisions(_) | LogRecord::Summary(_) | LogRecord::LiveList(_) => {
             return Err(record.to_error("cleaner record in a head segment").into());
         }
     }

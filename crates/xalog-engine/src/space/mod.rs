@@ -70,6 +70,11 @@ impl DiskSpace {
         self.available_bytes.load(Relaxed)
     }
 
+    /// The part of that above the level at which new values are refused.
+    pub fn get_free_bytes_for_values(&self) -> u64 {
+        self.get_available_bytes().saturating_sub(self.required_bytes.load(Relaxed))
+    }
+
     pub fn get_reserve_bytes(&self) -> u64 {
         self.reserve.get_length()
     }

@@ -1,106 +1,207 @@
-//! Commits and overwrites that this process has applied, which spare the cleaner its index lookups.
+//! Which values of the next victims are live, known without a lookup of their keys.
 //!
-//! The invariant: **if a segment's history lists the commit of a record, it also lists every row value of
-//! that record that is dead.** A later writer of the key locks it after that commit, so in this process,
-//! and names the location that the index held under its lock. Only a pass over this segment changes that
-//! location, and a history takes no more commits once a pass has started. A history may be dropped whole.
+//! A sweep of a checkpoint's index *marks* the values that it points at in the tracked segments. Tracking
+//! starts before that checkpoint's cut, and records every later overwrite. The invariants are:
+//!
+//! - **An unmarked value is dead,** unless its prepare record was in doubt when tracking started. Only a
+//!   commit or a swap makes a value live, and the output of a running pass is not tracked.
+//! - **A row value that was live while tracked is live still,** unless its offset is recorded as dead or its
+//!   key as *unlocated*. A writer names the location that the index held under its lock. Its key is
+//!   unlocated if a restart has lost the offset, or if a pass may have moved the value since.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, HashSet},
+    hash::BuildHasher,
+    mem,
+    sync::Arc,
+};
 
-use xalog_log::{Record, SegmentId};
+use foldhash::fast::FixedState;
+use xalog_log::SegmentId;
 
-/// The commit of the writes in one record.
+use crate::format::keys::ROW_SPACE;
+
+/// A collision only costs a lookup.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct KeyHash(u32);
+
+impl KeyHash {
+    pub fn from_key(key: &[u8]) -> Self {
+        Self((FixedState::default().hash_one(key) >> 32) as u32)
+    }
+}
+
+/// Keys of which a value has died at an unknown location.
+#[derive(Clone, Default)]
+pub struct UnlocatedKeys(Arc<HashSet<KeyHash, FixedState>>);
+
+impl UnlocatedKeys {
+    /// Writes outside the row space never name what they replace.
+    pub fn may_contain(&self, key: &[u8]) -> bool {
+        key[0] != ROW_SPACE || (!self.0.is_empty() && self.0.contains(&KeyHash::from_key(key)))
+    }
+}
+
 #[derive(Clone, Copy)]
-pub struct Commit {
-    pub record_offset: u32,
-    /// The commit's sequence number less the record's.
-    pub sequence_distance: u32,
+struct Mark {
+    offset: u32,
+    /// From [`SegmentMarks::base_version`], or `u32::MAX` if it does not fit.
+    version_distance: u32,
 }
 
-/// Both lists are in any order.
-#[derive(Default)]
-pub struct SegmentHistory {
-    pub commits: Vec<Commit>,
-    /// A location that is dead stays dead.
-    pub dead_offsets: Vec<u32>,
+pub const MARK_BYTES: usize = size_of::<Mark>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Liveness {
+    Dead,
+    Live { version: u64 },
+    Unknown,
 }
 
-impl SegmentHistory {
-    fn get_memory_bytes(&self) -> usize {
-        self.commits.capacity() * size_of::<Commit>() + self.dead_offsets.capacity() * size_of::<u32>()
+/// The result of a sweep for one segment.
+pub struct SegmentMarks {
+    marks: Vec<Mark>,
+    /// The sequence number of the segment's first prepare record. Other records state their versions.
+    base_version: u64,
+    /// Of the prepare records that were in doubt when tracking started.
+    in_doubt_offsets: Vec<u32>,
+}
+
+impl SegmentMarks {
+    pub fn new(base_version: u64, mut in_doubt_offsets: Vec<u32>) -> Self {
+        in_doubt_offsets.sort_unstable();
+        Self { marks: Vec::new(), base_version, in_doubt_offsets }
     }
-}
 
-/// Grows by a quarter, because doubling would waste a third of the memory limit.
-fn append_items<T: Copy>(items: &mut Vec<T>, new_items: &[T]) {
-    if items.capacity() - items.len() < new_items.len() {
-        items.reserve_exact(new_items.len().max(items.len() / 4));
-    }
-    items.extend_from_slice(new_items);
-}
-
-#[derive(Default)]
-pub struct Histories {
-    pub max_bytes: usize,
-    segments: BTreeMap<SegmentId, SegmentHistory>,
-    memory_bytes: usize,
-    eviction_count: u32,
-}
-
-impl Histories {
-    /// `events` holds all events of `segment` since the previous call, up to one point in the log.
-    pub fn add_events(&mut self, segment: SegmentId, events: &SegmentHistory) {
-        if events.commits.is_empty() && events.dead_offsets.is_empty() {
-            return;
+    /// Returns the bytes that it allocated.
+    #[inline]
+    pub fn add_mark(&mut self, offset: u32, version: u64) -> usize {
+        let previous_bytes = self.get_memory_bytes();
+        if self.marks.len() == self.marks.capacity() {
+            // Doubling would waste a third of the memory limit.
+            self.marks.reserve_exact(1 + self.marks.len() / 8);
         }
-        let history = self.segments.entry(segment).or_default();
-        self.memory_bytes -= history.get_memory_bytes();
-        append_items(&mut history.commits, &events.commits);
-        append_items(&mut history.dead_offsets, &events.dead_offsets);
-        self.memory_bytes += history.get_memory_bytes();
-        // Pseudorandom, because the oldest segments are the next victims, or are never cleaned at all.
-        while self.memory_bytes > self.max_bytes {
-            self.eviction_count = self.eviction_count.wrapping_add(1);
-            let fraction = u64::from(self.eviction_count.wrapping_mul(0x9e37_79b9));
-            let index = (fraction * self.segments.len() as u64) >> 32;
-            let evicted = *self.segments.keys().nth(index as usize).expect("the index is below the length");
-            self.take_history(evicted);
+        let version_distance = version.wrapping_sub(self.base_version).try_into().unwrap_or(u32::MAX);
+        self.marks.push(Mark { offset, version_distance });
+        self.get_memory_bytes() - previous_bytes
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.marks.capacity() * MARK_BYTES
+    }
+
+    /// In any order.
+    pub fn list_offsets(&self) -> Vec<u32> {
+        self.marks.iter().map(|mark| mark.offset).collect()
+    }
+}
+
+/// Answers queries about one victim. Their value offsets must ascend.
+#[derive(Default)]
+pub struct LivenessCursor {
+    /// `None` for an unmarked victim. The marks and `dead_offsets` descend, and those below the latest query
+    /// are removed.
+    remaining: Option<SegmentMarks>,
+    dead_offsets: Vec<u32>,
+    unlocated_keys: UnlocatedKeys,
+}
+
+impl LivenessCursor {
+    pub fn has_marks(&self) -> bool {
+        self.remaining.is_some()
+    }
+
+    /// Apart from [`LivenessTracker::start_copy`], so that it does not run under the segment table's lock.
+    pub fn sort_offsets(&mut self) {
+        self.remaining.iter_mut().for_each(|segment| segment.marks.sort_unstable_by_key(|mark| !mark.offset));
+        self.dead_offsets.sort_unstable_by_key(|offset| !offset);
+    }
+
+    /// `stated_version` is `None` for a value in a prepare record.
+    pub fn find_liveness(
+        &mut self,
+        key: &[u8],
+        record_offset: u32,
+        value_offset: u32,
+        stated_version: Option<u64>,
+    ) -> Liveness {
+        let Some(SegmentMarks { marks, base_version, in_doubt_offsets }) = &mut self.remaining else {
+            return Liveness::Unknown;
+        };
+        while marks.pop_if(|mark| mark.offset < value_offset).is_some() {}
+        while self.dead_offsets.pop_if(|offset| *offset < value_offset).is_some() {}
+        match marks.last().filter(|mark| mark.offset == value_offset) {
+            None if in_doubt_offsets.binary_search(&record_offset).is_ok() => Liveness::Unknown,
+            None => Liveness::Dead,
+            Some(_) if self.dead_offsets.last() == Some(&value_offset) => Liveness::Dead,
+            Some(_) if self.unlocated_keys.may_contain(key) => Liveness::Unknown,
+            Some(Mark { version_distance, .. }) => match (stated_version, *version_distance) {
+                (Some(version), _) => Liveness::Live { version },
+                (None, u32::MAX) => Liveness::Unknown,
+                (None, distance) => Liveness::Live { version: base_version.wrapping_add(distance.into()) },
+            },
+        }
+    }
+}
+
+#[derive(Default)]
+struct TrackedSegment {
+    marks: Option<SegmentMarks>,
+    /// In any order. A location that is dead stays dead.
+    dead_offsets: Vec<u32>,
+}
+
+#[derive(Default)]
+pub struct LivenessTracker {
+    /// The targets of the latest sweep, and the victims of running passes.
+    segments: BTreeMap<SegmentId, TrackedSegment>,
+    unlocated_keys: UnlocatedKeys,
+}
+
+impl LivenessTracker {
+    pub fn start_tracking(&mut self, segment: SegmentId) {
+        self.segments.entry(segment).or_default();
+    }
+
+    pub fn stop_tracking(&mut self, segment: SegmentId) {
+        self.segments.remove(&segment);
+        if self.segments.is_empty() {
+            self.unlocated_keys = UnlocatedKeys::default();
         }
     }
 
-    pub fn take_history(&mut self, segment: SegmentId) -> SegmentHistory {
-        let history = self.segments.remove(&segment).unwrap_or_default();
-        self.memory_bytes -= history.get_memory_bytes();
-        history
-    }
-}
-
-/// Answers queries about one segment. Their offsets must ascend.
-#[derive(Default)]
-pub struct HistoryCursor {
-    /// Sorted by descending offset. Entries below the latest query are removed.
-    remaining: SegmentHistory,
-}
-
-impl HistoryCursor {
-    pub fn new(mut history: SegmentHistory) -> Self {
-        history.commits.sort_unstable_by_key(|commit| !commit.record_offset);
-        history.dead_offsets.sort_unstable_by_key(|offset| !offset);
-        Self { remaining: history }
+    pub fn set_marks(&mut self, segment: SegmentId, marks: SegmentMarks) {
+        self.segments.entry(segment).and_modify(|tracked| tracked.marks = Some(marks));
     }
 
-    /// The version of the writes in `record`, if their commit is listed.
-    pub fn find_version(&mut self, record: &Record<'_>) -> Option<u64> {
-        let (commits, offset) = (&mut self.remaining.commits, record.location.offset);
-        while commits.pop_if(|commit| commit.record_offset < offset).is_some() {}
-        let commit = commits.last().filter(|commit| commit.record_offset == offset)?;
-        Some(record.sequence.wrapping_add(commit.sequence_distance.into()))
+    pub fn has_marks(&self, segment: SegmentId) -> bool {
+        self.segments.get(&segment).is_some_and(|tracked| tracked.marks.is_some())
     }
 
-    pub fn is_dead(&mut self, value_offset: u32) -> bool {
-        let offsets = &mut self.remaining.dead_offsets;
-        while offsets.pop_if(|offset| *offset < value_offset).is_some() {}
-        offsets.last() == Some(&value_offset)
+    pub fn add_dead_offset(&mut self, segment: SegmentId, offset: u32) {
+        self.segments.entry(segment).and_modify(|tracked| tracked.dead_offsets.push(offset));
+    }
+
+    pub fn add_unlocated_key(&mut self, key_hash: KeyHash) {
+        if !self.segments.is_empty() {
+            Arc::make_mut(&mut self.unlocated_keys.0).insert(key_hash);
+        }
+    }
+
+    pub fn get_unlocated_keys(&self) -> UnlocatedKeys {
+        self.unlocated_keys.clone()
+    }
+
+    /// Takes what is known of `victim`. Its tracking continues, for [`Self::get_dead_offsets`].
+    pub fn start_copy(&mut self, victim: SegmentId) -> LivenessCursor {
+        let tracked = self.segments.get_mut(&victim).expect("a victim is tracked from its plan on");
+        let TrackedSegment { marks, dead_offsets } = mem::take(tracked);
+        LivenessCursor { remaining: marks, dead_offsets, unlocated_keys: self.get_unlocated_keys() }
+    }
+
+    /// Of the values that have died since [`Self::start_copy`].
+    pub fn get_dead_offsets(&self, victim: SegmentId) -> &[u32] {
+        &self.segments.get(&victim).expect("a swap that misses overwrites would revert them").dead_offsets
     }
 }
 
@@ -109,25 +210,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn eviction_keeps_the_memory_limit_and_every_overwrite_that_follows_a_listed_commit() {
-        let mut histories = Histories { max_bytes: 20_000, ..Histories::default() };
-        for offset in 1..=1000 {
-            for segment in (0..20).map(SegmentId) {
-                // Each value is overwritten one collection after its commit.
-                let commits = vec![Commit { record_offset: offset, sequence_distance: 0 }];
-                histories.add_events(segment, &SegmentHistory { commits, dead_offsets: vec![offset - 1] });
-                let actual_bytes: usize = histories.segments.values().map(|h| h.get_memory_bytes()).sum();
-                assert!(actual_bytes == histories.memory_bytes && actual_bytes <= 20_000);
-            }
-        }
-        let mut commit_count = 0;
-        for history in (0..20).map(|number| histories.take_history(SegmentId(number))) {
-            commit_count += history.commits.len();
-            for Commit { record_offset, .. } in history.commits {
-                assert_eq!(history.dead_offsets.contains(&record_offset), record_offset < 1000);
-            }
-        }
-        assert!(commit_count > 500, "{commit_count} commits remain");
-        assert_eq!(histories.memory_bytes, 0);
+    fn a_version_that_does_not_fit_in_its_mark_needs_a_lookup() {
+        let mut marks = SegmentMarks::new(100, Vec::new());
+        marks.add_mark(20, 100 + (1 << 32));
+        marks.add_mark(10, 98 + (1 << 32));
+        let mut cursor = LivenessCursor { remaining: Some(marks), ..LivenessCursor::default() };
+        cursor.sort_offsets();
+        assert_eq!(
+            [10, 20].map(|offset| cursor.find_liveness(&[ROW_SPACE], 0, offset, None)),
+            [Liveness::Live { version: 98 + (1 << 32) }, Liveness::Unknown]
+        );
     }
 }

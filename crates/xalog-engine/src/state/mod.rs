@@ -92,7 +92,7 @@ impl State {
                 shard.usage_changes.add_live_bytes(SegmentId(segment), get_row_size(write.key, length));
             }
             if let Some(replaced) = write.replaced {
-                shard.usage_changes.add_dead_value(replaced, get_row_size(write.key, replaced.length));
+                shard.usage_changes.add_dead_value(write.key, replaced);
             }
             self.index.insert(write.key.clone(), Entry { version, value: write.value });
         }

@@ -1,20 +1,19 @@
-//! Per-segment utilization. It only guides the choice of victims, so it may be slightly off.
+//! What is known of each segment. Utilization only guides the choice of victims, so it may be slightly off.
 
 use std::{
     collections::{BTreeMap, HashMap},
     mem,
-    num::NonZeroU32,
 };
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use xalog_log::{Location, SegmentId};
+use xalog_log::SegmentId;
 
 use crate::{
-    format::records::{ReplacedValue, SegmentSummary},
+    format::records::{ReplacedValue, SegmentSummary, get_row_size},
     state::{
         branches::AllShards,
-        liveness::{Commit, Histories, SegmentHistory},
+        liveness::{KeyHash, LivenessTracker},
     },
 };
 
@@ -37,12 +36,13 @@ pub fn extend_bounds(bounds: &mut Option<(u64, u64)>, sequence: u64) {
 pub struct UsageChanges {
     segments: HashMap<SegmentId, UsageChange, FixedState>,
     /// They are spread over many segments, so a list is cheaper to extend than a map.
-    events: Vec<(SegmentId, Event)>,
+    dead_values: Vec<DeadValue>,
 }
 
-enum Event {
-    Commit(Commit),
-    DeadValue { offset: Option<NonZeroU32>, byte_count: u32 },
+struct DeadValue {
+    value: ReplacedValue,
+    key_hash: KeyHash,
+    row_size: u32,
 }
 
 impl UsageChanges {
@@ -54,18 +54,9 @@ impl UsageChanges {
         self.segments.entry(segment).or_default().live_bytes += byte_count;
     }
 
-    pub fn add_dead_value(&mut self, value: ReplacedValue, byte_count: i64) {
-        self.events
-            .push((value.segment, Event::DeadValue { offset: value.offset, byte_count: byte_count as u32 }));
-    }
-
-    /// The writes of the record at `location` were committed `sequence_distance` records after it. A replay
-    /// must not call this, because the log lacks the offsets of the values that it overwrites.
-    pub fn add_commit(&mut self, location: Location, sequence_distance: u64) {
-        if let Ok(sequence_distance) = sequence_distance.try_into() {
-            let commit = Commit { record_offset: location.offset, sequence_distance };
-            self.events.push((location.segment, Event::Commit(commit)));
-        }
+    pub fn add_dead_value(&mut self, key: &[u8], value: ReplacedValue) {
+        let (key_hash, row_size) = (KeyHash::from_key(key), get_row_size(key, value.length) as u32);
+        self.dead_values.push(DeadValue { value, key_hash, row_size });
     }
 }
 
@@ -73,7 +64,7 @@ impl UsageChanges {
 pub enum Availability {
     #[default]
     Cleanable,
-    /// It is a victim or the output of a running pass.
+    /// It is a victim or the output of a running pass, or a target of a running sweep.
     Busy,
     /// The cleaner could not parse it, so it stays as it is.
     Damaged,
@@ -86,9 +77,15 @@ pub struct SegmentUsage {
     pub summary: SegmentSummary,
     #[serde(skip)]
     pub availability: Availability,
-    /// A pass may have moved some of its values, so their overwrites no longer name this segment.
+    /// A writer that names this segment may replace a copy of the value in another one.
     #[serde(skip)]
-    was_copied: bool,
+    may_have_moved_values: bool,
+}
+
+impl SegmentUsage {
+    pub fn from_summary(summary: SegmentSummary) -> Self {
+        Self { summary, ..Self::default() }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -101,7 +98,7 @@ pub struct SegmentTable {
     /// still names the victim when it commits.
     forwarding: BTreeMap<SegmentId, SegmentId>,
     #[serde(skip)]
-    pub histories: Histories,
+    pub liveness: LivenessTracker,
 }
 
 impl SegmentTable {
@@ -141,34 +138,64 @@ impl SegmentTable {
                 self.add_head_record(*head, last);
             }
         }
-        let mut totals: HashMap<SegmentId, (i64, SegmentHistory), FixedState> = HashMap::default();
-        for UsageChanges { segments, events } in changes {
-            for (segment, change) in segments {
-                totals.entry(segment).or_default().0 += change.live_bytes;
-            }
-            for (segment, event) in events {
-                let (live_bytes, history) = totals.entry(segment).or_default();
-                match event {
-                    Event::Commit(commit) => history.commits.push(commit),
-                    Event::DeadValue { offset, byte_count } => {
-                        *live_bytes -= i64::from(byte_count);
-                        history.dead_offsets.extend(offset.map(NonZeroU32::get));
-                    }
-                }
-            }
-        }
-        for (segment, (live_bytes, events)) in totals {
-            self.add_live_bytes(segment, live_bytes);
-            if self.segments.get(&segment).is_some_and(|usage| !usage.was_copied) {
-                self.histories.add_events(segment, &events);
-            }
+        for UsageChanges { segments, dead_values } in changes {
+            segments
+                .into_iter()
+                .for_each(|(segment, change)| self.add_live_bytes(segment, change.live_bytes));
+            dead_values.into_iter().for_each(|dead_value| self.add_dead_value(dead_value));
         }
     }
 
-    /// Returns the history of `victim` as of the latest [`Self::collect_changes`], and ends it.
-    pub fn start_copy(&mut self, victim: SegmentId) -> SegmentHistory {
-        self.segments.entry(victim).and_modify(|usage| usage.was_copied = true);
-        self.histories.take_history(victim)
+    fn add_dead_value(&mut self, DeadValue { value, key_hash, row_size }: DeadValue) {
+        let mut offset = None;
+        match self.segments.get_mut(&value.segment) {
+            Some(usage) => {
+                usage.live_bytes = usage.live_bytes.saturating_sub(row_size.into());
+                offset = value.offset.filter(|_| !usage.may_have_moved_values);
+            }
+            None => self.add_live_bytes(value.segment, -i64::from(row_size)),
+        }
+        match offset {
+            Some(offset) => self.liveness.add_dead_offset(value.segment, offset.get()),
+            None => self.liveness.add_unlocated_key(key_hash),
+        }
+    }
+
+    /// The index may now point at other copies of the values of `segment`, which stays in the table.
+    pub fn record_moved_values(&mut self, segment: SegmentId) {
+        self.segments.entry(segment).and_modify(|usage| usage.may_have_moved_values = true);
+        self.liveness.stop_tracking(segment);
+    }
+
+    /// A live list of `segment` at `horizon` must be in a segment of this table.
+    pub fn advance_horizon(&mut self, segment: SegmentId, horizon: u64) {
+        let summary = &mut self.segments.get_mut(&segment).expect("a busy segment is not retired").summary;
+        assert!(
+            segment.is_head() || summary.prepare_sequences.is_none(),
+            "the horizon of {segment} keeps the decisions of its prepare records"
+        );
+        summary.horizon = horizon;
+    }
+
+    /// For a pass or a sweep.
+    pub fn claim_segment(&mut self, segment: SegmentId) {
+        assert!(
+            self.segments[&segment].availability == Availability::Cleanable,
+            "{segment} is claimed twice"
+        );
+        self.set_availability(segment, Availability::Busy);
+        self.liveness.start_tracking(segment);
+    }
+
+    pub fn release_segment(&mut self, segment: SegmentId) {
+        self.set_availability(segment, Availability::Cleanable);
+        if !self.liveness.has_marks(segment) {
+            self.liveness.stop_tracking(segment);
+        }
+    }
+
+    pub fn has_busy_segments(&self) -> bool {
+        self.segments.values().any(|usage| usage.availability == Availability::Busy)
     }
 
     /// The part that a checkpoint stores.
@@ -182,8 +209,10 @@ impl SegmentTable {
     }
 
     pub fn retire_segment(&mut self, victim: SegmentId, output: Option<SegmentId>) {
-        self.segments.remove(&victim);
-        self.histories.take_history(victim);
+        let was_busy =
+            self.segments.remove(&victim).is_some_and(|usage| usage.availability == Availability::Busy);
+        assert!(was_busy, "{victim} is retired, but no pass has copied it");
+        self.liveness.stop_tracking(victim);
         self.retired.push(victim);
         self.forwarding.extend(output.map(|output| (victim, output)));
         if self.forwarding.len() > MAX_FORWARDING_COUNT {
@@ -195,26 +224,5 @@ impl SegmentTable {
 
     pub fn set_availability(&mut self, segment: SegmentId, availability: Availability) {
         self.segments.entry(segment).and_modify(|usage| usage.availability = availability);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::state::branches::BranchTable;
-
-    #[test]
-    fn a_history_takes_no_commit_after_a_pass_has_started() {
-        let (mut table, branches) = (SegmentTable::default(), BranchTable::default());
-        table.histories.max_bytes = 1 << 20;
-        let location = Location { segment: SegmentId(0), offset: 40 };
-        let commit_counts = [1, 2].map(|sequence| {
-            let mut shards = branches.lock_all_shards();
-            shards[0].usage_changes.add_record(location.segment, sequence);
-            shards[0].usage_changes.add_commit(location, 0);
-            table.collect_changes(shards);
-            table.start_copy(location.segment).commits.len()
-        });
-        assert_eq!(commit_counts, [1, 0]);
     }
 }

@@ -67,9 +67,6 @@ impl Node {
             counter.release_reservation(Some(reservation), sequence);
             self.state.index.replace_cached_value(write.key, write.value, &value.to_be_bytes());
         }
-        if !writes.is_empty() {
-            shard.usage_changes.add_commit(location, 0);
-        }
         if let Some(decision) = &decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
@@ -77,7 +74,6 @@ impl Node {
                     branch
                         .start_time
                         .inspect(|start_time| self.contention.record_commit(*start_time, sequence));
-                    shard.usage_changes.add_commit(branch.location, sequence.wrapping_sub(branch.sequence));
                 }
                 self.release_prepared_locks(&branch, decision.outcome, sequence);
             }

@@ -49,7 +49,16 @@ async fn the_cleaner_returns_to_a_segment_that_it_could_not_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_cleaner_finishes_a_pass_although_it_cannot_read_the_index_after_the_copy() {
+async fn the_cleaner_finishes_a_pass_although_it_cannot_read_its_output_after_the_copy() {
+    check_swap_with_exhausted_reads("sealed", false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_swap_reads_no_index_table() {
+    check_swap_with_exhausted_reads(".table", true).await;
+}
+
+async fn check_swap_with_exhausted_reads(path_substring: &'static str, is_expected_to_finish: bool) {
     let node = TestNode::create(get_small_options());
     let hold = node.scheduler.hold_point("cleaner.after_publish");
     for key in ["kept", "replaced"] {
@@ -63,13 +72,13 @@ async fn the_cleaner_finishes_a_pass_although_it_cannot_read_the_index_after_the
     while !hold.is_reached() {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    // The swap has to look for this write in a table that nothing has read yet.
+    // The swap must not revert this write, which is in a table that nothing has read yet.
     node.start("replacement", vec![put("replaced", "new")], Commit).await.unwrap();
     node.engine.write_checkpoint().await.unwrap();
-    (0..1000).for_each(|_| exhaust_next_read(&node, ".table"));
+    (0..1000).for_each(|_| exhaust_next_read(&node, path_substring));
     hold.release();
     tokio::time::sleep(Duration::from_secs(5)).await;
-    assert!(!cleaning.is_finished(), "{:?}", cleaning.await);
+    assert_eq!(cleaning.is_finished(), is_expected_to_finish);
     node.disk.cancel_faults();
     cleaning.await.unwrap().unwrap();
 

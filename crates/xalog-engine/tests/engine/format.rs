@@ -76,6 +76,17 @@ fn open_fixture(version: u32) -> TestNode {
     TestNode::open(disk.into(), get_options())
 }
 
+/// Replaces every segment of the fixture.
+async fn clean_fixture(version: u32) -> TestNode {
+    let node = open_fixture(version);
+    let segments = node.engine.get_log().get_manifest().segments.keys().copied().collect();
+    node.overwrite_other_keys(2, 100_000).await;
+    node.engine.clean_log().await.unwrap();
+    assert!(node.engine.get_status().index_sweep_count > 0);
+    assert_eq!(node.engine.clean_segments(segments).await.unwrap(), []);
+    node
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log() {
     if std::env::var_os("XALOG_WRITE_FIXTURE").is_some() {
@@ -84,7 +95,8 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
     for version in 1..=FORMAT_VERSION {
         let from_checkpoint = open_fixture(version);
         assert!(!from_checkpoint.engine.get_status().recovery.was_rebuilt);
-        for node in [from_checkpoint, open_fixture(version).rebuild().await] {
+        let (cleaned, rebuilt) = (clean_fixture(version).await, clean_fixture(version).await.rebuild().await);
+        for node in [from_checkpoint, open_fixture(version).rebuild().await, cleaned, rebuilt] {
             let listed = node.recover(0, Vec::new()).await;
             assert_eq!((listed.branches.len(), listed.heuristic_branches.len()), (2, 2));
             for prefix in ["old", "new"] {

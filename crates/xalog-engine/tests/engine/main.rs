@@ -2,6 +2,7 @@
 //! A test that changes the process's limits or allocator needs its own binary in the parent directory.
 
 mod checkpoint_interval;
+mod cold_cleaning;
 mod cold_reads;
 mod contention;
 mod counters;

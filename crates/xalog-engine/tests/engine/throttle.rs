@@ -18,8 +18,9 @@ fn measure_segment_files(node: &TestNode) -> u64 {
     paths.iter().map(|path| node.disk.read_file(path).len() as u64).sum()
 }
 
-/// Holds background work at `point`, and overwrites one key until a branch is refused.
-async fn check_log_bound(point: &'static str) {
+/// Holds background work at `point`, and overwrites one key until a branch is refused. The backlog may
+/// take half of the free space.
+async fn check_log_bound(point: &'static str, free_segment_count: u64) {
     let node = TestNode::create(EngineOptions {
         segment_size: SEGMENT_SIZE,
         checkpoint_log_bytes: 2 * SEGMENT_SIZE,
@@ -32,31 +33,34 @@ async fn check_log_bound(point: &'static str) {
         node.start(&format!("x{index}"), vec![put("key", [1; 4000])], Commit).await
     };
     let (mut hold, mut refusal) = (None, None);
-    for index in 0..1000 {
+    for index in 0..3000 {
         // The hold starts in the steady state, in which spare and recyclable files exist.
         if index == 300 {
             hold = Some(node.scheduler.hold_point(point));
+            node.disk.set_capacity(node.disk.get_used_bytes() + free_segment_count * SEGMENT_SIZE);
         }
         refusal = overwrite_key(index).await.err();
-        let byte_count = measure_segment_files(&node);
-        assert!(byte_count <= 13 * SEGMENT_SIZE, "the log has {byte_count} bytes after branch {index}");
         if refusal.is_some() {
             break;
         }
     }
     assert_eq!(refusal.map(|error| error.code()), Some(ErrorCode::Overloaded));
+    let segment_count = measure_segment_files(&node).div_ceil(SEGMENT_SIZE);
+    let expected_counts = free_segment_count / 2..=13 + free_segment_count / 2;
+    assert!(expected_counts.contains(&segment_count), "the log has {segment_count} segments");
     assert!(hold.take().is_some_and(|hold| hold.is_reached()));
-    overwrite_key(1000).await.unwrap();
+    overwrite_key(3000).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_log_stays_bounded_while_a_pass_is_stalled() {
-    check_log_bound("cleaner.after_copy").await;
+    check_log_bound("cleaner.after_copy", 20).await;
+    check_log_bound("cleaner.after_copy", 100).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_log_stays_bounded_while_retired_segments_await_their_removal() {
-    check_log_bound("checkpoint.after_publish").await;
+    check_log_bound("checkpoint.after_publish", 20).await;
 }
 
 /// Leaves more than 32 MiB of the log unsynced until the hold is dropped.

@@ -8,8 +8,9 @@ use xalog_simulation::{Process, World, inspection::LogContents, requests::*};
 
 use crate::script::{Script, create_scripted_world};
 
-const CLEANER_POINTS: [&str; 6] = [
+const CLEANER_POINTS: [&str; 7] = [
     "cleaner.before_plan",
+    "cleaner.before_sweep",
     "cleaner.before_lookups",
     "cleaner.after_copy",
     "cleaner.after_publish",

@@ -19,9 +19,10 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
         panic!("repeat with `cargo run -p xalog-simulation -- --trace {seed}`: {error:#}");
     }
     #[rustfmt::skip]
-    let required_paths: [(_, &[_]); 7] = [
+    let required_paths: [(_, &[_]); 8] = [
         ("log", &["relocated prepares", "prepares with two copies", "dropped tombstones", "dropped decisions", "torn tails"]),
-        ("engine", &["checkpoints", "cleaned segments", "lock waits", "escrow waits", "rebuilds"]),
+        ("log", &["live lists of head segments", "dropped live lists"]),
+        ("engine", &["checkpoints", "index sweeps", "cleaner lookups", "cleaned segments", "lock waits", "escrow waits", "rebuilds"]),
         ("process", &["stopped during recovery", "with a full disk"]),
         ("crash", &["power loss", "process only"]),
         ("crash in", &[

@@ -1,0 +1,110 @@
+//! Cleaning needs no lookup for each value, and tombstones need no copy of cold data.
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+
+use tokio::time::sleep;
+use xalog_engine::EngineOptions;
+use xalog_proto::{
+    Completion::{Commit, Prepare},
+    Operation,
+};
+
+use crate::support::*;
+
+const ROW_COUNT: usize = 10_000;
+const ROWS_PER_BRANCH: usize = 50;
+
+/// Consecutive positions are far apart in the index.
+fn format_key(position: usize) -> String {
+    format!("row/{:05}", position * 3571 % ROW_COUNT)
+}
+
+async fn commit_in_two_phases(node: &TestNode, name: &str, operations: impl Iterator<Item = Operation>) {
+    node.start(name, operations.collect(), Prepare).await.unwrap();
+    node.commit(name).await.unwrap();
+    // For the monitor and the paced passes.
+    sleep(Duration::from_millis(50)).await;
+}
+
+/// The marks of one sweep cover a fifth of the rows. The restart discards all that the load left in memory.
+async fn create_cold_store() -> TestNode {
+    let node = TestNode::create(EngineOptions {
+        cache_size: 256 << 10,
+        segment_size: 128 << 10,
+        ..get_small_options()
+    });
+    for first in (0..ROW_COUNT).step_by(ROWS_PER_BRANCH) {
+        let puts = (first..first + ROWS_PER_BRANCH).map(|position| put(&format_key(position), [0; 770]));
+        commit_in_two_phases(&node, &format!("load/{first}"), puts).await;
+    }
+    node.engine.clean_log().await.unwrap();
+    node.lose_power().await
+}
+
+fn list_sealed_segments(node: &TestNode) -> BTreeSet<PathBuf> {
+    node.disk
+        .list_files("/data/log")
+        .into_iter()
+        .filter(|path| path.to_string_lossy().contains("sealed"))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_turnovers_of_a_cold_log_look_up_almost_no_keys() {
+    let node = create_cold_store().await;
+    let (mut expected_bytes, mut position) = (vec![0; ROW_COUNT], 0usize);
+    for branch_index in 0..400usize {
+        let puts = (0..ROWS_PER_BRANCH).map(|_| {
+            position = (position * 1_103_515_245 + 12_345) % (1 << 31);
+            expected_bytes[(position >> 8) % ROW_COUNT] = branch_index as u8;
+            put(&format_key(position >> 8), [branch_index as u8; 770])
+        });
+        commit_in_two_phases(&node, &format!("update/{branch_index}"), puts).await;
+    }
+    let status = node.engine.get_status();
+    assert!(status.cleaner_written_bytes > 770 * ROW_COUNT as u64, "{status:?}");
+    assert!(status.cleaner_lookup_count < ROW_COUNT as u64 / 100, "{status:?}");
+    assert!(status.index_sweep_count * 8 < status.cleaned_segment_count, "{status:?}");
+    for node in [node.clone(), TestNode::open(node.disk.fork(1).into(), get_small_options()).rebuild().await]
+    {
+        for (position, byte) in expected_bytes.iter().enumerate() {
+            assert_eq!(node.read_value(&format_key(position)).await.unwrap(), [*byte; 770]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_their_values() {
+    let node = create_cold_store().await;
+    let cold_segments = list_sealed_segments(&node);
+    let is_deleted = |position: &usize| position.is_multiple_of(50);
+    let deletes = (0..ROW_COUNT).filter(is_deleted).map(|position| delete(&format_key(position)));
+    commit_in_two_phases(&node, "delete", deletes).await;
+    // Tombstones of 80% of the live data. Cleaning starts after about 180 rounds.
+    for round in 0..600 {
+        let list_keys = || (0..50).map(|index| format!("queue/{round:03}/{index:0190}"));
+        node.start(&format!("put/{round}"), list_keys().map(|key| put(&key, "")).collect(), Commit)
+            .await
+            .unwrap();
+        commit_in_two_phases(&node, &format!("take/{round}"), list_keys().map(|key| delete(&key))).await;
+    }
+    let status = node.engine.get_status();
+    assert!(status.pinned_bytes < status.live_bytes / 12, "{status:?}");
+    node.engine.clean_log().await.unwrap();
+    let copied_count = cold_segments.difference(&list_sealed_segments(&node)).count();
+    assert!(copied_count * 10 < cold_segments.len(), "{copied_count} of {} were copied", cold_segments.len());
+
+    let key = format_key(ROW_COUNT / 2);
+    let holds_key =
+        |path: &&PathBuf| node.disk.read_file(path).windows(key.len()).any(|bytes| bytes == key.as_bytes());
+    let segments = list_sealed_segments(&node);
+    let holders: Vec<_> = segments.iter().filter(holds_key).collect();
+    assert!(
+        matches!(holders[..], [path] if cold_segments.contains(path)),
+        "the deleted key is in {holders:?}"
+    );
+    let node = node.rebuild().await;
+    for position in 0..ROW_COUNT {
+        assert_eq!(node.read_value(&format_key(position)).await.is_none(), is_deleted(&position));
+    }
+}

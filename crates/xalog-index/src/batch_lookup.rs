@@ -7,6 +7,7 @@ use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
     Entry, Generation, Index, IndexError,
+    cache::pin_epoch,
     key::{compare_keys, get_key_space, hash_key},
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
@@ -112,7 +113,7 @@ impl Index {
 
     /// `lookups` must be sorted by key. Does not wait for the device.
     fn search_cached_run(&self, run: &Run, lookups: &[Lookup]) -> Vec<LookupResult> {
-        let guard = crossbeam_epoch::pin();
+        let guard = pin_epoch();
         let mut previous: Option<(&Table, FoundPartition)> = None;
         let find_partition = |Lookup { key, hash, .. }: &Lookup| {
             let is_covering = |(table, found): &(&Table, FoundPartition)| {

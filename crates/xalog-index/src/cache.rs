@@ -15,7 +15,6 @@ use std::{
     },
 };
 
-use crossbeam_epoch::Guard;
 use parking_lot::{Mutex, MutexGuard};
 
 /// Allocation headers, reference counts and the queue entry of one block.
@@ -31,6 +30,14 @@ const MIN_STRIPED_RESERVATION: usize = 48 << 10;
 /// Allocators have four size classes for each doubling, so a block of 2,100 bytes takes 2,560.
 fn round_to_size_class(size: usize) -> usize {
     size.next_multiple_of((size.next_power_of_two() / 8).max(1))
+}
+
+/// A pin of the default collector, to which evictions defer. A guard of another collector would protect no block.
+pub(crate) struct Guard(crossbeam_epoch::Guard);
+
+#[inline]
+pub(crate) fn pin_epoch() -> Guard {
+    Guard(crossbeam_epoch::pin())
 }
 
 pub(crate) trait Cacheable: Send + Sync + 'static {
@@ -105,7 +112,7 @@ impl<T: Cacheable> Resident for Slots<T> {
         assert!(!pointer.is_null(), "a queued cache slot is empty");
         // SAFETY: the swap transferred the slot's reference to this thread.
         let block = unsafe { Arc::from_raw(pointer) };
-        guard.defer(move || drop(block));
+        guard.0.defer(move || drop(block));
         true
     }
 }
@@ -166,7 +173,7 @@ impl Cache {
     /// No block will reuse the memory that this frees. CLOCK's victims are scattered over the allocator's
     /// pages, which would all stay resident, so a large reservation evicts whole stripes of addresses.
     pub fn reserve_bytes(&self, size: usize) {
-        let (mut clock, guard) = (self.clock.lock(), crossbeam_epoch::pin());
+        let (mut clock, guard) = (self.clock.lock(), pin_epoch());
         clock.size += size;
         clock.reserved_size += size;
         for _ in 0..STRIPE_COUNT {
@@ -202,10 +209,10 @@ impl Cache {
         index: usize,
         load: impl FnOnce() -> Result<T, E>,
     ) -> Result<Arc<T>, E> {
-        let mut guard = crossbeam_epoch::pin();
+        let mut guard = pin_epoch();
         let mut pointer = slots.load_pointer(index);
         if pointer.is_null() {
-            let block = guard.repin_after(load)?;
+            let block = guard.0.repin_after(load)?;
             pointer = self.insert_block(slots, index, block, &guard);
         }
         // SAFETY: `pointer` comes from `Arc::into_raw`, and `guard` keeps the slot's reference alive.
@@ -256,7 +263,7 @@ impl Cache {
         if clock.eviction_count >= COLLECTION_INTERVAL {
             clock.eviction_count = 0;
             drop(clock);
-            guard.flush();
+            guard.0.flush();
         }
     }
 }
@@ -281,11 +288,30 @@ mod tests {
         }
     }
 
+    /// `scripts/check-memory-safety` also detects a read of a freed block whose bytes are still intact.
+    #[test]
+    fn a_block_that_another_thread_evicts_stays_readable_while_its_guard_is_held() {
+        let (cache, slots) = (Cache::new(4 * BLOCK_SIZE, 4 * BLOCK_SIZE), Slots::new(64));
+        let read_blocks = || {
+            for _ in 0..200 {
+                let guard = pin_epoch();
+                let load = |index| move || Ok::<_, ()>(TestBlock(index));
+                let shared_block = cache.get_or_load_shared(&slots, 7, load(7)).unwrap();
+                let blocks =
+                    (0..64).map(|index| cache.get_or_load(&slots, index, &guard, load(index)).unwrap());
+                assert!(blocks.collect::<Vec<_>>().iter().map(|block| block.0).eq(0..64));
+                drop(guard);
+                assert_eq!(shared_block.0, 7);
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(read_blocks))));
+        assert!(cache.get_size() <= 4 * BLOCK_SIZE);
+    }
+
     #[test]
     fn blocks_stay_within_their_limit_and_a_reservation_beside_it_evicts_none() {
         let block_limit = 100 * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
-        let (cache, slots, guard) =
-            (Cache::new(3 * block_limit, block_limit), Slots::new(300), crossbeam_epoch::pin());
+        let (cache, slots, guard) = (Cache::new(3 * block_limit, block_limit), Slots::new(300), pin_epoch());
         for index in 0..300 {
             cache.get_or_load(&slots, index, &guard, || Ok::<_, ()>(TestBlock(index))).unwrap();
         }
@@ -297,8 +323,7 @@ mod tests {
     #[test]
     fn a_large_reservation_frees_whole_address_ranges_and_blocks_count_at_their_size_class() {
         let capacity = BLOCK_COUNT * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
-        let (cache, slots, guard) =
-            (Cache::new(capacity, capacity), Slots::new(BLOCK_COUNT), crossbeam_epoch::pin());
+        let (cache, slots, guard) = (Cache::new(capacity, capacity), Slots::new(BLOCK_COUNT), pin_epoch());
         for index in (0..BLOCK_COUNT).map(|step| step * 101 % BLOCK_COUNT) {
             cache.get_or_load(&slots, index, &guard, || Ok::<_, ()>(TestBlock(index))).unwrap();
         }

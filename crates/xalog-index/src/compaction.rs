@@ -7,6 +7,7 @@ use std::{
 
 use crate::{
     Index, IndexError, Key, ObsoleteFilter,
+    cache::pin_epoch,
     index::Catalog,
     key::{are_keys_equal, hash_key},
     merge::{Merge, Precedence},
@@ -165,7 +166,7 @@ impl Step<'_> {
     /// Whether an older run may hold an entry that a tombstone of `key` hides.
     fn is_tombstone_needed(&self, key: &[u8]) -> bool {
         let mut tables = self.older_runs.iter().filter_map(|run| run.find_overlap(key, key));
-        tables.any(|table| table.file.may_contain(key, hash_key(key), &crossbeam_epoch::pin()))
+        tables.any(|table| table.file.may_contain(key, hash_key(key), &pin_epoch()))
     }
 
     /// Writes at most one table. Returns it and whether an entry was dropped, or `None` after `stop`.

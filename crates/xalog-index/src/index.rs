@@ -16,7 +16,9 @@ use smallvec::SmallVec;
 use xalog_platform::file_system::{FileSystem, ReadMode};
 
 use crate::{
-    Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState, compaction,
+    Entry, IndexError, IndexOptions, IndexState, Key, ObsoleteFilter, PinnedState,
+    cache::pin_epoch,
+    compaction,
     deleted_ranges::DeletedRanges,
     key::{get_key_space, hash_key},
     key_order::KeyOrder,
@@ -245,7 +247,7 @@ impl Index {
         key: &[u8],
         hash: u64,
     ) -> Result<Option<Entry>, IndexError> {
-        let guard = crossbeam_epoch::pin();
+        let guard = pin_epoch();
         // The cached filters are located first, so that their cache misses overlap.
         let mut candidates = SmallVec::<[_; 16]>::new();
         for file in files {

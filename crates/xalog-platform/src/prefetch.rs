@@ -38,13 +38,7 @@ pub fn prefetch_for_read<T: ?Sized>(value: &T) {
 /// Also takes the lines out of the other processors' caches.
 #[inline(always)]
 pub fn prefetch_for_write<T: ?Sized>(value: &T) {
-    prefetch_address_for_write(ptr::from_ref(value).cast(), size_of_val(value));
-}
-
-/// [`prefetch_for_write`] for memory that holds no value.
-#[inline(always)]
-pub fn prefetch_address_for_write(start: *const u8, length: usize) {
-    prefetch_lines::<true>(start.addr(), length);
+    prefetch_lines::<true>(ptr::from_ref(value).addr(), size_of_val(value));
 }
 
 /// Loads the task's header, which waking it writes.

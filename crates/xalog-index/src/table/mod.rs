@@ -9,7 +9,6 @@ pub(crate) mod writer;
 
 use std::sync::Arc;
 
-use crossbeam_epoch::Guard;
 use serde::{Deserialize, Serialize};
 use xalog_platform::file_system::ReadMode;
 
@@ -20,7 +19,7 @@ use self::{
 };
 use crate::{
     Entry, IndexError, Key, ObsoleteFilter,
-    cache::{Cacheable, Slots},
+    cache::{Cacheable, Guard, Slots},
     storage::Storage,
 };
 

@@ -28,13 +28,16 @@ mod response_set;
 mod retry;
 mod send_pacer;
 mod send_queue;
+mod transport;
 
 pub use admin::AdminClient;
 pub use branch::Branch;
 pub use client::{Client, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
 pub use members::{find_leader_address, split_endpoint};
-pub use options::{ClientOptions, HandshakeHook, TlsOptions};
+pub use options::{ClientOptions, HandshakeHook};
 pub use response_set::ResponseSet;
 pub use retry::{Attempt, run_with_retries};
+pub use transport::Transport;
 pub use xalog_proto as proto;
+pub use xalog_tls::{TlsContext, TlsFiles, TlsOptions};

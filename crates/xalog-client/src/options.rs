@@ -1,30 +1,7 @@
 use std::{fmt, sync::Arc, time::Duration};
 
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity, Uri};
 use xalog_proto::{GetStoreInfoRequest, HistoryPoint};
-
-use crate::{ClientError, error::describe_status};
-
-/// HTTP/2 receive window: responses that the node may send before this client reads them.
-const RECEIVE_WINDOW_SIZE: u32 = 8 << 20;
-/// A node makes one system call for each frame, and the default is 16 KiB.
-const MAX_FRAME_SIZE: u32 = 256 << 10;
-
-/// The PEM contents for mutual TLS.
-#[derive(Clone)]
-pub struct TlsOptions {
-    /// This side's certificate chain.
-    pub certificate_pem: Vec<u8>,
-    pub key_pem: Vec<u8>,
-    /// The authorities that may sign the other side's certificate.
-    pub ca_pem: Vec<u8>,
-}
-
-impl fmt::Debug for TlsOptions {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("TlsOptions").finish_non_exhaustive()
-    }
-}
+use xalog_tls::{TlsContext, TlsOptions};
 
 /// Takes part in the handshake of every stream, the first and each reconnection.
 pub trait HandshakeHook: fmt::Debug + Send + Sync {
@@ -60,6 +37,8 @@ pub struct ClientOptions {
     /// coordinator's rate to a thirtieth; see `journal/storm.md`.
     pub detects_failures: bool,
     pub tls: Option<TlsOptions>,
+    /// Replaces `tls` with credentials that can change, from [`xalog_tls::TlsFiles::start_reloading`].
+    pub tls_context: Option<TlsContext>,
     pub handshake_hook: Option<Arc<dyn HandshakeHook>>,
 }
 
@@ -77,45 +56,8 @@ impl Default for ClientOptions {
             wait_for_ready: false,
             detects_failures: false,
             tls: None,
+            tls_context: None,
             handshake_hook: None,
         }
-    }
-}
-
-impl ClientOptions {
-    /// The gRPC transport to `endpoint` (`HOST:PORT`), also for the node's other services.
-    pub fn build_transport(&self, endpoint: &str) -> Result<Endpoint, ClientError> {
-        let scheme = if self.tls.is_some() { "https" } else { "http" };
-        let uri = Uri::builder()
-            .scheme(scheme)
-            .authority(endpoint)
-            .path_and_query("/")
-            .build()
-            .ok()
-            .filter(|uri| uri.port().is_some() && uri.host().is_some_and(|host| !host.is_empty()))
-            .ok_or_else(|| {
-                ClientError::InvalidArgument(format!(
-                    "endpoint {endpoint:?} does not have the form HOST:PORT"
-                ))
-            })?;
-        let server_name = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
-        let transport = Endpoint::from(uri)
-            .connect_timeout(self.connect_timeout)
-            .tcp_nodelay(true)
-            .http2_keep_alive_interval(self.keepalive_interval)
-            .keep_alive_timeout(self.keepalive_timeout)
-            .max_frame_size(MAX_FRAME_SIZE)
-            .initial_stream_window_size(RECEIVE_WINDOW_SIZE)
-            .initial_connection_window_size(RECEIVE_WINDOW_SIZE);
-        let Some(tls) = &self.tls else { return Ok(transport) };
-        let configuration = ClientTlsConfig::new()
-            .domain_name(server_name)
-            .timeout(self.connect_timeout)
-            .identity(Identity::from_pem(&tls.certificate_pem, &tls.key_pem))
-            .ca_certificate(Certificate::from_pem(&tls.ca_pem));
-        transport.tls_config(configuration).map_err(|error| {
-            let cause = describe_status(&tonic::Status::from_error(error.into()));
-            ClientError::InvalidArgument(format!("invalid TLS certificate, key or CA: {cause}"))
-        })
     }
 }

@@ -26,14 +26,14 @@ use parking_lot::Mutex;
 use prost::Message;
 use rustix::net::sockopt;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     runtime::Runtime,
     time::timeout,
 };
-use tokio_rustls::{TlsAcceptor, rustls::pki_types::ServerName};
 use tokio_util::codec::{Decoder, Encoder, Framed, LengthDelimitedCodec};
-use xalog_client::{ClientOptions, TlsOptions};
+use xalog_client::ClientOptions;
+use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Role, Socket, TlsContext, accept_handshake, connect_handshake};
 
 use crate::{
     error::{MirrorError, Result},
@@ -42,20 +42,14 @@ use crate::{
         encode_reply,
     },
     protocol::{Call, CallSender, Peer, Reply},
-    tls,
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The kernel probes a silent connection this often, and closes one that acknowledges nothing for the
 /// timeout. That detects a machine that has restarted or is cut off.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The initial size of each buffer. One read takes all batches that usually arrive during a sync.
 const BUFFER_SIZE: usize = 256 << 10;
-
-trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 #[derive(Clone, Copy, Debug)]
 pub enum ConnectionKind {
@@ -71,6 +65,11 @@ impl ConnectionKind {
             Self::Appends => b"xalog appends 1\n",
             Self::Election => b"elect xalog 1  \n",
         }
+    }
+
+    /// Returns `None` for a connection of gRPC.
+    pub fn from_first_byte(first_byte: u8) -> Option<Self> {
+        [Self::Appends, Self::Election].into_iter().find(|kind| kind.get_preface()[0] == first_byte)
     }
 
     fn get_runtime(self) -> &'static Runtime {
@@ -129,26 +128,19 @@ async fn read_preface(kind: ConnectionKind, socket: &mut impl Socket) -> io::Res
 async fn connect_socket(
     kind: ConnectionKind,
     address: &str,
-    tls: Option<&TlsOptions>,
+    options: &ClientOptions,
 ) -> io::Result<Box<dyn Socket>> {
+    let tls = options.build_tls_context().map_err(io::Error::other)?;
     let mut socket = TcpStream::connect(address).await?;
     configure_socket(&socket)?;
     socket.write_all(kind.get_preface()).await?;
-    let handshake = async {
-        let mut socket: Box<dyn Socket> = match tls {
-            Some(tls) => {
-                let host =
-                    address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
-                let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-                Box::new(tls::create_connector(tls).map_err(io::Error::other)?.connect(name, socket).await?)
-            }
-            None => Box::new(socket),
-        };
-        read_preface(kind, &mut socket).await.map(|()| socket)
-    };
-    handshake.await.map_err(|error: io::Error| {
-        io::Error::other(format!("{error}; does the mirror run an earlier version than the node?"))
-    })
+    let mut socket = connect_handshake(socket, address, tls.as_ref()).await?;
+    read_preface(kind, &mut socket).await.map_err(|error| {
+        io::Error::other(format!(
+            "{error}; does the node's certificate have OU=xalog-peer, and is this a mirror of its version?"
+        ))
+    })?;
+    Ok(socket)
 }
 
 /// The node's end, which the senders of calls share with the task that reads the replies.
@@ -196,7 +188,7 @@ pub(crate) async fn open_stream(
     address: &str,
     options: &ClientOptions,
 ) -> Result<(CallSender, BoxStream<'static, Reply>)> {
-    let socket = timeout(options.connect_timeout, connect_socket(kind, address, options.tls.as_ref())).await;
+    let socket = timeout(options.connect_timeout, connect_socket(kind, address, options)).await;
     let frames = create_frames(socket.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_error)?);
     let sender =
         Arc::new(Mutex::new(SharedConnection { frames, waker: Waker::noop().clone(), write_error: None }));
@@ -236,65 +228,59 @@ impl Peer for ElectionPeer {
 
 /// The mirror's end.
 #[derive(Clone)]
-pub struct AppendServer {
-    peer: Arc<dyn Peer>,
-    acceptor: Option<TlsAcceptor>,
+pub struct AppendServer(pub Arc<dyn Peer>);
+
+async fn accept_socket(
+    kind: ConnectionKind,
+    mut socket: TcpStream,
+    tls: Option<&TlsContext>,
+) -> io::Result<(Box<dyn Socket>, Arc<Caller>)> {
+    configure_socket(&socket)?;
+    read_preface(kind, &mut socket).await?;
+    let (mut socket, caller) = accept_handshake(socket, tls).await?;
+    if let Err(denial) = caller.require_any_role(&[Role::Peer], "a connection for appends or elections") {
+        socket.shutdown().await?;
+        return Err(io::Error::other(denial));
+    }
+    socket.write_all(kind.get_preface()).await?;
+    socket.flush().await.map(|()| (socket, caller))
 }
 
 impl AppendServer {
-    pub fn new(peer: Arc<dyn Peer>, tls: Option<&TlsOptions>) -> Result<Self> {
-        let acceptor = tls.map(tls::create_acceptor).transpose();
-        let acceptor = acceptor
-            .map_err(|error| MirrorError::Refused(format!("invalid TLS certificate, key or CA: {error}")))?;
-        Ok(Self { peer, acceptor })
-    }
-
-    /// Returns a connection that is for gRPC. Serves one for appends on a thread that no transfer
-    /// uses, and keeps `guard` until it closes. Closes one that sends nothing.
-    pub async fn route_connection<G: Send + 'static>(
-        self,
-        socket: TcpStream,
-        guard: G,
-    ) -> Option<(TcpStream, G)> {
-        let mut first_byte = [0];
-        timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await.ok()?.ok()?;
-        let kinds = [ConnectionKind::Appends, ConnectionKind::Election];
-        let Some(kind) = kinds.into_iter().find(|kind| kind.get_preface()[0] == first_byte[0]) else {
-            return Some((socket, guard));
-        };
-        kind.get_runtime().spawn(self.serve_connection(kind, socket.into_std().ok()?).map(move |result| {
-            drop(guard);
-            result.unwrap_or_else(|error| tracing::debug!(%error, "a connection for appends failed"));
-        }));
-        None
-    }
-
-    async fn accept_socket(
+    /// Serves `socket` on a thread that no transfer uses, and keeps `guard` until it closes.
+    pub fn accept_connection(
         &self,
         kind: ConnectionKind,
-        mut socket: TcpStream,
-    ) -> io::Result<Box<dyn Socket>> {
-        configure_socket(&socket)?;
-        read_preface(kind, &mut socket).await?;
-        let mut socket: Box<dyn Socket> = match &self.acceptor {
-            Some(acceptor) => Box::new(acceptor.accept(socket).await?),
-            None => Box::new(socket),
-        };
-        socket.write_all(kind.get_preface()).await?;
-        socket.flush().await.map(|()| socket)
+        socket: TcpStream,
+        tls: Option<TlsContext>,
+        guard: impl Send + 'static,
+    ) -> io::Result<()> {
+        kind.get_runtime().spawn(self.clone().serve_connection(kind, socket.into_std()?, tls).map(
+            move |result| {
+                drop(guard);
+                result.unwrap_or_else(|error| tracing::debug!(%error, "a connection for appends failed"));
+            },
+        ));
+        Ok(())
     }
 
     /// The first bad frame ends the connection, after the replies to the calls before it.
-    async fn serve_connection(self, kind: ConnectionKind, socket: net::TcpStream) -> io::Result<()> {
-        let socket =
-            timeout(HANDSHAKE_TIMEOUT, self.accept_socket(kind, TcpStream::from_std(socket)?)).await??;
+    async fn serve_connection(
+        self,
+        kind: ConnectionKind,
+        socket: net::TcpStream,
+        tls: Option<TlsContext>,
+    ) -> io::Result<()> {
+        let (socket, caller) =
+            timeout(HANDSHAKE_TIMEOUT, accept_socket(kind, TcpStream::from_std(socket)?, tls.as_ref()))
+                .await??;
         let (mut sink, frames) = create_frames(socket).split();
         let pending_count = Arc::new(AtomicUsize::new(0));
-        let calls = frames.scan(pending_count.clone(), |pending_count, frame| {
-            let call = frame.ok().and_then(|frame| decode_call(frame).ok());
+        let calls = frames.scan(pending_count.clone(), move |pending_count, frame| {
+            let call = frame.ok().and_then(|frame| decode_call(frame, &caller).ok());
             ready(call.inspect(|_| _ = pending_count.fetch_add(1, Ordering::Relaxed)))
         });
-        let mut replies = self.peer.stream_calls(calls.boxed());
+        let mut replies = self.0.stream_calls(calls.boxed());
         while let Some(reply) = replies.next().await {
             sink.feed(encode_reply(reply)).await?;
             // The replies of one sync share a packet, which leaves before the next sync blocks this thread.

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-use tonic::{Status, Streaming, transport::Channel};
+use tonic::{Code, Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
 use xalog_log::metadata_file;
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
+use xalog_tls::{Caller, Role};
 
 pub(crate) use self::generated::Frame;
 use self::generated::{
@@ -24,6 +25,7 @@ use self::generated::{
 };
 use crate::{
     append_connection::{self, ConnectionKind, ElectionPeer},
+    authorization::{authorize_request, get_permitted_roles},
     error::{MirrorError, Result},
     protocol::{Call, CallSender, Peer, Reply, Response, Transport},
 };
@@ -62,9 +64,11 @@ pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
     Frame { header: metadata_file::encode(&(epoch, request)).into(), data }
 }
 
-pub(crate) fn decode_call(frame: Frame) -> Result<Call, Status> {
+/// Every call from another process passes through here, so none escapes the check of its role.
+pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status> {
     let (epoch, request) =
         decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
+    authorize_request(caller, &request).map_err(|denial| Status::permission_denied(denial.0))?;
     Ok(Call { epoch, request, data: frame.data })
 }
 
@@ -88,7 +92,7 @@ impl GrpcTransport {
         let endpoint =
             self.0.build_transport(address).map_err(|error| MirrorError::Refused(error.to_string()))?;
         let _context = runtime.enter();
-        let client = ReplicationClient::new(endpoint.max_frame_size(MAX_FRAME_SIZE).connect_lazy());
+        let client = ReplicationClient::new(endpoint.with_max_frame_size(MAX_FRAME_SIZE).connect_lazy());
         Ok(Arc::new(GrpcPeer {
             client: client.max_decoding_message_size(MAX_MESSAGE_SIZE),
             idle_streams: Arc::default(),
@@ -163,7 +167,13 @@ impl GrpcPeer {
 
 impl Peer for GrpcPeer {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
-        let convert_status = |status| MirrorError::Unreachable(describe_status(&status));
+        // A command fails at once. To a node, a denial says nothing about the peer's state, and a
+        // renewed certificate ends it.
+        let is_command = get_permitted_roles(&call.request).contains(&Role::Operator);
+        let convert_status = move |status: Status| match status.code() {
+            Code::PermissionDenied if is_command => MirrorError::Refused(describe_status(&status)),
+            _ => MirrorError::Unreachable(describe_status(&status)),
+        };
         let response = self.clone().exchange_frames(encode_call(call));
         response.map(move |frame| decode_reply(frame.map_err(convert_status)?)).boxed()
     }
@@ -201,10 +211,13 @@ impl Replication for GrpcService {
         &self,
         call: tonic::Request<Streaming<Frame>>,
     ) -> Result<tonic::Response<Self::CallStream>, Status> {
+        let caller =
+            call.extensions().get::<Arc<Caller>>().expect("the server identifies the caller").clone();
         // The first bad frame ends the calls, and its status follows their replies.
         let (status_sender, status) = mpsc::unbounded();
-        let calls = call.into_inner().scan(status_sender, |status_sender, frame| {
-            ready(frame.and_then(decode_call).map_err(|status| status_sender.unbounded_send(status)).ok())
+        let calls = call.into_inner().scan(status_sender, move |status_sender, frame| {
+            let call = frame.and_then(|frame| decode_call(frame, &caller));
+            ready(call.map_err(|status| status_sender.unbounded_send(status)).ok())
         });
         let replies = self.0.clone().stream_calls(calls.boxed()).map(encode_reply);
         Ok(tonic::Response::new(replies.map(Ok).chain(status.take(1).map(Err)).boxed()))

@@ -5,6 +5,7 @@
 mod adoption;
 mod append_connection;
 mod append_stream;
+mod authorization;
 mod backup;
 mod condition;
 mod cut_restore;
@@ -30,10 +31,9 @@ mod split_brain;
 mod staging;
 mod startup;
 mod state;
-mod tls;
 mod transfer;
 
-pub use append_connection::AppendServer;
+pub use append_connection::{AppendServer, ConnectionKind};
 pub use backup::{StoreBackup, back_up_store, restore_store};
 pub use cut_restore::{StoreCut, restore_cut};
 pub use error::MirrorError;

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -12,17 +13,22 @@ use std::{
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
     sync::OwnedSemaphorePermit,
+    time::{Instant, Sleep, sleep_until},
 };
 use tonic::transport::server::Connected;
+use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Socket, warn_of_rejection};
 
-use crate::budget::{Budget, Pool};
+use crate::budget::Budget;
+
+/// Of HTTP/2, whose keepalive pings start only after it. No HTTP/1.1 request is shorter.
+const PREFACE_LENGTH: usize = 24;
 
 #[derive(Clone)]
 pub(crate) struct ConnectionInfo {
     /// The name under which `xalog branches` shows the caller.
     pub client: Arc<str>,
+    pub caller: Arc<Caller>,
     /// For the responses of unary calls. Each `Multiplex` stream has its own.
     pub reply_budget: Arc<Budget>,
     /// Increases while the client sends anything, answers to pings included.
@@ -35,36 +41,41 @@ impl ConnectionInfo {
     }
 }
 
-pub(crate) struct Connection<Info = ConnectionInfo> {
-    pub socket: TcpStream,
-    pub info: Info,
-    pub read_count: Arc<AtomicU64>,
+/// Counts a connection for as long as it is open.
+pub(crate) struct ConnectionGuard {
     pub _permit: OwnedSemaphorePermit,
-    /// Counts the connection for its request thread.
+    /// The counter of its request thread.
     pub _thread_counter: Option<Arc<()>>,
 }
 
-impl Connection {
-    /// Ties the socket to the calling thread's event loop.
-    pub fn new(
-        socket: std::net::TcpStream,
-        permit: OwnedSemaphorePermit,
-        thread_counter: Arc<()>,
-        reply_pool: &Arc<Pool>,
-    ) -> io::Result<Self> {
-        let info = ConnectionInfo {
-            client: socket.peer_addr()?.to_string().into(),
-            reply_budget: Budget::new(reply_pool),
-            socket_read_count: Arc::default(),
-        };
-        Ok(Self {
-            socket: TcpStream::from_std(socket)?,
-            read_count: info.socket_read_count.clone(),
-            info,
-            _permit: permit,
-            _thread_counter: Some(thread_counter),
-        })
+/// Closes a connection that would otherwise hold its file descriptor forever without a request.
+pub(crate) struct PrefaceTimer {
+    client_address: SocketAddr,
+    remaining_length: usize,
+    sleep: Pin<Box<Sleep>>,
+}
+
+impl PrefaceTimer {
+    pub fn new(client_address: SocketAddr, deadline: Instant) -> Self {
+        Self { client_address, remaining_length: PREFACE_LENGTH, sleep: Box::pin(sleep_until(deadline)) }
     }
+}
+
+pub(crate) fn report_preface_timeout(client_address: SocketAddr) -> io::Error {
+    warn_of_rejection(
+        client_address,
+        &format!("the client sent no complete preface within {HANDSHAKE_TIMEOUT:?}"),
+    );
+    io::ErrorKind::TimedOut.into()
+}
+
+pub(crate) struct Connection<Info = ConnectionInfo> {
+    pub socket: Box<dyn Socket>,
+    pub info: Info,
+    pub read_count: Arc<AtomicU64>,
+    /// `None` once the preface has arrived.
+    pub preface_timer: Option<PrefaceTimer>,
+    pub _guard: ConnectionGuard,
 }
 
 impl Connected for Connection {
@@ -81,9 +92,19 @@ impl<Info: Unpin> AsyncRead for Connection<Info> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
         let result = Pin::new(&mut self.socket).poll_read(context, buffer);
         if result.is_ready() {
             self.read_count.fetch_add(1, Relaxed);
+            self.preface_timer.take_if(|timer| {
+                timer.remaining_length =
+                    timer.remaining_length.saturating_sub(buffer.filled().len() - previous_length);
+                timer.remaining_length == 0
+            });
+        } else if let Some(timer) = &mut self.preface_timer
+            && timer.sleep.as_mut().poll(context).is_ready()
+        {
+            return Poll::Ready(Err(report_preface_timeout(timer.client_address)));
         }
         result
     }

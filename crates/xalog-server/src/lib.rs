@@ -2,7 +2,9 @@
 //!
 //! `docs/protocol.md` describes what clients see, and `docs/metrics.md` what Prometheus sees.
 
+mod acceptor;
 mod admin;
+mod authorization;
 mod budget;
 mod connection;
 mod framing;
@@ -28,4 +30,3 @@ mod unconfirmed_replies;
 pub use mirror::{MirrorOptions, run_mirror};
 pub use server::{GroupOptions, ServerError, ServerOptions, run_server};
 pub use transport::create_runtime_builder;
-pub use xalog_client::TlsOptions;

@@ -3,15 +3,15 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use futures::{Stream, stream};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep},
 };
+use xalog_tls::HANDSHAKE_TIMEOUT;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, ConnectionGuard, PrefaceTimer};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,13 +54,6 @@ impl BoundedListener {
             }
         }
     }
-
-    pub fn into_stream(self) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
-        stream::unfold(self, async |mut listener| {
-            let (socket, _, permit) = listener.accept_socket().await;
-            Some(((socket, permit), listener))
-        })
-    }
 }
 
 impl axum::serve::Listener for BoundedListener {
@@ -71,11 +64,11 @@ impl axum::serve::Listener for BoundedListener {
         let (socket, address, permit) = self.accept_socket().await;
         (
             Connection {
-                socket,
+                socket: Box::new(socket),
                 info: (),
                 read_count: Default::default(),
-                _permit: permit,
-                _thread_counter: None,
+                preface_timer: Some(PrefaceTimer::new(address, Instant::now() + HANDSHAKE_TIMEOUT)),
+                _guard: ConnectionGuard { _permit: permit, _thread_counter: None },
             },
             address,
         )

@@ -2,6 +2,7 @@
 
 use xalog_engine::EngineStatus;
 use xalog_proto::NodeState;
+use xalog_tls::TlsContext;
 
 use crate::node::{Phase, ServerState};
 
@@ -52,8 +53,18 @@ impl Snapshot {
             }
             Phase::Following(_) | Phase::Stopping => {}
         }
+        metrics.extend(node.tls.iter().flat_map(list_tls_metrics));
         metrics.extend(engine_status.iter().flat_map(list_engine_metrics));
         Self { state, engine_status, metrics }
+    }
+}
+
+pub(crate) fn list_tls_metrics(tls: &TlsContext) -> Vec<Metric> {
+    let status = tls.get_status();
+    list_metrics! {
+        tls_certificate_expiry_timestamp_seconds = status.certificate_expiry_time, "Unix time at which the certificate chain in use expires";
+        tls_ca_expiry_timestamp_seconds = status.ca_expiry_time, "Unix time at which the first trusted authority expires";
+        tls_reload_failed = u8::from(status.has_reload_failed), "1 while the TLS files are unusable, and earlier ones are in use";
     }
 }
 

@@ -3,22 +3,18 @@
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
-use futures::{Stream, StreamExt, future::ready};
-use tokio::{
-    net::{TcpListener, TcpStream},
-    sync::OwnedSemaphorePermit,
-};
 use tokio_util::sync::CancellationToken;
-use xalog_client::TlsOptions;
 use xalog_engine::Environment;
 use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
+use xalog_tls::TlsContext;
 
 use crate::{
-    metrics::{Metric, list_metrics},
+    acceptor::Acceptor,
+    metrics::{Metric, list_metrics, list_tls_metrics},
     pools::Pools,
     prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
-    transport::{accept_connections, start_transport},
+    transport::start_transport,
 };
 
 /// One for each connection of a node: its session's, and those of a transfer.
@@ -30,18 +26,7 @@ pub struct MirrorOptions {
     pub data_directory: PathBuf,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
-    pub tls: Option<TlsOptions>,
-}
-
-/// Returns the connections that are for gRPC.
-pub(crate) fn route_connections(
-    listener: TcpListener,
-    append_server: AppendServer,
-) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
-    accept_connections(listener)
-        .map(move |(socket, permit)| append_server.clone().route_connection(socket, permit))
-        .buffer_unordered(usize::MAX)
-        .filter_map(ready)
+    pub tls: Option<TlsContext>,
 }
 
 /// Serves until `shutdown` completes or a write fails. Calls `on_listening` with the gRPC address
@@ -51,29 +36,24 @@ pub async fn run_mirror(
     on_listening: impl FnOnce(SocketAddr),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
-    let server = configure_server(options.tls.clone())?;
     let mirror = Mirror::open(&Environment::from_os(), &options.data_directory).map_err(ServerError::Open)?;
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
         tracing::info!(%address, "serving /metrics and /health");
         let router =
             Router::new().route("/metrics", get(get_metrics)).route("/health", get(async || "mirror\n"));
-        tokio::spawn(serve_router(listener, router.with_state(mirror.clone())));
+        tokio::spawn(serve_router(listener, router.with_state((mirror.clone(), options.tls.clone()))));
     }
-    let router = server
+    let router = configure_server()
         .initial_stream_window_size(WINDOW_SIZE)
         .initial_connection_window_size(WINDOW_SIZE)
         .add_service(create_service(mirror.connect()));
-    let append_server =
-        AppendServer::new(mirror.connect(), options.tls.as_ref()).map_err(ServerError::Open)?;
-    let connections = route_connections(listener, append_server);
-    let transport = start_transport(
-        &router,
-        connections,
-        THREAD_COUNT,
-        &Pools::default().replies,
-        CancellationToken::new(),
-    );
+    let acceptor = Acceptor {
+        tls: options.tls,
+        append_server: Some(AppendServer(mirror.connect())),
+        reply_pool: Pools::default().replies,
+    };
+    let transport = start_transport(&router, listener, acceptor, THREAD_COUNT, CancellationToken::new());
     tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
     on_listening(address);
     tokio::select! {
@@ -82,14 +62,16 @@ pub async fn run_mirror(
     }
 }
 
-async fn get_metrics(State(mirror): State<Arc<Mirror>>) -> impl IntoResponse {
+async fn get_metrics(State((mirror, tls)): State<(Arc<Mirror>, Option<TlsContext>)>) -> impl IntoResponse {
     let status =
         tokio::task::spawn_blocking(move || mirror.get_status()).await.expect("the job does not panic");
-    encode_collector(MetricList(list_metrics! {
+    let mut metrics = list_metrics! {
         mirror_admitted = u8::from(status.is_admitted), "1 if this mirror is a member that has caught up";
         mirror_last_record = status.tip.map_or(0, |tip| tip.sequence), "Sequence number of the last synced record";
         mirror_epoch = status.promised_epoch >> 32, "Counter of the incarnation that this mirror follows";
-    }))
+    };
+    metrics.extend(tls.iter().flat_map(list_tls_metrics));
+    encode_collector(MetricList(metrics))
 }
 
 pub(crate) fn list_node_metrics(node: &MirroredNode) -> Vec<Metric> {

@@ -23,8 +23,10 @@ use tonic::{Status, metadata::MetadataMap};
 use xalog_engine::{Reply, StreamPresence};
 use xalog_mirror::group::GroupMember;
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, MultiplexRequest, MultiplexResponse, Request, Response};
+use xalog_tls::Caller;
 
 use crate::{
+    authorization::authorize_request,
     budget::{Budget, Reservation},
     connection::ConnectionInfo,
     framing::{decode_stream, encode_stream},
@@ -46,6 +48,7 @@ const MAX_HELD_REPLY_COUNT: usize = 16_384;
 struct Session {
     engine: Arc<OpenEngine>,
     client: Arc<str>,
+    caller: Arc<Caller>,
     presence: StreamPresence,
     reply_budget: Arc<Budget>,
     gate: Arc<SessionGate>,
@@ -69,6 +72,9 @@ struct HeldReply {
 impl Session {
     async fn handle_request(&self, request: Request) -> Reply {
         let refuse = |error| Reply::new(Response::Error(error), 0);
+        if let Err(error) = authorize_request(&self.caller, &request) {
+            return refuse(error);
+        }
         if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) = &request
             && let Err(error) = self.sessions.start_session(&self.gate, session)
         {
@@ -153,6 +159,7 @@ impl MultiplexStream {
             session: Arc::new(Session {
                 engine,
                 client: connection.client,
+                caller: connection.caller,
                 presence,
                 reply_budget: Budget::new(&node.pools.replies),
                 gate: Arc::default(),

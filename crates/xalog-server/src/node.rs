@@ -12,6 +12,7 @@ use xalog_mirror::{
     group::{GroupMember, MemberReport, MemberRole},
 };
 use xalog_proto::{ErrorCode, NodeState, Request, Response, STORE_ID_METADATA};
+use xalog_tls::TlsContext;
 
 use crate::{
     group::{create_not_leader_error, get_follower_state},
@@ -78,10 +79,15 @@ pub(crate) struct ServerState {
     pub member: Option<Arc<GroupMember>>,
     pub sessions: Arc<SessionRegistry>,
     pub request_metrics: RequestMetrics,
+    pub tls: Option<TlsContext>,
 }
 
 impl ServerState {
-    pub fn new(mirroring: Arc<MirroredNode>, member: Option<Arc<GroupMember>>) -> Self {
+    pub fn new(
+        mirroring: Arc<MirroredNode>,
+        member: Option<Arc<GroupMember>>,
+        tls: Option<TlsContext>,
+    ) -> Self {
         Self {
             mirroring,
             member,
@@ -89,6 +95,7 @@ impl ServerState {
             pools: Pools::default(),
             sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),
+            tls,
         }
     }
 

@@ -6,6 +6,7 @@ use tonic::{Extensions, Status, Streaming};
 use xalog_proto::{resource_manager_server::ResourceManager, *};
 
 use crate::{
+    authorization::authorize_request,
     connection::ConnectionInfo,
     group::add_member_addresses,
     node::ServerState,
@@ -27,8 +28,9 @@ impl ResourceManagerService {
     }
 
     async fn run_unary_call(&self, call: tonic::Request<Request>) -> Result<(Response, Extensions), Status> {
-        let (ConnectionInfo { client, reply_budget, .. }, arrival_time) =
+        let (ConnectionInfo { client, caller, reply_budget, .. }, arrival_time) =
             (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
+        authorize_request(&caller, call.get_ref()).map_err(convert_to_status)?;
         let engine = self.node.wait_for_engine(call.metadata()).await?;
         let mut request = call.into_inner();
         let call = Call::from(&request);

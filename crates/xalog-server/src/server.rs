@@ -5,19 +5,15 @@ use std::{
 };
 
 use axum::{middleware, routing::any};
-use futures::{FutureExt, StreamExt, future::OptionFuture};
+use futures::{FutureExt, future::OptionFuture};
 use tokio::{
     net::{TcpListener, TcpSocket},
     task::JoinHandle,
     time::timeout,
 };
 use tokio_util::sync::CancellationToken;
-use tonic::{
-    service::Routes,
-    transport::{Certificate, Identity, ServerTlsConfig, server::Router},
-};
+use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
-use xalog_client::TlsOptions;
 use xalog_engine::{Engine, EngineOptions, Environment, Failure, RecoveryProgress, StoreId};
 use xalog_log::LogError;
 use xalog_mirror::{
@@ -28,19 +24,21 @@ use xalog_mirror::{
 use xalog_proto::{
     MAX_REQUEST_SIZE, NodeState, admin_server::AdminServer, resource_manager_server::ResourceManagerServer,
 };
+use xalog_tls::TlsContext;
 
 use crate::{
+    acceptor::Acceptor,
     admin::AdminService,
+    authorization::AuthorizationLayer,
     framing::receive_unary_request,
     health::HealthService,
-    mirror::route_connections,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
     presence::PING_INTERVAL,
     prometheus,
     replies::attach_reservation,
     resource_manager::ResourceManagerService,
-    transport::{accept_connections, start_transport},
+    transport::{Router, ServerBuilder, start_transport},
 };
 
 /// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
@@ -51,7 +49,6 @@ const MAX_FRAME_SIZE: u32 = 256 << 10;
 /// A connection that stays silent for both, as that of a vanished client does, is closed.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
-const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Replication requests to a node carry no data.
 const MAX_CONTROL_SIZE: usize = 64 << 10;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -69,7 +66,7 @@ pub struct ServerOptions {
     /// Plain HTTP: `/metrics` and `/health`.
     pub metrics_address: Option<SocketAddr>,
     /// The node's identity, and the authorities of which every client needs a certificate.
-    pub tls: Option<TlsOptions>,
+    pub tls: Option<TlsContext>,
     /// Any other store is refused. Without it, an empty directory is not filled from a mirror.
     pub expected_store_id: Option<StoreId>,
     /// In addition to the mirrors that the store remembers.
@@ -91,8 +88,6 @@ pub struct GroupOptions {
 pub enum ServerError {
     #[error("cannot listen on {0}")]
     Listen(SocketAddr, #[source] io::Error),
-    #[error("invalid TLS certificate, key or CA")]
-    Tls(#[source] tonic::transport::Error),
     #[error("cannot open the store")]
     Open(#[source] MirrorError),
     #[error("the mirror failed")]
@@ -112,23 +107,18 @@ pub(crate) fn bind_listener(address: SocketAddr) -> Result<(TcpListener, SocketA
     bind().map_err(|error| ServerError::Listen(address, error))
 }
 
-pub(crate) fn configure_server(tls: Option<TlsOptions>) -> Result<tonic::transport::Server, ServerError> {
-    let mut builder = tonic::transport::Server::builder()
+pub(crate) fn configure_server() -> ServerBuilder {
+    tonic::transport::Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_SIZE)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
         .max_frame_size(MAX_FRAME_SIZE)
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
-        .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT));
-    if let Some(TlsOptions { certificate_pem, key_pem, ca_pem }) = tls {
-        let (identity, ca) = (Identity::from_pem(certificate_pem, key_pem), Certificate::from_pem(ca_pem));
-        let tls = ServerTlsConfig::new().identity(identity).client_ca_root(ca).timeout(TLS_HANDSHAKE_TIMEOUT);
-        builder = builder.tls_config(tls).map_err(ServerError::Tls)?;
-    }
-    Ok(builder)
+        .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
+        .layer(AuthorizationLayer)
 }
 
-fn build_router(node: &Arc<ServerState>, tls: Option<TlsOptions>) -> Result<Router, ServerError> {
-    let mut builder = configure_server(tls)?
+fn build_router(node: &Arc<ServerState>) -> Router {
+    let mut builder = configure_server()
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_INTERVAL + KEEPALIVE_TIMEOUT - PING_INTERVAL));
     let configure_reflection = || {
@@ -146,7 +136,7 @@ fn build_router(node: &Arc<ServerState>, tls: Option<TlsOptions>) -> Result<Rout
             receive_unary_request,
         ))
         .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()));
-    Ok(builder
+    builder
         .add_routes(routes.into())
         .add_service(AdminServer::new(AdminService(node.clone())))
         .add_service(match &node.member {
@@ -155,7 +145,7 @@ fn build_router(node: &Arc<ServerState>, tls: Option<TlsOptions>) -> Result<Rout
         })
         .add_service(HealthServer::new(HealthService(node.clone())))
         .add_service(configure_reflection().build_v1().expect("the descriptors are compiled in"))
-        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in")))
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are compiled in"))
 }
 
 /// An engine that is being opened.
@@ -221,22 +211,20 @@ pub async fn run_server(
         let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
         GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
     });
-    let node = Arc::new(ServerState::new(mirroring, member.clone()));
-    let router = build_router(&node, options.tls.clone())?;
+    let node = Arc::new(ServerState::new(mirroring, member.clone(), options.tls.clone()));
+    let router = build_router(&node);
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
         tracing::info!(%address, "serving /metrics and /health");
         tokio::spawn(prometheus::serve_http(listener, node.clone()));
     }
     let drain_token = CancellationToken::new();
-    let append_server =
-        member.as_ref().map(|member| AppendServer::new(member.create_peer(), options.tls.as_ref()));
-    let connections = match append_server.transpose().map_err(ServerError::Open)? {
-        Some(server) => route_connections(listener, server).left_stream(),
-        None => accept_connections(listener).right_stream(),
+    let acceptor = Acceptor {
+        tls: options.tls.clone(),
+        append_server: member.as_ref().map(|member| AppendServer(member.create_peer())),
+        reply_pool: node.pools.replies.clone(),
     };
-    let transport =
-        start_transport(&router, connections, options.thread_count, &node.pools.replies, drain_token.clone());
+    let transport = start_transport(&router, listener, acceptor, options.thread_count, drain_token.clone());
     let transport = tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
 
     let shutdown = async {

@@ -37,6 +37,7 @@ pub(crate) fn convert_to_status(mut error: Error) -> Status {
         ErrorCode::InvalidArgument => Code::InvalidArgument,
         ErrorCode::DataCorrupted => Code::DataLoss,
         ErrorCode::Unavailable | ErrorCode::NotLeader => Code::Unavailable,
+        ErrorCode::PermissionDenied => Code::PermissionDenied,
         ErrorCode::Unspecified => Code::Unknown,
     };
     error.message.truncate(error.message.floor_char_boundary(MAX_MESSAGE_LENGTH));

@@ -5,23 +5,30 @@
 
 use std::{io, net, num::NonZeroUsize, sync::Arc, thread};
 
-use futures::{FutureExt, Stream, StreamExt, future::join_all, stream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{join_all, ready},
+    stream,
+};
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     runtime::Builder,
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{mpsc, oneshot},
 };
 use tokio_util::sync::CancellationToken;
-use tonic::transport::server::Router;
+use tower::layer::util::{Identity, Stack};
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 
-use crate::{budget::Pool, connection::Connection, listener::BoundedListener};
+use crate::{
+    acceptor::Acceptor, authorization::AuthorizationLayer, connection::ConnectionGuard,
+    listener::BoundedListener,
+};
 
 const FILE_DESCRIPTOR_DIVISOR: u64 = 2;
 
-pub fn accept_connections(listener: TcpListener) -> impl Stream<Item = (TcpStream, OwnedSemaphorePermit)> {
-    BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR).into_stream()
-}
+pub(crate) type ServerBuilder = tonic::transport::Server<Stack<AuthorizationLayer, Identity>>;
+/// The only router that can be served, so every service is behind the check of roles.
+pub(crate) type Router = tonic::transport::server::Router<Stack<AuthorizationLayer, Identity>>;
 
 /// The settings of a request thread's runtime, which the caller of `run_server` should use too.
 pub fn create_runtime_builder() -> Builder {
@@ -34,13 +41,16 @@ pub fn create_runtime_builder() -> Builder {
 
 async fn serve_connections(
     router: Router,
-    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, OwnedSemaphorePermit, Arc<()>)>,
-    reply_pool: Arc<Pool>,
+    mut connections: mpsc::UnboundedReceiver<(net::TcpStream, ConnectionGuard)>,
+    acceptor: Acceptor,
     drain_token: CancellationToken,
 ) {
     set_thread_priority(ThreadPriority::Foreground);
+    // The listener bounds the concurrent handshakes. The acceptor logs those that it rejects.
     let connections = stream::poll_fn(move |context| connections.poll_recv(context))
-        .map(|(socket, permit, counter)| Connection::new(socket, permit, counter, &reply_pool));
+        .map(move |(socket, guard)| acceptor.clone().accept_connection(socket, guard))
+        .buffer_unordered(usize::MAX)
+        .filter_map(|result| ready(result.ok().flatten().map(io::Result::Ok)));
     if let Err(error) = router.serve_with_incoming_shutdown(connections, drain_token.cancelled_owned()).await
     {
         tracing::error!(%error, "a request thread stopped");
@@ -71,18 +81,18 @@ impl ThreadBalancer {
 
 /// Uses the caller's runtime and `thread_count - 1` more threads. The returned future accepts
 /// connections until `drain_token` is cancelled, and then waits for them to close.
-pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
+pub(crate) fn start_transport(
     router: &Router,
-    connections: S,
+    listener: TcpListener,
+    acceptor: Acceptor,
     thread_count: NonZeroUsize,
-    reply_pool: &Arc<Pool>,
     drain_token: CancellationToken,
-) -> io::Result<impl Future<Output = ()> + use<S>> {
+) -> io::Result<impl Future<Output = ()> + use<>> {
     let (mut senders, mut servers) = (Vec::new(), Vec::new());
     for index in 0..thread_count.get() {
         let (sender, receiver) = mpsc::unbounded_channel();
         senders.push(sender);
-        let server = serve_connections(router.clone(), receiver, reply_pool.clone(), drain_token.clone());
+        let server = serve_connections(router.clone(), receiver, acceptor.clone(), drain_token.clone());
         if index == 0 {
             servers.push(server.boxed());
             continue;
@@ -95,13 +105,15 @@ pub fn start_transport<S: Stream<Item = (TcpStream, OwnedSemaphorePermit)>>(
         servers.push(has_ended.map(drop).boxed());
     }
     let accept = async move {
-        let mut connections = std::pin::pin!(connections);
+        let mut listener = BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR);
         let mut balancer = ThreadBalancer::new(thread_count);
-        while let Some((socket, permit)) = connections.next().await {
+        loop {
+            let (socket, _, permit) = listener.accept_socket().await;
             let (index, counter) = balancer.choose_thread();
+            let guard = ConnectionGuard { _permit: permit, _thread_counter: Some(counter) };
             match socket.set_nodelay(true).and_then(|()| socket.into_std()) {
                 // The receiver is gone only while the node stops.
-                Ok(socket) => drop(senders[index].send((socket, permit, counter))),
+                Ok(socket) => drop(senders[index].send((socket, guard))),
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
         }

@@ -1,15 +1,13 @@
 //! Flags and value parsers that several subcommands share.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::Context;
 use bytesize::ByteSize;
 use clap::Args;
-use xalog_client::{AdminClient, Client, ClientOptions, TlsOptions};
+use xalog_client::{AdminClient, Client, ClientOptions, TlsFiles, TlsOptions};
 use xalog_log::SegmentId;
 
 pub const DEFAULT_ENDPOINT: &str = "127.0.0.1:7420";
@@ -49,19 +47,16 @@ pub struct TlsArguments {
 }
 
 impl TlsArguments {
+    pub fn get_files(&self) -> Option<TlsFiles> {
+        Some(TlsFiles {
+            certificate_path: self.tls_certificate.clone()?,
+            key_path: self.tls_key.clone()?,
+            ca_path: self.tls_ca.clone()?,
+        })
+    }
+
     pub fn read_files(&self) -> anyhow::Result<Option<TlsOptions>> {
-        let (Some(certificate), Some(key), Some(ca)) = (&self.tls_certificate, &self.tls_key, &self.tls_ca)
-        else {
-            return Ok(None);
-        };
-        let read_file = |flag: &str, path: &PathBuf| {
-            fs::read(path).with_context(|| format!("cannot read {flag} {path:?}"))
-        };
-        Ok(Some(TlsOptions {
-            certificate_pem: read_file("--tls-certificate", certificate)?,
-            key_pem: read_file("--tls-key", key)?,
-            ca_pem: read_file("--tls-ca", ca)?,
-        }))
+        Ok(self.get_files().map(|files| files.read_options()).transpose()?)
     }
 
     /// The default client options, with these TLS files.

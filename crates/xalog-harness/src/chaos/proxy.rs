@@ -21,7 +21,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{
     Status, Streaming,
     server::Grpc,
-    transport::{Endpoint, Server, server::TcpIncoming},
+    transport::{Server, server::TcpIncoming},
 };
 use tonic_prost::ProstCodec;
 use tower::service_fn;
@@ -60,7 +60,7 @@ pub struct Proxy {
 
 struct Link {
     node: usize,
-    transport: Endpoint,
+    transport: xalog_client::Transport,
     recorder: Arc<Recorder>,
     state: Mutex<LinkState>,
 }

@@ -10,7 +10,7 @@ use futures::future::LocalBoxFuture;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::Level;
-use xalog_server::TlsOptions;
+use xalog_client::{TlsContext, TlsFiles};
 
 use crate::{
     arguments::TlsArguments,
@@ -67,8 +67,8 @@ impl DaemonArguments {
     }
 
     /// Fails if `listen` or the metrics address would be open to the network without permission.
-    pub fn read_server_tls(&self, listen: SocketAddr) -> anyhow::Result<Option<TlsOptions>> {
-        let tls = self.tls.read_files()?;
+    pub fn read_server_tls(&self, listen: SocketAddr) -> anyhow::Result<Option<TlsContext>> {
+        let tls = self.tls.get_files().map(TlsFiles::start_reloading).transpose()?;
         let mut addresses = [Some(listen), self.metrics_listen].into_iter().flatten();
         if let Some(address) = addresses.find(|address| !address.ip().to_canonical().is_loopback())
             && tls.is_none()

@@ -2,6 +2,7 @@ use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathB
 
 use bytesize::ByteSize;
 use clap::Args;
+use xalog_client::ClientOptions;
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
 use xalog_mirror::{
@@ -168,13 +169,14 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         Some(count) => count,
         None => thread::available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT),
     };
+    let tls = arguments.daemon.read_server_tls(arguments.listen.socket_address)?;
     Ok(ServerOptions {
         thread_count,
         data_directory: arguments.data_directory.clone(),
         engine,
         listen_address: arguments.listen.socket_address,
         metrics_address: arguments.daemon.metrics_listen,
-        tls: arguments.daemon.read_server_tls(arguments.listen.socket_address)?,
+        tls: tls.clone(),
         expected_store_id: arguments.store_id.map(StoreId),
         mirror_addresses: [&arguments.mirrors[..], &arguments.peers].concat(),
         group: GroupOptions {
@@ -182,7 +184,7 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
                 .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
             vm_clock_path: Some(arguments.vm_clock.clone()),
         },
-        mirror_transport: GrpcTransport(arguments.daemon.tls.build_client_options()?),
+        mirror_transport: GrpcTransport(ClientOptions { tls_context: tls, ..ClientOptions::default() }),
     })
 }
 

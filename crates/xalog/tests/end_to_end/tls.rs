@@ -1,9 +1,14 @@
 //! Mutual TLS in the server, the Rust client and the command line.
 
+mod rejections;
+mod reload;
+mod roles;
+
 use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    path::Path,
 };
 
 use futures::StreamExt;
@@ -11,7 +16,7 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use tempfile::TempDir;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 use xalog_client::{Client, ClientError, ClientOptions, TlsOptions, operation};
-use xalog_harness::cluster::{ClusterOptions, LocalCluster};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster, LocalNode};
 use xalog_mirror::{
     MirrorError,
     grpc::GrpcTransport,
@@ -32,8 +37,29 @@ impl Authority {
     }
 
     fn issue_certificate(&self, name: &str) -> TlsOptions {
+        self.issue_customized(name, |_| {})
+    }
+
+    fn issue_with_unit(&self, name: &str, unit: &str) -> TlsOptions {
+        self.issue_customized(name, |parameters| {
+            parameters.distinguished_name.push(DnType::OrganizationalUnitName, unit)
+        })
+    }
+
+    fn issue_with_expiry(&self, name: &str, year: i32) -> TlsOptions {
+        self.issue_customized(name, |parameters| parameters.not_after = rcgen::date_time_ymd(year, 1, 1))
+    }
+
+    fn issue_customized(
+        &self,
+        name: &str,
+        customize_parameters: impl FnOnce(&mut CertificateParams),
+    ) -> TlsOptions {
         let key = KeyPair::generate().unwrap();
-        let certificate = CertificateParams::new([name.into()]).unwrap().signed_by(&key, &self.0).unwrap();
+        let mut parameters = CertificateParams::new([name.into()]).unwrap();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        customize_parameters(&mut parameters);
+        let certificate = parameters.signed_by(&key, &self.0).unwrap();
         TlsOptions {
             certificate_pem: certificate.pem().into(),
             key_pem: key.serialize_pem().into(),
@@ -45,18 +71,40 @@ impl Authority {
 /// Returns the files' directory and the flags that name them.
 fn write_files(tls: &TlsOptions) -> (TempDir, [String; 3]) {
     let directory = create_directory();
-    let flags = [("certificate", &tls.certificate_pem), ("key", &tls.key_pem), ("ca", &tls.ca_pem)].map(
-        |(name, pem)| {
-            let path = directory.path().join(name);
-            fs::write(&path, pem).unwrap();
-            format!("--tls-{name}={}", path.display())
-        },
-    );
+    let flags = replace_files(directory.path(), tls);
     (directory, flags)
 }
 
+fn replace_files(directory: &Path, tls: &TlsOptions) -> [String; 3] {
+    [("certificate", &tls.certificate_pem), ("key", &tls.key_pem), ("ca", &tls.ca_pem)].map(|(name, pem)| {
+        let path = directory.join(name);
+        fs::write(&path, pem).unwrap();
+        format!("--tls-{name}={}", path.display())
+    })
+}
+
 fn start_node(tls: &TlsOptions) -> TestNode {
-    TestNode::start_with(&write_files(tls).1.each_ref().map(String::as_str))
+    let (_directory, flags) = write_files(tls);
+    TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat())
+}
+
+fn run_with_tls(node: &TestNode, tls: &TlsOptions, arguments: &[&str]) -> CommandResult {
+    let (_directory, flags) = write_files(tls);
+    node.run_command(&[arguments, &flags.each_ref().map(String::as_str)].concat())
+}
+
+/// The JSON events of `process` whose message contains `message`.
+fn list_log_events(process: &LocalNode, message: &str) -> Vec<serde_json::Value> {
+    let log = fs::read_to_string(&process.log_path).unwrap();
+    let events = log.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+    events.filter(|event| event["message"].as_str().unwrap().contains(message)).collect()
+}
+
+async fn wait_for_log_event(process: &LocalNode, message: &str, expected_text: &str) {
+    let is_logged = async || {
+        list_log_events(process, message).iter().any(|event| event.to_string().contains(expected_text))
+    };
+    wait_until(&format!("{message:?} is logged with {expected_text:?}"), is_logged).await;
 }
 
 fn create_client(node: &TestNode, tls: Option<TlsOptions>) -> Client {
@@ -103,7 +151,7 @@ async fn a_client_refuses_a_node_with_another_name_or_authority() {
         let error = try_get(&create_client(&node, Some(authority.issue_certificate("client"))), "key")
             .await
             .unwrap_err();
-        assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+        assert!(error.to_string().contains("the server's certificate is invalid"), "{error}");
     }
 }
 
@@ -135,7 +183,7 @@ fn start_mirrored_node() -> TestNode {
 
 #[tokio::test]
 async fn a_mirror_with_tls_serves_only_a_node_with_a_certificate() {
-    let (_files, flags) = write_files(&Authority::generate().issue_certificate("127.0.0.1"));
+    let (_files, flags) = write_files(&Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer"));
     let mut node = start_mirrored_node();
     try_put(&node.create_client(), "key", "value").await.unwrap();
     node.process.kill().unwrap();
@@ -159,7 +207,7 @@ fn start_mirror(tls: &TlsOptions) -> (TestNode, String) {
     node.process.kill().unwrap();
     let (_files, flags) = write_files(tls);
     let mirror = &mut node.process.mirrors[0];
-    mirror.serve_arguments.extend(flags);
+    mirror.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
     mirror.restart().unwrap();
     let address = mirror.get_endpoint();
     (node, address)
@@ -176,10 +224,11 @@ async fn call_on_append_connection(address: &str, tls: Option<TlsOptions>) -> Re
 async fn a_mirror_accepts_an_append_connection_only_with_a_certificate_from_the_authority() {
     let authority = Authority::generate();
     let (_node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
-    let trusted = authority.issue_certificate("node");
+    let trusted = authority.issue_with_unit("node", "xalog-peer");
     call_on_append_connection(&address, Some(trusted.clone())).await.unwrap();
 
-    let untrusted = TlsOptions { ca_pem: trusted.ca_pem, ..Authority::generate().issue_certificate("node") };
+    let untrusted =
+        TlsOptions { ca_pem: trusted.ca_pem, ..Authority::generate().issue_with_unit("node", "xalog-peer") };
     call_on_append_connection(&address, Some(untrusted)).await.unwrap_err();
 
     let mut socket = TcpStream::connect(&address).unwrap();
@@ -197,13 +246,13 @@ async fn a_node_refuses_an_append_connection_to_a_mirror_with_another_name_or_au
     for tls in [authority.issue_certificate("other"), Authority::generate().issue_certificate("127.0.0.1")] {
         let (_node, address) = start_mirror(&TlsOptions { ca_pem: authority.0.pem().into(), ..tls });
         let result = call_on_append_connection(&address, Some(authority.issue_certificate("node"))).await;
-        assert!(result.unwrap_err().to_string().contains("invalid peer certificate"));
+        assert!(result.unwrap_err().to_string().contains("the server's certificate is invalid"));
     }
 }
 
 #[tokio::test]
 async fn a_batch_that_exceeds_the_socket_buffers_is_mirrored_with_and_without_tls() {
-    let tls = Authority::generate().issue_certificate("127.0.0.1");
+    let tls = Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer");
     let (_files, flags) = write_files(&tls);
     for tls in [None, Some(tls)] {
         let mut node = start_mirrored_node();

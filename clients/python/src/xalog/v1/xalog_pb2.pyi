@@ -45,6 +45,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_DATA_CORRUPTED: _ClassVar[ErrorCode]
     ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
     ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
+    ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
 BRANCH_STATE_UNSPECIFIED: BranchState
 BRANCH_STATE_ACTIVE: BranchState
 BRANCH_STATE_PREPARED: BranchState
@@ -72,6 +73,7 @@ ERROR_CODE_STALE_STORE: ErrorCode
 ERROR_CODE_DATA_CORRUPTED: ErrorCode
 ERROR_CODE_UNAVAILABLE: ErrorCode
 ERROR_CODE_NOT_LEADER: ErrorCode
+ERROR_CODE_PERMISSION_DENIED: ErrorCode
 
 class Xid(_message.Message):
     __slots__ = ("format_id", "global_transaction_id", "branch_qualifier")

@@ -1,0 +1,67 @@
+//! Takes an accepted socket through its handshake, to gRPC or to the service of appends.
+
+use std::{io, net, sync::Arc};
+
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout_at},
+};
+use xalog_mirror::{AppendServer, ConnectionKind};
+use xalog_tls::{HANDSHAKE_TIMEOUT, TlsContext, accept_handshake, warn_of_rejection};
+
+use crate::{
+    budget::{Budget, Pool},
+    connection::{Connection, ConnectionGuard, ConnectionInfo, PrefaceTimer, report_preface_timeout},
+};
+
+const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
+
+#[derive(Clone)]
+pub(crate) struct Acceptor {
+    pub tls: Option<TlsContext>,
+    /// Set if this process accepts the appends of a node.
+    pub append_server: Option<AppendServer>,
+    pub reply_pool: Arc<Pool>,
+}
+
+impl Acceptor {
+    /// Ties `socket` to the calling thread's event loop. Returns `None` for a connection of appends.
+    pub async fn accept_connection(
+        self,
+        socket: net::TcpStream,
+        guard: ConnectionGuard,
+    ) -> io::Result<Option<Connection>> {
+        let (address, deadline) = (socket.peer_addr()?, Instant::now() + HANDSHAKE_TIMEOUT);
+        let handshake = async {
+            let (socket, mut first_byte) = (TcpStream::from_std(socket)?, [0]);
+            // A load balancer's TCP probe deserves no warning.
+            if socket.peek(&mut first_byte).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            // The client learns the cause from the plaintext preface that it gets.
+            if self.tls.is_none() && first_byte[0] == TLS_HANDSHAKE_RECORD_TYPE {
+                warn_of_rejection(address, "the client uses TLS, but the server has no --tls-certificate");
+            }
+            if let Some(server) = &self.append_server
+                && let Some(kind) = ConnectionKind::from_first_byte(first_byte[0])
+            {
+                return server.accept_connection(kind, socket, self.tls.clone(), guard).map(|()| None);
+            }
+            let (socket, caller) = accept_handshake(socket, self.tls.as_ref()).await?;
+            let info = ConnectionInfo {
+                client: address.to_string().into(),
+                caller,
+                reply_budget: Budget::new(&self.reply_pool),
+                socket_read_count: Arc::default(),
+            };
+            Ok(Some(Connection {
+                socket,
+                read_count: info.socket_read_count.clone(),
+                info,
+                preface_timer: Some(PrefaceTimer::new(address, deadline)),
+                _guard: guard,
+            }))
+        };
+        timeout_at(deadline, handshake).await.map_err(|_| report_preface_timeout(address))?
+    }
+}

@@ -1,0 +1,117 @@
+//! The role that each gRPC call needs. A path that is not listed here needs the operator role.
+
+use std::{
+    convert::Infallible,
+    task::{Context, Poll},
+};
+
+use axum::http;
+use futures::future::{Either, Ready, ok};
+use tonic::{body::Body, service::Routes};
+use tower::{Layer, Service};
+use xalog_proto::{CommitRequest, Error, ErrorCode, Request, RollbackRequest};
+use xalog_tls::{Caller, PermissionDenied, Role};
+
+use crate::{
+    connection::ConnectionInfo,
+    status_code::{convert_to_status, create_error},
+};
+
+/// Returns `None` for the calls of applications, which every accepted certificate may make.
+fn get_permitted_roles(path: &str) -> Option<&'static [Role]> {
+    match path.rsplit_once('/').unwrap_or_default() {
+        (
+            "/xalog.v1.ResourceManager"
+            | "/grpc.health.v1.Health"
+            | "/grpc.reflection.v1.ServerReflection"
+            | "/grpc.reflection.v1alpha.ServerReflection",
+            _,
+        )
+        | ("/xalog.v1.Admin", "GetStatus") => None,
+        // This service checks and logs each request of its stream.
+        ("/xalog.replication.v1.Replication", "Call") => Some(&[Role::Operator, Role::Peer]),
+        ("/xalog.replication.v1.Replication", _) => Some(&[Role::Peer]),
+        _ => Some(&[Role::Operator]),
+    }
+}
+
+fn convert_denial(PermissionDenied(reason): PermissionDenied) -> Error {
+    create_error(ErrorCode::PermissionDenied, reason)
+}
+
+/// Checks a request of the `ResourceManager` service, where only a heuristic decision needs a role.
+pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<(), Error> {
+    let (call_name, xid, reason) = match request {
+        Request::Commit(CommitRequest { xid, heuristic_reason: Some(reason), .. }) => {
+            ("heuristic Commit", xid, reason)
+        }
+        Request::Rollback(RollbackRequest { xid, heuristic_reason: Some(reason), .. }) => {
+            ("heuristic Rollback", xid, reason)
+        }
+        _ => return Ok(()),
+    };
+    caller.require_any_role(&[Role::Operator], call_name).map_err(convert_denial)?;
+    // The engine has not yet checked their lengths.
+    let xid = xid.as_ref().map(ToString::to_string).unwrap_or_default();
+    caller.log_operator_call(&format!("{call_name} of {xid:.1024}: {reason:.1024}"));
+    Ok(())
+}
+
+#[derive(Clone)]
+pub(crate) struct AuthorizationLayer;
+
+impl Layer<Routes> for AuthorizationLayer {
+    type Service = AuthorizedRoutes;
+
+    fn layer(&self, routes: Routes) -> AuthorizedRoutes {
+        AuthorizedRoutes(routes)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct AuthorizedRoutes(Routes);
+
+impl Service<http::Request<Body>> for AuthorizedRoutes {
+    type Error = Infallible;
+    type Future =
+        Either<<Routes as Service<http::Request<Body>>>::Future, Ready<Result<Self::Response, Infallible>>>;
+    type Response = http::Response<Body>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Service::<http::Request<Body>>::poll_ready(&mut self.0, context)
+    }
+
+    /// A call that needs a role gets its `Arc<Caller>` as an extension.
+    fn call(&mut self, mut call: http::Request<Body>) -> Self::Future {
+        let path = call.uri().path();
+        if let Some(roles) = get_permitted_roles(path) {
+            let caller = ConnectionInfo::from_extensions(call.extensions()).caller;
+            if let Err(denial) = caller.require_any_role(roles, path) {
+                return Either::Right(ok(convert_to_status(convert_denial(denial)).into_http()));
+            }
+            if roles == [Role::Operator] {
+                caller.log_operator_call(path);
+            }
+            call.extensions_mut().insert(caller);
+        }
+        Either::Left(self.0.call(call))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unlisted_paths_need_a_role() {
+        for path in [
+            "/xalog.v1.Admin/NewCall",
+            "/xalog.v1.NewService/GetStatus",
+            "/xalog.v1.ResourceManager2/Read",
+            "",
+        ] {
+            assert_eq!(get_permitted_roles(path), Some(&[Role::Operator][..]), "{path}");
+        }
+        assert_eq!(get_permitted_roles("/xalog.replication.v1.Replication/NewCall"), Some(&[Role::Peer][..]));
+    }
+}

@@ -1,0 +1,83 @@
+//! The identity and the roles of a connection's client.
+
+use std::net::SocketAddr;
+
+use x509_parser::{error::X509Error, nom, parse_x509_certificate};
+
+use crate::warnings::is_warning_due;
+
+/// What a certificate may do beyond an application's calls, which need no role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Operator,
+    /// A node or a mirror.
+    Peer,
+}
+
+impl Role {
+    const ALL: [Self; 2] = [Self::Operator, Self::Peer];
+
+    /// The subject's `OU` that grants it. The prefix keeps a certificate that was issued to a
+    /// department named "operator" from gaining the role.
+    pub fn get_organizational_unit(self) -> &'static str {
+        match self {
+            Self::Operator => "xalog-operator",
+            Self::Peer => "xalog-peer",
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct PermissionDenied(pub String);
+
+#[derive(Debug)]
+pub struct Caller {
+    pub address: SocketAddr,
+    /// `None` without TLS.
+    subject: Option<String>,
+    roles: Vec<Role>,
+}
+
+impl Caller {
+    /// A server without TLS cannot distinguish its clients, so each has every role.
+    pub(crate) fn without_certificate(address: SocketAddr) -> Self {
+        Self { address, subject: None, roles: Role::ALL.into() }
+    }
+
+    /// The handshake must have verified `certificate_der`.
+    pub(crate) fn from_certificate(
+        address: SocketAddr,
+        certificate_der: &[u8],
+    ) -> Result<Self, nom::Err<X509Error>> {
+        let (_, certificate) = parse_x509_certificate(certificate_der)?;
+        let subject = certificate.subject();
+        let is_granted = |role: &Role| {
+            subject.iter_organizational_unit().any(|unit| unit.as_str() == Ok(role.get_organizational_unit()))
+        };
+        let roles = Role::ALL.into_iter().filter(is_granted).collect();
+        Ok(Self { address, subject: Some(subject.to_string()), roles })
+    }
+
+    /// Succeeds if the caller has one of `roles`. Otherwise logs the refusal of `call_name`.
+    pub fn require_any_role(&self, roles: &[Role], call_name: &str) -> Result<(), PermissionDenied> {
+        if roles.iter().any(|role| self.roles.contains(role)) {
+            return Ok(());
+        }
+        let units: Vec<_> = roles.iter().map(|role| role.get_organizational_unit()).collect();
+        let reason = format!(
+            "{call_name} needs a certificate with OU={}, but the caller's subject is {:?}",
+            units.join(" or OU="),
+            self.subject.as_deref().unwrap_or_default()
+        );
+        if is_warning_due(self.address.ip(), &reason) {
+            tracing::warn!(client = %self.address, reason, "permission denied");
+        }
+        Err(PermissionDenied(reason))
+    }
+
+    /// Logs `call` before it runs, so that a call that crashes the process is attributed too.
+    pub fn log_operator_call(&self, call: &str) {
+        tracing::info!(call, subject = self.subject, client = %self.address, "operator call");
+    }
+}

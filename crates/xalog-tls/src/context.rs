@@ -1,0 +1,162 @@
+//! Parsed credentials, which can be replaced while connections are being made.
+
+use std::{fmt, io, path::PathBuf, sync::Arc};
+
+use parking_lot::RwLock;
+use tokio_rustls::rustls::{
+    self, ClientConfig, RootCertStore, ServerConfig,
+    crypto::ring,
+    pki_types::{
+        CertificateDer, PrivateKeyDer,
+        pem::{self, PemObject},
+    },
+    server::{NoServerSessionStorage, WebPkiClientVerifier},
+};
+use x509_parser::parse_x509_certificate;
+
+const ALPN_HTTP2: &[u8] = b"h2";
+
+/// The PEM contents for mutual TLS.
+#[derive(Clone, PartialEq)]
+pub struct TlsOptions {
+    /// This side's certificate chain.
+    pub certificate_pem: Vec<u8>,
+    pub key_pem: Vec<u8>,
+    /// The authorities that may sign the other side's certificate.
+    pub ca_pem: Vec<u8>,
+}
+
+impl fmt::Debug for TlsOptions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TlsOptions").finish_non_exhaustive()
+    }
+}
+
+/// `part` is `certificate`, `key` or `ca`, as in the names of the flags.
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("cannot read --tls-{part} {path:?}: {error}")]
+    Unreadable { part: &'static str, path: PathBuf, error: io::Error },
+    #[error("invalid TLS {part}: {reason}")]
+    Invalid { part: &'static str, reason: String },
+}
+
+fn create_invalid_error(part: &'static str, reason: impl ToString) -> TlsError {
+    TlsError::Invalid { part, reason: reason.to_string() }
+}
+
+#[derive(Clone, Copy)]
+pub struct TlsStatus {
+    /// The earliest `notAfter` of this side's chain, in seconds of Unix time.
+    pub certificate_expiry_time: i64,
+    /// The same for the trusted authorities.
+    pub ca_expiry_time: i64,
+    /// The files are unusable now, so earlier credentials are in use.
+    pub has_reload_failed: bool,
+}
+
+pub(crate) struct Credentials {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    pub status: TlsStatus,
+}
+
+/// Windows tools save PEM with a byte order mark, or as UTF-16.
+fn decode_pem(bytes: &[u8]) -> Vec<u8> {
+    encoding_rs::UTF_8.decode(bytes).0.replace('\u{feff}', "").into()
+}
+
+/// Returns the certificates and their earliest expiry time.
+fn parse_certificates(
+    part: &'static str,
+    pem: &[u8],
+) -> Result<(Vec<CertificateDer<'static>>, i64), TlsError> {
+    let (mut certificates, mut expiry_times) = (Vec::new(), Vec::new());
+    for certificate in CertificateDer::pem_slice_iter(&decode_pem(pem)) {
+        let certificate = certificate.map_err(|error| create_invalid_error(part, error))?;
+        let parsed =
+            parse_x509_certificate(&certificate).map_err(|error| create_invalid_error(part, error))?;
+        expiry_times.push(parsed.1.validity().not_after.timestamp());
+        certificates.push(certificate);
+    }
+    match expiry_times.into_iter().min() {
+        Some(expiry_time) => Ok((certificates, expiry_time)),
+        None => Err(create_invalid_error(part, "expected PEM with -----BEGIN CERTIFICATE-----")),
+    }
+}
+
+fn parse_key(pem: &[u8]) -> Result<PrivateKeyDer<'static>, TlsError> {
+    PrivateKeyDer::from_pem_slice(&decode_pem(pem)).map_err(|error| match error {
+        pem::Error::NoItemsFound => create_invalid_error(
+            "key",
+            "expected PEM with -----BEGIN PRIVATE KEY-----; `openssl pkey` converts an encrypted or DER key",
+        ),
+        error => create_invalid_error("key", error),
+    })
+}
+
+fn convert_identity_error(error: rustls::Error) -> TlsError {
+    match error {
+        rustls::Error::InconsistentKeys(_) => {
+            create_invalid_error("key", "it does not belong to the first certificate of the chain")
+        }
+        rustls::Error::InvalidCertificate(error) => create_invalid_error("certificate", error),
+        error => create_invalid_error("key", error),
+    }
+}
+
+impl Credentials {
+    pub fn parse(options: &TlsOptions) -> Result<Self, TlsError> {
+        let (chain, certificate_expiry_time) = parse_certificates("certificate", &options.certificate_pem)?;
+        let key = parse_key(&options.key_pem)?;
+        let (ca_certificates, ca_expiry_time) = parse_certificates("ca", &options.ca_pem)?;
+        let mut authorities = RootCertStore::empty();
+        authorities.add_parsable_certificates(ca_certificates);
+        let authorities = Arc::new(authorities);
+        #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
+        let provider = Arc::new(ring::default_provider());
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_root_certificates(authorities.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .map_err(convert_identity_error)?;
+        client.alpn_protocols = vec![ALPN_HTTP2.into()];
+
+        let verifier = WebPkiClientVerifier::builder_with_provider(authorities, provider.clone()).build();
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_client_cert_verifier(verifier.map_err(|error| create_invalid_error("ca", error))?)
+            .with_single_cert(chain, key)
+            .map_err(convert_identity_error)?;
+        server.alpn_protocols = vec![ALPN_HTTP2.into()];
+        // A resumed session skips verification, and so would outlive the client's certificate.
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+
+        let status = TlsStatus { certificate_expiry_time, ca_expiry_time, has_reload_failed: false };
+        Ok(Self { client: client.into(), server: server.into(), status })
+    }
+}
+
+/// The credentials for both directions. Clones share them, and each handshake uses the latest.
+#[derive(Clone)]
+pub struct TlsContext(pub(crate) Arc<RwLock<Credentials>>);
+
+impl TlsContext {
+    pub fn new(options: &TlsOptions) -> Result<Self, TlsError> {
+        Ok(Self(Arc::new(RwLock::new(Credentials::parse(options)?))))
+    }
+
+    pub fn get_status(&self) -> TlsStatus {
+        self.0.read().status
+    }
+}
+
+impl fmt::Debug for TlsContext {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TlsContext").finish_non_exhaustive()
+    }
+}

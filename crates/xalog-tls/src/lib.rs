@@ -1,0 +1,13 @@
+//! Mutual TLS for every connection between clients, nodes and mirrors, and the roles that certificates grant.
+
+mod caller;
+mod context;
+mod files;
+mod handshake;
+mod warnings;
+
+pub use caller::{Caller, PermissionDenied, Role};
+pub use context::{TlsContext, TlsError, TlsOptions, TlsStatus};
+pub use files::TlsFiles;
+pub use handshake::{HANDSHAKE_TIMEOUT, Socket, accept_handshake, connect_handshake};
+pub use warnings::warn_of_rejection;

@@ -1,0 +1,72 @@
+//! Replacing the TLS files of running processes.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unusable() {
+    let (old_authority, new_authority) = (Authority::generate(), Authority::generate());
+    let old_tls = old_authority.issue_with_expiry("127.0.0.1", 2100);
+    let new_tls = new_authority.issue_with_expiry("127.0.0.1", 2200);
+    let (directory, flags) = write_files(&old_tls);
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    let has_metric = |line: &str| get_http(&node, "/metrics").contains(&format!("\nxalog_tls_{line}"));
+    let connected_client = create_client(&node, Some(old_tls.clone()));
+    connected_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    assert!(has_metric("certificate_expiry_timestamp_seconds 4102444800") && has_metric("reload_failed 0"));
+    // The first day of the year 4096.
+    assert!(has_metric("ca_expiry_timestamp_seconds 67090118400"));
+
+    fs::write(directory.path().join("certificate"), &new_tls.certificate_pem).unwrap();
+    wait_until("the reload fails", async || has_metric("reload_failed 1")).await;
+    wait_for_log_event(&node.process, "cannot reload", "does not belong to the first certificate").await;
+    run_with_tls(&node, &old_tls, &["status"]).assert_success();
+
+    replace_files(directory.path(), &new_tls);
+    wait_until("the node has reloaded", async || {
+        run_with_tls(&node, &new_tls, &["status"]).exit_code == Some(0)
+    })
+    .await;
+    assert!(has_metric("certificate_expiry_timestamp_seconds 7258118400") && has_metric("reload_failed 0"));
+    let old_certificate = TlsOptions { ca_pem: new_tls.ca_pem, ..old_tls };
+    run_with_tls(&node, &old_certificate, &["get", "key"])
+        .assert_failure(6, "rejected the client's certificate");
+    try_put(&connected_client, "key", "value").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_the_peer_role_waits_for_its_mirror_until_both_have_reloaded() {
+    let old_tls = Authority::generate().issue_certificate("127.0.0.1");
+    let (directory, flags) = write_files(&old_tls);
+    let mut node = start_mirrored_node();
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.kill().unwrap();
+    node.process.mirrors[0].serve_arguments.extend(flags.clone());
+    node.process.mirrors[0].restart().unwrap();
+    node.process.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
+    node.process.start().unwrap();
+    wait_for_log_event(&node.process, "", "OU=xalog-peer").await;
+
+    let new_tls = Authority::generate().issue_with_unit("127.0.0.1", "xalog-peer");
+    replace_files(directory.path(), &new_tls);
+    let options = ClientOptions { tls: Some(new_tls), ..build_client_options() };
+    let client = Client::new(&node.process.get_endpoint(), options).unwrap();
+    try_put(&client, "other", "value").await.unwrap();
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
+}
+
+#[tokio::test]
+async fn pem_files_may_have_a_byte_order_mark_other_line_ends_or_utf_16() {
+    let tls = Authority::generate().issue_certificate("127.0.0.1");
+    let conversions: [fn(&str) -> Vec<u8>; 3] = [
+        |text| format!("\u{feff}{}", text.replace('\n', "\r\n")).into(),
+        |text| text.replace('\n', "\r").into(),
+        |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    ];
+    for convert_text in conversions {
+        let [certificate_pem, key_pem, ca_pem] = [&tls.certificate_pem, &tls.key_pem, &tls.ca_pem]
+            .map(|pem| convert_text(str::from_utf8(pem).unwrap()));
+        let tls = TlsOptions { certificate_pem, key_pem, ca_pem };
+        create_client(&start_node(&tls), Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    }
+}

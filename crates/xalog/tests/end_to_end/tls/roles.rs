@@ -1,0 +1,82 @@
+//! What each role may call, and the log of operator calls.
+
+use xalog_proto::{CommitRequest, ErrorCode};
+
+use super::*;
+
+const HEURISTIC_COMMIT: [&str; 4] = ["commit", "1:stuck:", "--reason", "line 1\nline 2"];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_operator_runs_operator_calls_and_each_is_logged() {
+    let authority = Authority::generate();
+    let node = start_node(&authority.issue_certificate("127.0.0.1"));
+    let application = authority.issue_certificate("application");
+    let client = create_client(&node, Some(application.clone()));
+    client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    prepare_branch(&client, "stuck", vec![operation::put("key", "value")]).await;
+    let backup_directory = node.directory.path().join("backup");
+    let backup = ["backup", "--backup-directory", backup_directory.to_str().unwrap()];
+    let endpoint = node.process.get_endpoint();
+    let drop_mirror = ["drop-mirror", &endpoint];
+
+    let other_roles = ["xalog-peer", "operator"].map(|unit| authority.issue_with_unit("other", unit));
+    for tls in other_roles.iter().chain([&application, &authority.issue_certificate("xalog-operator")]) {
+        for arguments in [
+            &drop_mirror[..],
+            &HEURISTIC_COMMIT,
+            &["rollback", "1:stuck:", "--reason", "test"],
+            &["add-mirror", &endpoint],
+            &["mirrors"],
+            &["branches"],
+            &["checkpoint"],
+            &["clean"],
+        ] {
+            run_with_tls(&node, tls, arguments)
+                .assert_failure(4, "needs a certificate with OU=xalog-operator");
+        }
+        run_with_tls(&node, tls, &["status"]).assert_success();
+    }
+    run_with_tls(&node, &application, &backup).assert_failure(4, "OU=xalog-operator");
+    let transport =
+        ClientOptions { tls: Some(application), ..build_client_options() }.build_transport(&endpoint);
+    let request = CommitRequest { heuristic_reason: Some(String::new()), ..create_commit("stuck") };
+    assert_refused(client.commit(request.clone()).await, ErrorCode::PermissionDenied);
+    let status = ResourceManagerClient::new(transport.unwrap().connect_lazy()).commit(request).await;
+    assert_eq!(status.unwrap_err().code(), tonic::Code::PermissionDenied);
+    assert_eq!(list_in_doubt(&client).await, ["stuck"]);
+    assert_eq!(list_log_events(&node.process, "operator call"), Vec::<serde_json::Value>::new());
+    wait_for_log_event(&node.process, "permission denied", "CN=application").await;
+
+    let operator = authority.issue_with_unit("alice", "xalog-operator");
+    for (arguments, expected_call) in [
+        (&backup[..], "Snapshot"),
+        (&["checkpoint"], "/xalog.v1.Admin/WriteCheckpoint"),
+        (&HEURISTIC_COMMIT, "heuristic Commit of 1:stuck:: line 1\nline 2"),
+    ] {
+        run_with_tls(&node, &operator, arguments).assert_success();
+        let event = list_log_events(&node.process, "operator call").pop().unwrap();
+        assert!(event["call"].as_str().unwrap().contains(expected_call), "{event}");
+        assert_eq!(event["subject"], "CN=alice, OU=xalog-operator");
+    }
+    run_with_tls(&node, &operator, &drop_mirror);
+    wait_for_log_event(&node.process, "operator call", &endpoint).await;
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
+}
+
+#[tokio::test]
+async fn only_a_peer_reaches_a_mirrors_log() {
+    let authority = Authority::generate();
+    let (node, address) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    for tls in
+        [authority.issue_certificate("application"), authority.issue_with_unit("alice", "xalog-operator")]
+    {
+        let error = call_on_append_connection(&address, Some(tls.clone())).await.unwrap_err();
+        assert!(error.to_string().contains("OU=xalog-peer"), "{error}");
+        let peer =
+            GrpcTransport(ClientOptions { tls: Some(tls), ..build_client_options() }).connect(&address);
+        let call = Call { epoch: 0, request: Request::DiscardCopy { token: 0 }, data: Default::default() };
+        let error = peer.unwrap().call(call).await.unwrap_err();
+        assert!(error.to_string().contains("OU=xalog-peer, but the caller's subject"), "{error}");
+    }
+    wait_for_log_event(&node.process.mirrors[0], "permission denied", "a connection for appends").await;
+}

@@ -13,12 +13,14 @@ use crate::{
 /// The name of a store, and its response unless it gave none.
 pub type StoreAnswer<'a> = (&'a str, Option<&'a GetTransactionResponse>);
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Assessment {
     /// `None` if missing evidence could change it.
     pub decision: Option<Decision>,
     /// A branch shows the manager's decision. Otherwise the manager may have made, or still make, the other one.
     pub is_proven: bool,
+    /// `decision` is a rollback only for lack of a commit: no store has evidence against the other one.
+    pub is_presumed_abort: bool,
     /// A decided branch contradicts `decision`.
     pub is_split: bool,
     pub reason: String,
@@ -180,6 +182,8 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     Assessment {
         decision,
         is_proven: decision.is_some() && is_proven,
+        is_presumed_abort: decision == Some(Decision::Rollback)
+            && findings.iter().all(|(evidence, _)| *evidence == Some(Evidence::Inconclusive)),
         is_split: decision.is_some() && list_branches().any(|branch| branch.state() == contrary_state),
         reason: reason.unwrap_or_else(|| default_reason.into()),
     }

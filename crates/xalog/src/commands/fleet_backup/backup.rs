@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
@@ -123,8 +123,14 @@ pub async fn back_up_fleet(
     let progress: Vec<TransferProgress> = stores.iter().map(|_| TransferProgress::default()).collect();
     let result = async {
         let open_snapshot = async |(backup, store): (&mut StoreBackup<'_>, &SourceStore<'_>)| {
+            let summary = backup.open_snapshot().await?;
+            ensure!(
+                summary.store_id.to_string() == store.store_id,
+                "it now serves store {}",
+                summary.store_id
+            );
             // Without a checkpoint, reading the branches in doubt would need a rebuild of the index.
-            if !backup.open_snapshot().await?.has_checkpoint {
+            if !summary.has_checkpoint {
                 AdminClient::new(&store.leader_address, transport.0.clone())?.write_checkpoint().await?;
                 backup.open_snapshot().await?;
             }
@@ -169,13 +175,13 @@ fn print_summary(
 ) -> Result<()> {
     let FleetManifest { cut_time, stores, in_doubt_transactions: transactions, .. } = manifest;
     let undecided: Vec<_> =
-        transactions.iter().filter(|transaction| transaction.decision.is_none()).collect();
+        transactions.iter().filter(|transaction| transaction.assessment.decision.is_none()).collect();
     if let Some(first) = undecided.first() {
         eprintln!(
             "warning: a restore will ask for the decisions of {} transactions, such as {}: {}",
             undecided.len(),
             first.xid,
-            first.reason
+            first.assessment.reason
         );
     }
     Ok(print_line(if json {

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use xalog_coordinator::Decision;
+use xalog_coordinator::assessment::Assessment;
 use xalog_engine::ownership::LOST_AND_FOUND_NAME;
 use xalog_log::metadata_file;
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
@@ -43,11 +43,8 @@ pub struct StoreEntry {
 pub struct InDoubtTransaction {
     /// Without a branch qualifier.
     pub xid: String,
-    /// `None` if the operator must decide.
-    pub decision: Option<Decision>,
-    pub is_proven: bool,
-    pub is_split: bool,
-    pub reason: String,
+    #[serde(flatten)]
+    pub assessment: Assessment,
     pub branches: Vec<BranchEntry>,
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_coordinator::assessment::{Assessment, assess_transaction};
+use xalog_coordinator::assessment::assess_transaction;
 use xalog_engine::{Environment, StoreError, offline::OfflineStore};
 use xalog_proto::{GetTransactionResponse, Xid};
 
@@ -65,8 +65,7 @@ pub async fn assess_in_doubt_transactions(
             .zip(&responses)
             .map(|(store, responses)| (&store.endpoint[..], Some(&*responses[index])))
             .collect();
-        let Assessment { decision, is_proven, is_split, reason } = assess_transaction(&xid, &answers);
-        InDoubtTransaction { xid: xid.to_string(), decision, is_proven, is_split, reason, branches }
+        InDoubtTransaction { xid: xid.to_string(), assessment: assess_transaction(&xid, &answers), branches }
     };
     Ok(transactions.into_values().enumerate().map(assess).collect())
 }

@@ -28,7 +28,7 @@ pub struct FleetRestoreArguments {
     /// Restore only this store, into --data-directory itself [default: each into DIRECTORY/STORE_ID]
     #[arg(long, value_name = "HEX", value_parser = parse_store_id)]
     store_id: Option<[u8; 16]>,
-    /// Commit this transaction, whose evidence is missing. Give every store of the fleet the same decisions
+    /// Commit this transaction, which the backup does not decide. Pass the same flags for every store
     #[arg(long, value_name = "XID", allow_hyphen_values = true, value_parser = parse_transaction_xid)]
     commit: Vec<Xid>,
     /// Roll back this transaction, likewise
@@ -50,17 +50,15 @@ impl FleetRestoreArguments {
                 let transaction = transactions.iter_mut().find(|transaction| transaction.xid == xid);
                 let transaction =
                     transaction.ok_or_else(|| refuse("it is not in doubt in this backup".into()))?;
-                match transaction.decision {
+                let assessment = &mut transaction.assessment;
+                match assessment.decision.filter(|_| !assessment.is_presumed_abort) {
                     None => {
-                        (transaction.decision, transaction.reason) =
-                            (Some(decision), format!("of --{decision}"))
+                        (assessment.decision, assessment.is_presumed_abort) = (Some(decision), false);
+                        assessment.reason = format!("the operator passed --{decision}");
                     }
                     Some(other) if other == decision => {}
                     Some(other) => {
-                        return Err(refuse(format!(
-                            "its decision is {other}, because {}",
-                            transaction.reason
-                        )));
+                        return Err(refuse(format!("its decision is {other}, because {}", assessment.reason)));
                     }
                 }
             }
@@ -69,7 +67,7 @@ impl FleetRestoreArguments {
                      its manager's log or the application's records, and pass --commit XID or --rollback XID";
         check_transactions(
             transactions,
-            |transaction| transaction.decision.is_none(),
+            |transaction| transaction.assessment.decision.is_none(),
             ExitStatus::Refused,
             title,
         )
@@ -83,8 +81,9 @@ fn check_transactions(
     status: ExitStatus,
     title: &str,
 ) -> Result<()> {
-    let describe =
-        |InDoubtTransaction { xid, reason, .. }: &_| escape_bytes(format!("{xid} ({reason})").as_bytes());
+    let describe = |InDoubtTransaction { xid, assessment, .. }: &_| {
+        escape_bytes(format!("{xid} ({})", assessment.reason).as_bytes())
+    };
     let lines: Vec<String> = transactions.iter().filter(is_reported).map(describe).collect();
     if lines.is_empty() {
         Ok(())
@@ -98,7 +97,7 @@ fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<Store
     for transaction in &manifest.in_doubt_transactions {
         for branch in transaction.branches.iter().filter(|branch| branch.store_id == store.store_id) {
             let xid = Some(branch.xid.parse()?);
-            decisions.push(match transaction.decision.expect("apply_decisions has succeeded") {
+            decisions.push(match transaction.assessment.decision.expect("apply_decisions has succeeded") {
                 Decision::Commit => Request::Commit(CommitRequest { xid, heuristic_reason: None }),
                 Decision::Rollback => Request::Rollback(RollbackRequest { xid, ..Default::default() }),
             });
@@ -129,8 +128,10 @@ fn print_summary(
         )?);
     }
     print_table(["ENDPOINT", "STORE_ID", "DATA_DIRECTORY"], &rows.collect::<Vec<_>>())?;
-    let commit_count =
-        transactions.iter().filter(|transaction| transaction.decision == Some(Decision::Commit)).count();
+    let commit_count = transactions
+        .iter()
+        .filter(|transaction| transaction.assessment.decision == Some(Decision::Commit))
+        .count();
     print_line(format_args!(
         "Restored to {cut_time}. The fleet's transactions in doubt: {commit_count} committed, {} rolled back.",
         transactions.len() - commit_count
@@ -187,7 +188,7 @@ pub async fn restore_fleet(
     let title = "the restore is complete, but an earlier decision of a branch has split these transactions";
     check_transactions(
         &manifest.in_doubt_transactions,
-        |transaction| transaction.is_split,
+        |transaction| transaction.assessment.is_split,
         ExitStatus::NotAtomic,
         title,
     )

@@ -131,6 +131,8 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         report["stores"][1]["branches"][0].is_null()
     })
     .await;
+    // A crash would otherwise undo the compaction that has discarded it.
+    run_xalog(&["checkpoint", "--endpoint", &fleet.get_endpoint(1)]).assert_success();
     // The store must remember that it once had a retention period.
     fleet.cluster.nodes[1].serve_arguments.pop();
     fleet.cluster.nodes[1].restart().unwrap();
@@ -146,6 +148,25 @@ async fn restore_asks_the_operator_if_a_commit_may_have_expired_or_been_released
         .assert_failure(4, "other decisions");
     fleet.serve_restored_stores().await;
     assert_eq!([fleet.find_key("expired").await, fleet.find_key("released").await], [[0, 1]; 2]);
+}
+
+#[tokio::test]
+async fn restore_lets_the_operator_override_a_presumed_abort_and_reports_a_split() {
+    let mut fleet = Fleet::start(3, &[]).await;
+    for node_index in 0..3 {
+        fleet.prepare_branch("committed-elsewhere", node_index).await;
+    }
+    fleet.prepare_branch("split", 0).await.commit().await.unwrap();
+    fleet.prepare_branch("split", 1).await;
+    fleet.prepare_branch("split", 2).await;
+    fleet.decide_branch("rollback", "split", 2);
+    fleet.back_up().assert_success();
+    let flags = ["--commit=1:committed-elsewhere:", "--rollback=1:committed-elsewhere:"];
+    fleet.restore_backup("restored", &flags).assert_failure(2, "the operator passed --commit");
+    fleet.restore_backup("restored", &flags[..1]).assert_failure(9, "1:split:");
+    fleet.serve_restored_stores().await;
+    assert_eq!(fleet.find_key("committed-elsewhere").await, [0, 1, 2]);
+    assert_eq!(fleet.find_key("split").await, [0, 1]);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
+use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_mirror::{
     MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, back_up_store, grpc::GrpcTransport,
@@ -93,8 +94,13 @@ pub async fn run_backup(
     let (environment, transport) =
         (Environment::from_os(), GrpcTransport(connection.build_client_options()?));
     let endpoint = &connection.endpoint;
+    // A single address is used as it is, so that a stale store can be backed up too.
+    let address = match split_endpoint(endpoint).count() {
+        1 => endpoint.clone(),
+        _ => find_leader_address(endpoint, &transport.0).await?,
+    };
     let copy = async |progress: &_| {
-        back_up_store(&environment, &transport, endpoint, connection.timeout, &backup_directory, progress)
+        back_up_store(&environment, &transport, &address, connection.timeout, &backup_directory, progress)
             .await
     };
     Ok(print_line(run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?)?)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_client::{AdminClient, Client};
+use xalog_client::{AdminClient, Client, find_leader_address};
 use xalog_engine::Environment;
 use xalog_mirror::{StoreBackup, TransferProgress, grpc::GrpcTransport};
 
@@ -30,7 +30,7 @@ struct SourceStore<'a> {
 
 async fn identify_stores(fleet: &FleetArguments) -> Result<Vec<SourceStore<'_>>> {
     let identify_store = async |endpoint: &str, options| {
-        let leader_address = endpoint.to_owned();
+        let leader_address = find_leader_address(endpoint, &options).await?;
         let response = Client::new(&leader_address, options)?.get_store_info(Default::default()).await?;
         Ok((leader_address, response))
     };

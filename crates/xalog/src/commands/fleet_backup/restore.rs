@@ -58,7 +58,10 @@ impl FleetRestoreArguments {
                     }
                     Some(other) if other == decision => {}
                     Some(other) => {
-                        return Err(refuse(format!("its decision is {other}, because {}", assessment.reason)));
+                        return Err(refuse(format!(
+                            "its decision is {other}, because {}",
+                            assessment.reason
+                        )));
                     }
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
@@ -467,6 +467,7 @@ impl MirrorSet {
             }
             return sleep(RETRY_DELAY * 10).await;
         }
+        self.node.has_formed_group.store(planned.membership.has_elections, Ordering::Release);
         *stored = planned;
         let membership = &stored.membership;
         let addresses: Vec<&str> = membership.members.iter().map(|member| &*member.address).collect();

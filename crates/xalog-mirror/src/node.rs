@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, Weak},
+    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -192,6 +192,7 @@ pub struct MirroredNode {
     pub(crate) data_directory: PathBuf,
     /// Set if this node is to form a group with its mirrors.
     pub(crate) own_address: OnceLock<String>,
+    pub(crate) has_formed_group: AtomicBool,
     startup: Mutex<StartupState>,
     store: Mutex<Option<Arc<OpenStore>>>,
 }
@@ -214,6 +215,7 @@ impl MirroredNode {
             progress: TransferProgress::default(),
             data_directory: data_directory.into(),
             own_address: OnceLock::new(),
+            has_formed_group: AtomicBool::new(false),
             startup: Mutex::default(),
             store: Mutex::default(),
         })

@@ -13,6 +13,7 @@ use xalog_proto::{
 
 /// Several election timeouts, for what must not happen. A slow machine only makes the test weaker.
 const OBSERVATION_TIME: Duration = Duration::from_millis(1500);
+const ADMIT_COMMAND: [&str; 2] = ["admit-member", "--accept-data-loss-risk"];
 
 async fn fill_store(group: &TestGroup) {
     let client = group.connect_to_leader().await;
@@ -116,23 +117,24 @@ async fn a_paused_leader_is_not_marked_stale_and_rejoins_in_the_same_process() {
 async fn a_deposed_leader_discards_its_unconfirmed_tail() {
     let (mut group, [leader, first, second]) = start_filled_group().await;
     let client = group.connect_to_leader().await;
-    group.members[leader].pause().unwrap();
-    group.wait_for_leader().await;
-    [first, second].iter().for_each(|index| group.members[*index].pause().unwrap());
-    group.members[leader].resume().unwrap();
-    let result = timeout(OBSERVATION_TIME, try_put(&client, "row", "unconfirmed")).await;
-    assert!(!matches!(result, Ok(Ok(()))));
+    [first, second].iter().for_each(|index| group.members[*index].kill().unwrap());
+    // The leader logs it, steps down and fails the request.
+    assert!(!matches!(timeout(OBSERVATION_TIME, try_put(&client, "row", "unconfirmed")).await, Ok(Ok(()))));
     drop(client);
     group.members[leader].kill().unwrap();
-    [first, second].iter().for_each(|index| group.members[*index].resume().unwrap());
+    for index in [first, second] {
+        group.members[index].start().unwrap();
+        group.run_command(index, &ADMIT_COMMAND).assert_success();
+    }
     check_store(&group).await;
     group.members[leader].start().unwrap();
     group.transfer_leadership(leader).await;
     check_store(&group).await;
 }
 
-#[tokio::test]
-async fn an_old_disk_and_a_lagging_follower_elect_nobody() {
+/// Returns the indexes of a killed leader, of the follower that confirmed its records and was rolled back,
+/// and of the follower that never had them.
+async fn roll_back_only_copy() -> (TestGroup, [usize; 3]) {
     let mut group = TestGroup::start().await;
     let leader = group.wait_for_leader().await;
     let (old, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
@@ -141,11 +143,39 @@ async fn an_old_disk_and_a_lagging_follower_elect_nobody() {
     copy_directory(&group.members[old].data_directory, &image);
     group.members[old].resume().unwrap();
     group.members[lagging].pause().unwrap();
+    let client = group.connect_to_leader().await;
+    let write_batches = async || {
+        for _ in 0..xalog_log::MAX_UNCONFIRMED_BATCH_COUNT {
+            try_put(&client, "other", "value").await.unwrap();
+        }
+    };
+    // The socket of a paused follower buffers this many.
+    write_batches().await;
     fill_store(&group).await;
+    // This many later batches show, on the leader's disk, that those records were confirmed.
+    write_batches().await;
     [leader, old].iter().for_each(|index| group.members[*index].kill().unwrap());
     copy_directory(&image, &group.members[old].data_directory);
     group.members[old].start().unwrap();
     group.members[lagging].resume().unwrap();
+    (group, [leader, old, lagging])
+}
+
+#[tokio::test]
+async fn a_wrongly_forced_admission_does_not_overwrite_the_acknowledged_records() {
+    let (mut group, [leader, old, _]) = roll_back_only_copy().await;
+    group.run_command(old, &ADMIT_COMMAND).assert_success();
+    assert_eq!(try_get(&group.connect_to_leader().await, "row").await.unwrap(), None);
+    group.members[leader].start().unwrap();
+    let is_refused =
+        async || group.run_command(old, &["mirrors"]).stdout.contains("may have been acknowledged");
+    wait_until("the old leader refuses the other history", is_refused).await;
+    assert_eq!(group.get_state(leader).await, Some(NodeState::Joining));
+}
+
+#[tokio::test]
+async fn an_old_disk_and_a_lagging_follower_elect_nobody() {
+    let (mut group, [leader, old, lagging]) = roll_back_only_copy().await;
     sleep(OBSERVATION_TIME).await;
     group.wait_for_state(lagging, NodeState::Electing).await;
     assert_eq!(group.get_state(old).await, Some(NodeState::Joining));
@@ -182,7 +212,7 @@ async fn a_leader_has_a_successor_before_it_exits_on_sigterm() {
     let (mut group, [leader, first, second]) = start_filled_group().await;
     assert!(group.members[leader].stop().unwrap().success());
     let has_successor =
-        [first, second].map(|index| group.members[index].read_log_tail().contains("election"));
+        [first, second].map(|index| group.members[index].read_log_tail().contains("starting an election"));
     assert!(has_successor.contains(&true));
     check_store(&group).await;
 }
@@ -216,7 +246,7 @@ async fn two_restarted_members_go_on_without_the_third_only_after_the_operator_a
     sleep(OBSERVATION_TIME).await;
     for index in [1, 2] {
         assert_eq!(group.get_state(index).await, Some(NodeState::Joining));
-        group.run_command(index, &["admit-member", "--accept-data-loss-risk"]).assert_success();
+        group.run_command(index, &ADMIT_COMMAND).assert_success();
     }
     check_store(&group).await;
 }

@@ -1,6 +1,6 @@
 //! A member's process, which opens its directory as a follower or as the leader, in turns.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
@@ -218,9 +218,8 @@ impl GroupMember {
 
     /// False while the store is still a node with mirrors.
     pub fn has_elections(&self) -> bool {
-        let has_observed_group = self.election.lock().get_status().membership.has_elections;
-        has_observed_group
-            || self.node.get_mirror_set().is_some_and(|set| set.state.lock().membership.has_elections)
+        self.node.has_formed_group.load(Ordering::Acquire)
+            || self.election.lock().get_status().membership.has_elections
     }
 
     /// Before the group exists, those of its future members.
@@ -276,6 +275,9 @@ impl GroupMember {
             _ => {
                 return match (self.get_follower(), &call.request) {
                     (Some(follower), _) => follower.connect().call(call).await,
+                    (None, Request::GetStatus | Request::Vote { .. }) if self.has_elections() => {
+                        fail!(Unreachable, "it is not a follower yet")
+                    }
                     (None, Request::GetStatus | Request::Vote { .. }) => fail!(
                         Unreachable,
                         "it is starting or leads a store; only one member of a new group may have a store"

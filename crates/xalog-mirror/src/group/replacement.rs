@@ -33,7 +33,8 @@ impl SetState {
     fn find_replacement(&self) -> Option<(Member, &String)> {
         self.mirrors.iter().find_map(|(address, mirror)| {
             let is_ready = mirror.is_ready && mirror.confirmed_tip.is_some() && mirror.process_id.is_some();
-            let old_address = mirror.replaced_address.as_ref().unwrap_or(address);
+            let mut old_addresses = [address].into_iter().chain(&mirror.replaced_address);
+            let old_address = old_addresses.find(|address| self.membership.contains_address(address))?;
             (is_ready && !self.membership.contains_id(mirror.id))
                 .then(|| (Member { address: address.clone(), id: mirror.id }, old_address))
         })
@@ -101,6 +102,7 @@ impl MirrorSet {
                 let mut planned = stored.clone();
                 planned.membership.members.retain(|member| member.address != old_address);
                 planned.membership.members.push(new_member);
+                assert_eq!(planned.membership.members.len(), MEMBER_COUNT, "two quorums would not overlap");
                 self.change_membership(&mut stored, planned).await;
             }
             self.state.modify(|state| state.leaving_id = None);

@@ -3,6 +3,7 @@ mod corruption;
 mod counter_threads;
 mod full_disk;
 mod fuzzing;
+mod group;
 mod mirror_space;
 mod mirrored;
 mod races;

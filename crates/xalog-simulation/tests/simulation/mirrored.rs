@@ -1,21 +1,29 @@
 //! The quick, fixed set of schedules with mirrors and backups.
 
-use xalog_simulation::{Campaign, Topology, World};
+use std::ops::Range;
 
-#[test]
-fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
+use xalog_simulation::{Campaign, Topology, World, coverage::Coverage};
+
+/// `flag` selects `topology` on the command line.
+pub fn run_campaign(topology: Topology, flag: &str, seeds: Range<u64>) -> Coverage {
     let campaign = Campaign {
-        seeds: 0..160,
+        seeds,
         thread_count: 4,
         max_schedule_count: u64::MAX,
         max_violation_count: 1,
         is_traced: false,
-        topology: Topology::Mirrored,
+        topology,
     };
     let report = campaign.run_seeds(|_| ());
     if let Some((seed, error)) = report.violations.first() {
-        panic!("repeat with `cargo run -p xalog-simulation -- --mirrored --trace {seed}`: {error:#}");
+        panic!("repeat with `cargo run -p xalog-simulation -- {flag} --trace {seed}`: {error:#}");
     }
+    report.coverage
+}
+
+#[test]
+fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
+    let coverage = run_campaign(Topology::Mirrored, "--mirrored", 0..160);
     #[rustfmt::skip]
     let required_events = [
         "the node returns old", "the node returns empty", "the node returns damaged", "the node returns from a backup",
@@ -26,7 +34,7 @@ fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
         "the last mirror is replaced", "two histories acknowledge records", "a start refuses two histories",
     ];
     for name in required_events {
-        assert!(report.coverage.get_count("mirroring", name) > 0, "in no run {name}\n{}", report.coverage);
+        assert!(coverage.get_count("mirroring", name) > 0, "in no run {name}\n{}", coverage);
     }
 }
 

@@ -11,6 +11,7 @@ mod memory;
 mod mirror_volume;
 mod overload;
 mod restarts;
+mod stalled_member;
 #[path = "../support/mod.rs"]
 mod support;
 mod tracer;

@@ -6,7 +6,7 @@ use std::{
     process::{Child, Command},
 };
 
-use xalog_harness::process::spawn_dependent_child;
+use xalog_harness::{cluster::LocalNode, process::spawn_dependent_child};
 
 use crate::support::*;
 
@@ -29,12 +29,24 @@ impl Tracer {
         injection: &str,
         paths: &[&str],
     ) -> Self {
-        let [trace_path, message_path] = ["trace", "messages"].map(|name| node.directory.path().join(name));
+        Self::attach_to_process(&node.process, system_calls, injection, paths).await
+    }
+
+    pub async fn attach_to_process(
+        process: &LocalNode,
+        system_calls: &str,
+        injection: &str,
+        paths: &[&str],
+    ) -> Self {
+        let [trace_path, message_path] =
+            ["trace", "messages"].map(|name| process.log_path.with_extension(name));
         let mut command = Command::new("strace");
-        command.args(["-f", "-s", "0", "-p", &node.get_process_id().to_string(), "-o"]).arg(&trace_path);
+        command
+            .args(["-f", "-s", "0", "-p", &process.get_process_id().unwrap().to_string(), "-o"])
+            .arg(&trace_path);
         command.args([format!("--trace={system_calls}"), format!("--inject={system_calls}:{injection}")]);
         for path in paths {
-            command.arg("-P").arg(node.process.data_directory.join(path));
+            command.arg("-P").arg(process.data_directory.join(path));
         }
         command.stderr(fs::File::create(&message_path).unwrap());
         let mut tracer = Self { child: spawn_dependent_child(command).unwrap(), trace_path };

@@ -1,5 +1,7 @@
 //! Node processes on this machine. The calls block, typically for milliseconds.
 
+pub mod group;
+
 use std::{
     fs::{self, File},
     io::{BufRead, BufReader},
@@ -18,6 +20,7 @@ use rustix::{
 use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_platform::file_system::OsFileSystem;
 
+use self::group::LocalGroup;
 use crate::{
     memory_limit::MemoryLimit,
     process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread, stop_child},
@@ -48,6 +51,8 @@ pub struct ClusterOptions {
     pub mirror_count: usize,
     /// By default `log_directory`.
     pub mirror_directory: Option<PathBuf>,
+    /// Starts a [`LocalGroup`] in place of each node.
+    pub has_failover: bool,
     /// Several nodes together get one request thread for this many of the machine's cores.
     pub cores_per_thread: usize,
 }
@@ -65,6 +70,7 @@ impl ClusterOptions {
             memory_limit_bytes: None,
             mirror_count: 0,
             mirror_directory: None,
+            has_failover: false,
             // Log writers and clients need the rest.
             cores_per_thread: 2,
         }
@@ -74,6 +80,7 @@ impl ClusterOptions {
 /// Dropping the cluster kills its nodes, and so does the end of this process.
 pub struct LocalCluster {
     pub nodes: Vec<LocalNode>,
+    pub groups: Vec<LocalGroup>,
 }
 
 impl LocalCluster {
@@ -81,6 +88,11 @@ impl LocalCluster {
     pub fn start(options: &ClusterOptions) -> Result<Self> {
         fs::create_dir_all(&options.log_directory)
             .with_context(|| format!("cannot create {:?}", options.log_directory))?;
+        let store_count = options.data_directories.len();
+        if options.has_failover {
+            let groups = start_in_parallel(store_count, |index| LocalGroup::start(options, index))?;
+            return Ok(Self { nodes: Vec::new(), groups });
+        }
         let start_node = |index: usize| -> Result<LocalNode> {
             let mut node = LocalNode::new(options, index)?;
             // A node that has lost its directory recovers it from its mirrors.
@@ -96,30 +108,31 @@ impl LocalCluster {
             node.start()?;
             Ok(node)
         };
-        let nodes = thread::scope(|scope| {
-            let threads: Vec<_> = (0..options.data_directories.len())
-                .map(|index| scope.spawn(move || start_node(index)))
-                .collect();
-            threads
-                .into_iter()
-                .map(|thread| thread.join().expect("start_node panicked"))
-                .collect::<Result<_>>()
-        })?;
-        Ok(Self { nodes })
+        Ok(Self { nodes: start_in_parallel(store_count, start_node)?, groups: Vec::new() })
     }
 
-    /// `HOST:PORT` of each node. They stay the same across restarts.
+    /// Of each node, and then of each group. They stay the same across restarts.
     pub fn get_endpoints(&self) -> Vec<String> {
-        self.nodes.iter().map(LocalNode::get_endpoint).collect()
+        self.nodes
+            .iter()
+            .map(LocalNode::get_endpoint)
+            .chain(self.groups.iter().map(LocalGroup::get_endpoint))
+            .collect()
     }
 
     pub fn get_process_ids(&self) -> Vec<u32> {
-        self.nodes.iter().filter_map(LocalNode::get_process_id).collect()
+        let members = self.groups.iter().flat_map(|group| &group.members);
+        self.nodes.iter().chain(members).filter_map(LocalNode::get_process_id).collect()
+    }
+
+    /// The nodes, and the members of the groups.
+    pub fn list_processes(&mut self) -> impl Iterator<Item = &mut LocalNode> {
+        self.nodes.iter_mut().chain(self.groups.iter_mut().flat_map(|group| &mut group.members))
     }
 
     /// Fails, with the end of its log, if a node has exited without being killed or stopped.
     pub fn check_nodes(&mut self) -> Result<()> {
-        self.nodes.iter_mut().try_for_each(LocalNode::check_process)
+        self.list_processes().try_for_each(LocalNode::check_process)
     }
 
     /// Returns when [`check_nodes`](Self::check_nodes) fails.
@@ -134,15 +147,22 @@ impl LocalCluster {
 
     /// Sends SIGTERM to every node, then waits for them all.
     pub fn stop(&mut self) -> Result<()> {
-        for node in self.nodes.iter().filter(|node| node.child.is_some()) {
+        for node in self.list_processes().filter(|node| node.child.is_some()) {
             node.send_signal(Signal::TERM)?;
             node.resume()?;
         }
-        self.nodes
-            .iter_mut()
+        self.list_processes()
             .filter(|node| node.child.is_some())
             .try_for_each(|node| node.wait_for_exit().map(drop))
     }
+}
+
+fn start_in_parallel<T: Send>(count: usize, start: impl Fn(usize) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let start = &start;
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || start(index))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("starting a node panicked")).collect()
+    })
 }
 
 /// One `xalog serve` process, which can be killed and started again on the same port.
@@ -172,7 +192,8 @@ pub struct LocalNode {
 
 impl LocalNode {
     fn new(options: &ClusterOptions, index: usize) -> Result<Self> {
-        let mut node = Self::reserve_port(options, index)?;
+        let data_directory = options.data_directories[index].clone();
+        let mut node = Self::reserve_port(options, index, &format!("node-{index}"), data_directory)?;
         for mirror_index in 0..options.mirror_count {
             let name = format!("node-{index}-mirror-{mirror_index}");
             let shared_options = ClusterOptions {
@@ -181,10 +202,9 @@ impl LocalNode {
                 memory_limit_bytes: None,
                 ..options.clone()
             };
-            let mut mirror = Self::reserve_port(&shared_options, index)?;
-            mirror.data_directory =
-                options.mirror_directory.as_ref().unwrap_or(&options.log_directory).join(&name);
-            (mirror.log_path, mirror.subcommand) = (options.log_directory.join(name + ".log"), "mirror");
+            let directory = options.mirror_directory.as_ref().unwrap_or(&options.log_directory).join(&name);
+            let mut mirror = Self::reserve_port(&shared_options, index, &name, directory)?;
+            mirror.subcommand = "mirror";
             mirror.serve_arguments.clear();
             node.serve_arguments.push(format!("--mirror={}", mirror.address));
             node.mirrors.push(mirror);
@@ -192,21 +212,25 @@ impl LocalNode {
         Ok(node)
     }
 
-    fn reserve_port(options: &ClusterOptions, index: usize) -> Result<Self> {
-        let port = options.first_port.map_or(0, |first_port| usize::from(first_port) + index);
-        let port =
-            u16::try_from(port).with_context(|| format!("port {port} of node {index} exceeds 65535"))?;
+    fn reserve_port(
+        options: &ClusterOptions,
+        port_index: usize,
+        name: &str,
+        data_directory: PathBuf,
+    ) -> Result<Self> {
+        let port = options.first_port.map_or(0, |first_port| usize::from(first_port) + port_index);
+        let port = u16::try_from(port).with_context(|| format!("port {port} of {name} exceeds 65535"))?;
         let (node_count, core_count) =
             (options.data_directories.len(), thread::available_parallelism()?.get());
         let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         net::sockopt::set_socket_reuseaddr(&socket, true)?;
         net::bind(&socket, &SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-            .with_context(|| format!("cannot bind port {port} for node {index}"))?;
+            .with_context(|| format!("cannot bind port {port} for {name}"))?;
         Ok(Self {
             executable: options.executable.clone(),
-            data_directory: options.data_directories[index].clone(),
+            data_directory,
             serve_arguments: options.serve_arguments.clone(),
-            log_path: options.log_directory.join(format!("node-{index}.log")),
+            log_path: options.log_directory.join(format!("{name}.log")),
             mirrors: Vec::new(),
             subcommand: "serve",
             address: net::getsockname(&socket)?.try_into()?,

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -104,6 +105,16 @@ impl PowerLossVolume {
         // SAFETY: FS_IOC_SHUTDOWN reads one u32 through its argument.
         unsafe { ioctl(&root, Setter::<FS_IOC_SHUTDOWN, u32>::new(FS_SHUTDOWN_FLAGS_NOLOGFLUSH)) }
             .with_context(|| format!("cannot shut down {:?}", self.directory))
+    }
+
+    /// Makes every write to the volume wait for `duration`.
+    pub fn stall_writes(&self, duration: Duration) -> Result<()> {
+        self.check_mount()?;
+        // One process in a group of its own does both, so that the end of this one leaves nothing frozen.
+        let script = r#"fsfreeze --freeze "$0" && { sleep "$1"; fsfreeze --unfreeze "$0"; }"#;
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).arg(&self.directory).arg(duration.as_secs_f64().to_string());
+        run_command(command.process_group(0)).map(drop)
     }
 
     /// Mounts the volume again, with neither its files nor its image in the page cache.

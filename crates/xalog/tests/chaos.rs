@@ -53,8 +53,22 @@ fn check_chaos_run(fault_arguments: &str, expected_kind_count: usize) -> Value {
 
 #[test]
 fn promises_hold_under_process_and_network_faults() {
-    let coverage = check_chaos_run("--fault-count 22", 11);
+    let kinds = "kill,kill-all,recovery-crash,stop,pause,index-loss,cut,delay,duplicate,coordinator-kill,coordinator-pause";
+    let coverage = check_chaos_run(&format!("--fault-count 22 --faults {kinds}"), 11);
     assert!(coverage["votes fenced by a resolver"].as_u64() > Some(0), "{coverage}");
+}
+
+#[test]
+fn promises_hold_under_failovers_and_a_lost_decision_log() {
+    let coverage = check_chaos_run("--failover --fault-count 21 --concurrent-faults 3", 21);
+    // Each store has one at its start, one after `kill-all`, and three in the audit.
+    assert!(coverage["incarnations that served"].as_u64() > Some(15), "{coverage}");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn promises_hold_when_the_disks_of_members_stall_or_lose_power() {
+    check_chaos_run("--failover --fault-count 12 --faults power-loss,disk-stall,kill-all", 3);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct CoordinatorLoad {
     /// This process uses [`CLIENTS_PER_COORDINATOR`] client IDs from this one.
     pub first_client_id: u32,
     pub transactions_per_second: f64,
+    /// No commit then depends on the decision log, which may be lost.
+    pub is_one_sync_only: bool,
 }
 
 /// Prints each outcome as a hexadecimal [`Event`]. When standard input ends, it finishes the running
@@ -47,6 +49,7 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
         takeover_timeout: Some(Duration::from_millis(60)),
         // Small enough for the log to be compacted every few seconds.
         log_segment_size: 64 << 10,
+        coordinator_id: load.is_one_sync_only.then(|| format!("{:016x}", load.seed).parse()).transpose()?,
         ..Default::default()
     };
     let coordinator = Coordinator::open(&load.directory, &load.endpoints, options).await?;
@@ -63,12 +66,7 @@ pub async fn run_coordinator_load(load: CoordinatorLoad) -> Result<()> {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let generator = Mutex::new(generator);
         let run_attempt = async |transaction| {
-            run_and_report_transaction(
-                transaction,
-                coordinator.get_node_count(),
-                &mut *generator.lock().await,
-            )
-            .await
+            run_and_report_transaction(transaction, &load, &mut *generator.lock().await).await
         };
         while shutdown.run_until_cancelled(ticks.tick()).await.is_some() {
             // Only a retried transaction gets the early key hand-over, the slow start and the rollback
@@ -94,7 +92,7 @@ fn print_event(kind: EventKind) {
 /// Prints nothing if the coordinator does not know the outcome. Returns whether `transaction` committed.
 async fn run_and_report_transaction(
     mut transaction: Transaction,
-    node_count: usize,
+    load: &CoordinatorLoad,
     generator: &mut OperationGenerator,
 ) -> Result<bool, TransactionError> {
     let lock_timeout = generator.choose_lock_timeout();
@@ -105,10 +103,12 @@ async fn run_and_report_transaction(
     }
     transaction.set_branch_timeout(BRANCH_TIMEOUT);
     let xid = transaction.get_xid();
+    let node_count = load.endpoints.len();
     let branch_count = generator.random.random_range(1..=MAX_NODES_PER_TRANSACTION.min(node_count));
     let nodes = sample(&mut generator.random, node_count, branch_count).into_vec();
     let mut written_nodes = Vec::new();
-    let result = run_transaction(transaction, &nodes, generator, &mut written_nodes).await;
+    let result =
+        run_transaction(transaction, &nodes, load.is_one_sync_only, generator, &mut written_nodes).await;
     let is_committed = match &result {
         Ok(is_committed) => *is_committed,
         Err(error @ (TransactionError::Conflict(_) | TransactionError::InvalidUse(_))) => {
@@ -132,6 +132,7 @@ async fn run_and_report_transaction(
 async fn run_transaction(
     mut transaction: Transaction,
     nodes: &[usize],
+    is_one_sync_only: bool,
     generator: &mut OperationGenerator,
     written_nodes: &mut Vec<u32>,
 ) -> Result<bool, TransactionError> {
@@ -163,7 +164,7 @@ async fn run_transaction(
     if interactive_round_count > 0 && generator.random.random_ratio(1, 30) {
         return transaction.rollback().await.map(|_| false);
     }
-    if generator.random.random() {
+    if is_one_sync_only || generator.random.random() {
         let branches = if has_one_shot_round { create_branches(generator) } else { Vec::new() };
         let (decided, _) = transaction.execute_and_decide(branches).await?;
         return if generator.random.random() { decided.deliver().await.map(|_| true) } else { Ok(true) };

@@ -1,13 +1,14 @@
 //! The kinds of faults. To add one, add a variant and its arms in `get_target` and `inject_fault`.
 
-use std::{fmt, thread::sleep, time::Duration};
+use std::{fmt, fs, thread::sleep, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use rand::{Rng, rngs::SmallRng};
 use rustix::process::Signal;
 
 use super::{
+    group_faults::inject_group_fault,
     mirror_faults::inject_mirror_fault,
     proxy::{Condition, MAX_DELAY},
     system::{Crash, System},
@@ -15,8 +16,8 @@ use super::{
 
 const MAX_DOWNTIME: Duration = Duration::from_millis(300);
 /// Longer than a client's request timeout.
-const MAX_PAUSE: Duration = Duration::from_millis(1500);
-const MAX_RECOVERY_TIME: Duration = Duration::from_millis(30);
+pub const MAX_PAUSE: Duration = Duration::from_millis(1500);
+pub const MAX_RECOVERY_TIME: Duration = Duration::from_millis(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum FaultKind {
@@ -40,14 +41,28 @@ pub enum FaultKind {
     MirrorPause,
     /// SIGKILL a mirror, and bring it back old, empty or damaged
     MirrorDiskLoss,
-    /// SIGKILL a node and delete its directory (needs mirrors)
+    /// SIGKILL a node and delete its directory (needs mirrors or failover)
     DiskLoss,
-    /// SIGKILL a node and put back an earlier copy of its directory (needs mirrors)
+    /// SIGKILL a node and put back an earlier copy of its directory (needs mirrors or failover)
     OldDisk,
-    /// SIGKILL a node and delete or garble a file of its log (needs mirrors)
+    /// SIGKILL a node and delete or garble a file of its log (needs mirrors or failover)
     Corruption,
     /// SIGKILL a node, and replace its directory with a promoted mirror's
     Promotion,
+    /// Cut a member off from one or both of the others
+    Partition,
+    /// The same, in one direction only
+    OneWayPartition,
+    /// Cut and restore a member's links several times, for about an election timeout
+    FlappingLink,
+    /// Make a member's writes to its disk wait (needs root)
+    DiskStall,
+    /// Kill, pause or cut off the leader while a follower catches up
+    CatchUpElection,
+    /// Run `xalog transfer-leadership`
+    Transfer,
+    /// Run `xalog replace-member`, for a lost member or a running one
+    Replacement,
     /// Refuse a node's streams, or drop its requests or its responses
     Cut,
     /// Delay and reorder a node's messages
@@ -60,6 +75,15 @@ pub enum FaultKind {
     CoordinatorPause,
     /// SIGKILL a coordinator and drop its unsynced writes (needs root)
     CoordinatorPowerLoss,
+    /// SIGKILL an additional coordinator, which runs only one-sync transactions, and delete its log
+    CoordinatorLogLoss,
+}
+
+pub enum Requirement {
+    Nothing,
+    Mirrors,
+    Failover,
+    MirrorsOrFailover,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,23 +96,33 @@ pub enum Target {
 impl FaultKind {
     pub fn get_target(self) -> Target {
         match self {
-            Self::Kill | Self::KillAll | Self::RecoveryCrash | Self::Stop | Self::Pause => Target::Node,
-            Self::PowerLoss | Self::IndexLoss => Target::Node,
-            Self::MirrorKill | Self::MirrorPause | Self::MirrorDiskLoss => Target::Node,
-            Self::DiskLoss | Self::OldDisk | Self::Corruption | Self::Promotion => Target::Node,
             Self::Cut | Self::Delay | Self::Duplicate => Target::Network,
-            Self::CoordinatorKill | Self::CoordinatorPause | Self::CoordinatorPowerLoss => {
-                Target::Coordinator
-            }
+            kind if kind >= Self::CoordinatorKill => Target::Coordinator,
+            _ => Target::Node,
         }
     }
 
-    pub fn needs_mirror(self) -> bool {
-        (Self::MirrorKill..=Self::Promotion).contains(&self)
+    pub fn get_requirement(self) -> Requirement {
+        match self {
+            Self::MirrorKill | Self::MirrorPause | Self::MirrorDiskLoss | Self::Promotion => {
+                Requirement::Mirrors
+            }
+            Self::DiskLoss | Self::OldDisk | Self::Corruption => Requirement::MirrorsOrFailover,
+            kind if (Self::Partition..=Self::Replacement).contains(&kind) => Requirement::Failover,
+            _ => Requirement::Nothing,
+        }
+    }
+
+    pub(super) fn get_crash(self) -> Crash {
+        match self {
+            Self::PowerLoss => Crash::PowerLoss,
+            Self::Stop => Crash::Terminate,
+            _ => Crash::Kill,
+        }
     }
 
     pub fn needs_root(self) -> bool {
-        matches!(self, Self::PowerLoss | Self::CoordinatorPowerLoss)
+        matches!(self, Self::PowerLoss | Self::DiskStall | Self::CoordinatorPowerLoss)
     }
 }
 
@@ -116,13 +150,19 @@ pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut
         }
     };
     match kind {
+        FaultKind::KillAll if !system.groups.is_empty() => {
+            let mut groups: Vec<_> = system.groups.iter().map(|group| group.lock()).collect();
+            groups.iter_mut().try_for_each(|group| group.wait_for_redundancy().map(drop))?;
+            groups.iter_mut().try_for_each(|group| group.crash_members(Crash::Kill))?;
+            sleep(downtime);
+            groups.iter_mut().try_for_each(|group| group.start_members())?;
+        }
+        _ if kind.get_target() == Target::Node && !system.groups.is_empty() => {
+            inject_group_fault(&mut system.groups[index].lock(), kind, random)?
+        }
         FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Stop | FaultKind::IndexLoss => {
             let mut node = system.nodes[index].lock();
-            node.crash(match kind {
-                FaultKind::PowerLoss => Crash::PowerLoss,
-                FaultKind::Stop => Crash::Terminate,
-                _ => Crash::Kill,
-            })?;
+            node.crash(kind.get_crash())?;
             if kind == FaultKind::IndexLoss {
                 node.delete_index()?;
             }
@@ -179,12 +219,24 @@ pub fn inject_fault(system: &System, kind: FaultKind, index: usize, random: &mut
             sleep(downtime);
             coordinator.process.start()?;
         }
+        FaultKind::CoordinatorLogLoss => {
+            let process = &mut system.coordinators.last().expect("there are coordinators").lock().process;
+            process.send_signal(Signal::KILL)?;
+            process.kill()?;
+            if process.load.directory.exists() {
+                fs::remove_dir_all(&process.load.directory)?;
+            }
+            // Either the other coordinators or its successor get to its transactions first.
+            sleep(downtime);
+            process.start()?;
+        }
         FaultKind::CoordinatorPause => {
             let mut coordinator = system.coordinators[index].lock();
             coordinator.process.send_signal(Signal::STOP)?;
             sleep(pause);
             coordinator.process.send_signal(Signal::CONT)?;
         }
+        _ => bail!("the fault {kind} needs --failover"),
     }
     Ok(())
 }

@@ -60,16 +60,19 @@ fn replace_only_mirror(node: &mut LocalNode) -> Result<()> {
 }
 
 /// Replaces `destination` with a synced copy of `source`, which may be on another volume.
-fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     if destination.exists() {
         fs::remove_dir_all(destination)?;
     }
     run_command(Command::new("cp").arg("-a").arg(source).arg(destination))?;
-    run_command(Command::new("sync").arg("--file-system").arg(destination)).map(drop)
+    // A sync of the whole file system would wait for the writes of unrelated processes.
+    let parent = destination.join("..");
+    run_command(Command::new("find").arg(destination).args(["-exec", "sync"]).arg(parent).args(["{}", "+"]))
+        .map(drop)
 }
 
 /// Deletes a segment, or garbles the manifest or the identity. Startup notices each of these.
-fn damage_log(data_directory: &Path, random: &mut SmallRng) -> Result<()> {
+pub fn damage_log(data_directory: &Path, random: &mut SmallRng) -> Result<()> {
     let directory = data_directory.join("log");
     if random.random_bool(0.3) {
         let path = directory.join(["manifest", "identity"].choose(random).expect("the list is not empty"));

@@ -5,9 +5,12 @@ mod coordinator_load;
 mod coordinator_process;
 mod direct_load;
 mod faults;
+mod group;
+mod group_faults;
 mod maintenance;
 mod mirror_faults;
 mod operations;
+mod peer_network;
 mod proxy;
 mod run;
 mod system;
@@ -27,7 +30,7 @@ use serde::Serialize;
 
 pub use coordinator_load::{CoordinatorLoad, run_coordinator_load};
 pub use faults::FaultKind;
-use faults::Target;
+use faults::{Requirement, Target};
 pub use maintenance::MaintenanceActivity;
 pub use run::run_chaos;
 
@@ -58,12 +61,12 @@ pub enum Nodes {
     Local {
         count: usize,
         mirror_count: usize,
+        /// Each node is a group of three members.
+        has_failover: bool,
         serve_arguments: Vec<String>,
     },
     /// Empty stores that nothing else uses. Their processes and disks are not under the run's control.
-    Remote {
-        endpoints: Vec<String>,
-    },
+    Remote { endpoints: Vec<String> },
 }
 
 pub struct ChaosOptions {
@@ -99,11 +102,17 @@ impl Nodes {
     pub fn list_fault_kinds(&self) -> impl Iterator<Item = FaultKind> {
         let is_local = matches!(self, Self::Local { .. });
         let has_mirrors = matches!(self, Self::Local { mirror_count: 1.., .. });
+        let has_failover = matches!(self, Self::Local { has_failover: true, .. });
         FaultKind::value_variants()
             .iter()
             .copied()
             .filter(move |kind| is_local || kind.get_target() != Target::Node)
-            .filter(move |kind| has_mirrors || !kind.needs_mirror())
+            .filter(move |kind| match kind.get_requirement() {
+                Requirement::Nothing => true,
+                Requirement::Mirrors => has_mirrors,
+                Requirement::Failover => has_failover,
+                Requirement::MirrorsOrFailover => has_mirrors || has_failover,
+            })
     }
 }
 
@@ -111,10 +120,16 @@ impl ChaosOptions {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.fault_kinds.is_empty(), "the list of faults is empty");
         for kind in &self.fault_kinds {
-            let has_mirrors = self.nodes.list_fault_kinds().any(FaultKind::needs_mirror);
-            ensure!(has_mirrors || !kind.needs_mirror(), "the fault {kind} needs --mirrors");
-            let is_applicable = self.nodes.list_fault_kinds().any(|applicable| applicable == *kind);
-            ensure!(is_applicable, "the fault {kind} cannot be injected into nodes given by their endpoints");
+            let reason = match kind.get_requirement() {
+                Requirement::Nothing => "cannot be injected into nodes given by their endpoints",
+                Requirement::Mirrors => "needs --mirrors",
+                Requirement::Failover => "needs --failover",
+                Requirement::MirrorsOrFailover => "needs --mirrors or --failover",
+            };
+            ensure!(
+                self.nodes.list_fault_kinds().any(|applicable| applicable == *kind),
+                "the fault {kind} {reason}"
+            );
             let is_permitted = !kind.needs_root() || PowerLossVolume::is_supported();
             ensure!(is_permitted, "the fault {kind} needs root and /dev/loop-control");
         }

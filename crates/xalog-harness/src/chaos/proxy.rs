@@ -1,4 +1,4 @@
-//! A `Multiplex` proxy in front of one node. It records every message and injects network faults.
+//! A `Multiplex` proxy in front of each member of one store. It records every message and injects network faults.
 
 use std::{
     collections::HashMap,
@@ -14,21 +14,23 @@ use std::{
 use anyhow::Result;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use tonic::{
     Status, Streaming,
+    metadata::MetadataValue,
     server::Grpc,
-    transport::{Server, server::TcpIncoming},
+    transport::{Channel, Server, server::TcpIncoming},
 };
 use tonic_prost::ProstCodec;
 use tower::service_fn;
-use xalog_client::ClientOptions;
+use xalog_client::{ClientOptions, Transport, split_endpoint};
 use xalog_proto::{
-    CommitRequest, MultiplexRequest, MultiplexResponse, Request, Response, RollbackRequest,
-    resource_manager_client::ResourceManagerClient,
+    CommitRequest, ERROR_TRAILER, GetStoreInfoRequest, GetStoreInfoResponse, MultiplexRequest,
+    MultiplexResponse, Request, Response, RollbackRequest, resource_manager_client::ResourceManagerClient,
 };
 
 use crate::history::Recorder;
@@ -52,15 +54,16 @@ pub enum Condition {
     Duplicate,
 }
 
+type ServerHandle = AbortOnDropHandle<Result<(), tonic::transport::Error>>;
+
 pub struct Proxy {
     pub endpoint: String,
     link: Arc<Link>,
-    _server: AbortOnDropHandle<Result<(), tonic::transport::Error>>,
+    _servers: Vec<ServerHandle>,
 }
 
 struct Link {
     node: usize,
-    transport: xalog_client::Transport,
     recorder: Arc<Recorder>,
     state: Mutex<LinkState>,
 }
@@ -89,23 +92,10 @@ impl Proxy {
             replayable_requests: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
         };
-        let transport = ClientOptions::default().build_transport(node_endpoint)?;
-        let link = Arc::new(Link { node, transport, recorder, state: state.into() });
-        let incoming =
-            TcpIncoming::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?.with_nodelay(Some(true));
-        let endpoint = incoming.local_addr()?.to_string();
-        let served_link = link.clone();
-        let service = service_fn(move |request| {
-            let link = served_link.clone();
-            let relay =
-                service_fn(move |call: tonic::Request<_>| link.clone().relay_stream(call.into_inner()));
-            async move {
-                let mut grpc = Grpc::new(ProstCodec::default()).max_decoding_message_size(usize::MAX);
-                Ok::<_, Infallible>(grpc.streaming(relay, request).await)
-            }
-        });
-        let server = tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
-        Ok(Self { endpoint, link, _server: AbortOnDropHandle::new(server) })
+        let link = Arc::new(Link { node, recorder, state: state.into() });
+        let servers = split_endpoint(node_endpoint).map(|address| link.clone().start_server(address));
+        let (addresses, servers): (Vec<_>, _) = servers.collect::<Result<_>>()?;
+        Ok(Self { endpoint: addresses.join("+"), link, _servers: servers })
     }
 
     pub fn set_condition(&self, condition: Condition) {
@@ -118,11 +108,63 @@ impl Proxy {
     }
 }
 
+/// Clients find the leader with this call, which has no effect and so is not recorded. They would
+/// bypass the proxy if they learned a member's address.
+async fn relay_probe(
+    channel: Channel,
+    request: GetStoreInfoRequest,
+) -> Result<tonic::Response<GetStoreInfoResponse>, Status> {
+    match ResourceManagerClient::new(channel).get_store_info(request).await {
+        Ok(response) => {
+            Ok(GetStoreInfoResponse { member_addresses: Vec::new(), ..response.into_inner() }.into())
+        }
+        Err(status) => {
+            let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
+            let mut status = Status::new(status.code(), status.message());
+            if let Some(mut error) = trailer.and_then(|bytes| xalog_proto::Error::decode(bytes).ok()) {
+                error.leader_address.clear();
+                status
+                    .metadata_mut()
+                    .insert_bin(ERROR_TRAILER, MetadataValue::from_bytes(&error.encode_to_vec()));
+            }
+            Err(status)
+        }
+    }
+}
+
 impl Link {
+    /// Returns the address of a new server for the member at `address`.
+    fn start_server(self: Arc<Self>, address: &str) -> Result<(String, ServerHandle)> {
+        let transport = ClientOptions::default().build_transport(address)?;
+        let probe_channel = transport.connect_lazy();
+        let incoming =
+            TcpIncoming::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?.with_nodelay(Some(true));
+        let own_address = incoming.local_addr()?.to_string();
+        let service = service_fn(move |request: tonic::codegen::http::Request<_>| {
+            let (link, transport, probe_channel) = (self.clone(), transport.clone(), probe_channel.clone());
+            async move {
+                if request.uri().path().ends_with("/GetStoreInfo") {
+                    let relay = service_fn(move |call: tonic::Request<_>| {
+                        relay_probe(probe_channel.clone(), call.into_inner())
+                    });
+                    return Ok(Grpc::new(ProstCodec::default()).unary(relay, request).await);
+                }
+                let relay = service_fn(move |call: tonic::Request<_>| {
+                    link.clone().relay_stream(transport.clone(), call.into_inner())
+                });
+                let mut grpc = Grpc::new(ProstCodec::default()).max_decoding_message_size(usize::MAX);
+                Ok::<_, Infallible>(grpc.streaming(relay, request).await)
+            }
+        });
+        let server = tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+        Ok((own_address, AbortOnDropHandle::new(server)))
+    }
+
     /// A client's stream maps to one stream to the node, so it never outlives an incarnation. Delayed
     /// requests still arrive after the client has died.
     async fn relay_stream(
         self: Arc<Self>,
+        transport: Transport,
         mut requests: Streaming<MultiplexRequest>,
     ) -> Result<tonic::Response<UnboundedReceiverStream<Result<MultiplexResponse, Status>>>, Status> {
         let disconnection = match &*self.state.lock() {
@@ -131,8 +173,7 @@ impl Link {
             }
             state => state.disconnection.clone(),
         };
-        let channel =
-            self.transport.connect().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        let channel = transport.connect().await.map_err(|error| Status::unavailable(error.to_string()))?;
 
         let (node_sender, outgoing) = unbounded_channel::<Outgoing>();
         let link = self.clone();
@@ -198,10 +239,15 @@ impl Link {
 
     fn forward_response(
         &self,
-        response: MultiplexResponse,
+        mut response: MultiplexResponse,
         pending: PendingRequest,
         sender: &UnboundedSender<Result<MultiplexResponse, Status>>,
     ) {
+        match &mut response.response {
+            Some(Response::GetStoreInfo(info)) => info.member_addresses.clear(),
+            Some(Response::Error(error)) => error.leader_address.clear(),
+            _ => {}
+        }
         let state = &mut *self.state.lock();
         if !matches!(response.response, Some(Response::Error(_))) {
             pending.contradiction.into_iter().for_each(|request| state.keep_for_replay(request));

@@ -18,14 +18,14 @@ use tokio_util::sync::CancellationToken;
 use xalog_proto::Xid;
 
 use super::{
-    ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, RESOLUTION_TIMEOUT,
+    ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, Nodes, RESOLUTION_TIMEOUT,
     audit::read_node_contents,
     direct_load::{ROLES, run_direct_client},
     faults::{Target, inject_fault},
     mirror_faults::restart_with_empty_disk,
     operations::OperationGenerator,
     proxy::MAX_DELAY,
-    system::{Crash, System},
+    system::{ChaosNode, Crash, System},
 };
 use crate::history::{EventKind, History, Recorder, checker::check_history};
 
@@ -72,8 +72,9 @@ pub fn run_chaos(options: &ChaosOptions, report_progress: ProgressCallback) -> R
         );
     }
 
-    let maintenance =
-        system.nodes.iter().map(|node| MaintenanceActivity::new(&node.lock().process.data_directory));
+    let observe_node = |node: &ChaosNode| MaintenanceActivity::new(&node.process.data_directory);
+    let maintenance = (system.nodes.iter().map(|node| observe_node(&node.lock())))
+        .chain(system.groups.iter().map(|group| observe_node(&group.lock().nodes[0])));
     let run = Run {
         options,
         runtime: &runtime,
@@ -138,7 +139,7 @@ impl Run<'_> {
             injectors.into_iter().try_for_each(|injector| injector.join().expect("inject_faults panicked"))
         })?;
         ensure!(!self.schedule.lock().is_abandoned, "the run was abandoned");
-        self.system.nodes.iter().try_for_each(|node| node.lock().process.check_process())?;
+        self.system.visit_nodes(|node| node.process.check_process())?;
 
         // No delayed prepare may arrive after the coordinators' last recovery.
         thread::sleep(2 * MAX_DELAY);
@@ -192,7 +193,7 @@ impl Run<'_> {
     }
 
     /// Reads every node as it is, then after a crash, then after a rebuild from its log alone, and
-    /// then after a recovery from its mirrors alone.
+    /// then after a recovery from its mirrors or followers alone.
     fn audit_nodes(&self, xids: &[Vec<Xid>]) -> Result<()> {
         self.system.recorder.record_event(EventKind::AuditStarted(()));
         let read_nodes = || {
@@ -205,7 +206,15 @@ impl Run<'_> {
             self.runtime.block_on(try_join_all(reads)).context("the audit failed")
         };
         read_nodes()?;
-        for should_delete_index in [false, true].into_iter().filter(|_| !self.system.nodes.is_empty()) {
+        let Nodes::Local { mirror_count, has_failover, .. } = self.options.nodes else { return Ok(()) };
+        for should_delete_index in [false, true] {
+            for group in &self.system.groups {
+                let group = &mut *group.lock();
+                group.wait_for_redundancy()?;
+                group.crash_members(group.nodes[0].get_hardest_crash())?;
+                group.nodes.iter().filter(|_| should_delete_index).try_for_each(ChaosNode::delete_index)?;
+                group.start_members()?;
+            }
             for node in &self.system.nodes {
                 let mut node = node.lock();
                 let crash = node.get_hardest_crash();
@@ -217,7 +226,13 @@ impl Run<'_> {
             }
             read_nodes()?;
         }
-        if self.system.nodes.iter().any(|node| !node.lock().process.mirrors.is_empty()) {
+        if mirror_count > 0 || has_failover {
+            for group in &self.system.groups {
+                let mut group = group.lock();
+                let leader_index = group.wait_for_redundancy()?;
+                group.nodes[leader_index].end_process(Crash::Kill)?;
+                restart_with_empty_disk(&mut group.nodes[leader_index])?;
+            }
             for node in &self.system.nodes {
                 let mut node = node.lock();
                 node.crash(Crash::Kill)?;

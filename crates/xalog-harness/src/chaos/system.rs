@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use super::{
     ChaosOptions, FaultKind, Nodes, coordinator_load::CoordinatorLoad,
-    coordinator_process::CoordinatorProcess, proxy::Proxy, wait_for_exit,
+    coordinator_process::CoordinatorProcess, group::ChaosGroup, proxy::Proxy, wait_for_exit,
 };
 use crate::{
     cluster::{ClusterOptions, LocalCluster, LocalNode},
@@ -26,8 +26,9 @@ use crate::{
 const VOLUME_SIZE: u64 = 4 << 30;
 
 pub struct System {
-    /// Empty if the nodes run elsewhere.
+    /// Empty if the nodes run elsewhere, or are `groups`.
     pub nodes: Vec<Mutex<ChaosNode>>,
+    pub groups: Vec<Mutex<ChaosGroup>>,
     pub proxies: Vec<Mutex<Proxy>>,
     pub coordinators: Vec<Mutex<Coordinator>>,
     /// The proxies' endpoints, through which every client connects.
@@ -39,9 +40,10 @@ pub struct System {
 /// The process is declared before its volume, so it ends before the volume is unmounted.
 pub struct ChaosNode {
     pub process: LocalNode,
-    volume: Option<PowerLossVolume>,
-    index: usize,
-    recorder: Arc<Recorder>,
+    pub volume: Option<PowerLossVolume>,
+    /// Of its store.
+    pub index: usize,
+    pub recorder: Arc<Recorder>,
 }
 
 pub struct Coordinator {
@@ -59,12 +61,23 @@ pub enum Crash {
 impl System {
     /// Starts the nodes and the proxies. The coordinators start with the load.
     pub fn start(options: &ChaosOptions, recorder: Arc<Recorder>) -> Result<Self> {
-        let (nodes, node_endpoints) = match &options.nodes {
-            Nodes::Remote { endpoints } => (Vec::new(), endpoints.clone()),
-            Nodes::Local { count, mirror_count, serve_arguments } => {
-                let nodes = start_nodes(options, *count, *mirror_count, serve_arguments, &recorder)?;
-                let endpoints = nodes.iter().map(|node| node.process.get_endpoint()).collect();
-                (nodes, endpoints)
+        let (mut nodes, mut groups) = (Vec::new(), Vec::new());
+        let node_endpoints: Vec<String> = match options.nodes {
+            Nodes::Remote { ref endpoints } => endpoints.clone(),
+            Nodes::Local { count, mirror_count, has_failover, ref serve_arguments } => {
+                let cluster = ClusterOptions {
+                    mirror_count,
+                    serve_arguments: serve_arguments.clone(),
+                    ..ClusterOptions::new(&options.executable, &options.directory, count)
+                };
+                if has_failover {
+                    let start_group = |index| ChaosGroup::start(options, &cluster, index, &recorder);
+                    groups = (0..count).map(start_group).collect::<Result<_>>()?;
+                    groups.iter().map(|group| group.list_client_addresses().join("+")).collect()
+                } else {
+                    nodes = start_nodes(options, cluster, &recorder)?;
+                    nodes.iter().map(|node| node.process.get_endpoint()).collect()
+                }
             }
         };
         let proxies: Vec<Proxy> = (node_endpoints.iter().enumerate())
@@ -77,7 +90,7 @@ impl System {
 
         let create_coordinator = |index: usize| -> Result<Mutex<Coordinator>> {
             let name = format!("coordinator-{index}");
-            let (directory, volume) = create_storage(options, &name, FaultKind::CoordinatorPowerLoss)?;
+            let (directory, volume) = create_storage(options, &name, &[FaultKind::CoordinatorPowerLoss])?;
             let process = CoordinatorProcess {
                 executable: options.executable.clone(),
                 log_path: options.directory.join(name + ".log"),
@@ -86,6 +99,7 @@ impl System {
                     endpoints: endpoints.clone(),
                     seed: options.seed,
                     first_client_id: 0,
+                    is_one_sync_only: index == options.coordinator_count,
                     transactions_per_second: options.transactions_per_second
                         / options.coordinator_count as f64,
                 },
@@ -95,10 +109,13 @@ impl System {
             };
             Ok(Coordinator { process, volume }.into())
         };
-        let coordinators = (0..options.coordinator_count).map(create_coordinator).collect::<Result<_>>()?;
+        let can_lose_log = options.fault_kinds.contains(&FaultKind::CoordinatorLogLoss);
+        let coordinator_count = options.coordinator_count + usize::from(can_lose_log);
+        let coordinators = (0..coordinator_count).map(create_coordinator).collect::<Result<_>>()?;
         let (nodes, proxies) = (nodes.into_iter().map(Mutex::new), proxies.into_iter().map(Mutex::new));
         Ok(Self {
             nodes: nodes.collect(),
+            groups: groups.into_iter().map(Mutex::new).collect(),
             proxies: proxies.collect(),
             coordinators,
             endpoints,
@@ -109,12 +126,18 @@ impl System {
 
     pub fn stop_processes(&self) -> Result<()> {
         self.coordinators.iter().try_for_each(|coordinator| coordinator.lock().process.kill())?;
-        self.nodes.iter().try_for_each(|node| node.lock().process.kill())
+        self.visit_nodes(|node| node.process.kill())
+    }
+
+    /// Includes the members of groups.
+    pub fn visit_nodes(&self, mut visit: impl FnMut(&mut ChaosNode) -> Result<()>) -> Result<()> {
+        self.nodes.iter().try_for_each(|node| visit(&mut node.lock()))?;
+        self.groups.iter().try_for_each(|group| group.lock().nodes.iter_mut().try_for_each(&mut visit))
     }
 
     /// Copies the contents of each volume to `VOLUME.saved`, since the volume ends with the run.
     pub fn save_volumes(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|node| node.lock().volume.iter().try_for_each(save_volume))?;
+        self.visit_nodes(|node| node.volume.iter().try_for_each(save_volume))?;
         self.coordinators
             .iter()
             .try_for_each(|process| process.lock().volume.iter().try_for_each(save_volume))
@@ -134,8 +157,19 @@ impl ChaosNode {
         Ok(())
     }
 
-    /// Ends the process. Fails if it had already exited by itself.
+    pub fn record_note(&self, note: String) {
+        self.recorder.record_event(EventKind::Note(format!("node {}: {note}", self.index)));
+    }
+
+    /// [`Self::end_process`] for the last process of a store.
     pub fn crash(&mut self, crash: Crash) -> Result<()> {
+        self.end_process(crash)?;
+        self.recorder.record_node_event(self.index, EventKind::NodeStopped(()));
+        Ok(())
+    }
+
+    /// Fails if the process had already exited by itself.
+    pub fn end_process(&mut self, crash: Crash) -> Result<()> {
         self.process.check_process()?;
         match crash {
             Crash::Terminate => {
@@ -159,41 +193,33 @@ impl ChaosNode {
                 volume.remount()?;
             }
         }
-        self.recorder.record_node_event(self.index, EventKind::NodeStopped(()));
         Ok(())
     }
 }
 
 fn start_nodes(
     options: &ChaosOptions,
-    count: usize,
-    mirror_count: usize,
-    serve_arguments: &[String],
+    cluster: ClusterOptions,
     recorder: &Arc<Recorder>,
 ) -> Result<Vec<ChaosNode>> {
-    let storages =
-        (0..count).map(|index| create_storage(options, &format!("node-{index}"), FaultKind::PowerLoss));
+    let storages = (0..cluster.data_directories.len())
+        .map(|index| create_storage(options, &format!("node-{index}"), &[FaultKind::PowerLoss]));
     let (data_directories, volumes): (Vec<_>, Vec<_>) = storages.collect::<Result<_>>()?;
-    let cluster = LocalCluster::start(&ClusterOptions {
-        data_directories,
-        mirror_count,
-        serve_arguments: serve_arguments.to_vec(),
-        ..ClusterOptions::new(&options.executable, &options.directory, count)
-    })?;
+    let cluster = LocalCluster::start(&ClusterOptions { data_directories, ..cluster })?;
     let nodes = cluster.nodes.into_iter().zip(volumes).enumerate();
     Ok(nodes
         .map(|(index, (process, volume))| ChaosNode { process, volume, index, recorder: recorder.clone() })
         .collect())
 }
 
-/// Returns a data directory, which is on a volume of its own if the run includes `power_loss_kind`.
-fn create_storage(
+/// Returns a data directory, which is on a volume of its own if the run includes one of `volume_kinds`.
+pub fn create_storage(
     options: &ChaosOptions,
     name: &str,
-    power_loss_kind: FaultKind,
+    volume_kinds: &[FaultKind],
 ) -> Result<(PathBuf, Option<PowerLossVolume>)> {
     let directory = options.directory.join(name);
-    let needs_volume = options.fault_kinds.contains(&power_loss_kind);
+    let needs_volume = volume_kinds.iter().any(|kind| options.fault_kinds.contains(kind));
     let volume = needs_volume.then(|| PowerLossVolume::create(&directory, VOLUME_SIZE)).transpose()?;
     Ok((directory.join("data"), volume))
 }

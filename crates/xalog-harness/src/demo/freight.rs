@@ -9,6 +9,7 @@ use xalog_proto::Operation;
 pub const NODE_NAMES: [&str; 3] = ["inventory", "billing", "shipments"];
 pub const INVENTORY_NODE: usize = 0;
 pub const BILLING_NODE: usize = 1;
+pub const SHIPMENTS_NODE: usize = 2;
 pub const SAILING_COUNT: usize = 50;
 pub const CUSTOMER_COUNT: usize = 200;
 pub const SLOTS_PER_SAILING: i64 = 110;

@@ -1,4 +1,4 @@
-//! `xalog demo`: bookings on three nodes, a crash between the two phases, recovery and an audit.
+//! `xalog demo`: bookings on three nodes, a failover, a crash between the two phases, recovery and an audit.
 
 mod freight;
 
@@ -12,11 +12,12 @@ use std::{
 use anyhow::{Result, ensure};
 use freight::{
     BILLING_NODE, CUSTOMER_COUNT, ExpectedRows, FreightBooking, INVENTORY_NODE, NODE_NAMES, SAILING_COUNT,
-    SLOTS_PER_SAILING, build_decrement, format_customer_key, format_sailing_key, parse_counter,
+    SHIPMENTS_NODE, SLOTS_PER_SAILING, build_decrement, format_customer_key, format_sailing_key,
+    parse_counter,
 };
 use futures::{StreamExt, future::try_join_all, stream};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use xalog_client::{Branch, operation};
+use xalog_client::{Branch, ClientOptions, find_leader_address, operation};
 use xalog_coordinator::{Coordinator, CoordinatorOptions};
 use xalog_proto::{ErrorCode, Xid};
 
@@ -25,10 +26,12 @@ use crate::{
         node::{NodeSession, get_blocking_xid},
         stalled::list_in_doubt_xids,
     },
-    cluster::{ClusterOptions, LocalCluster},
+    cluster::{ClusterOptions, LocalCluster, LocalNode, group::LocalGroup},
 };
 
 const BOOKING_COUNT: usize = 2000;
+/// The last of them.
+const FAILOVER_BOOKING_COUNT: usize = 400;
 const CONCURRENCY: usize = 8;
 /// The first half get a commit decision before the crash.
 const IN_DOUBT_COUNT: usize = 4;
@@ -54,12 +57,24 @@ pub async fn run_demo(executable: &Path, directory: &Path) -> Result<()> {
     let mut demo = Demo::start_nodes(executable, directory).await?;
     let coordinator = demo.open_coordinator("coordinator").await?;
     demo.run_random_bookings(&coordinator).await?;
+    demo.kill_leader(&coordinator).await?;
     let bookings = demo.crash_between_phases(coordinator).await?;
     demo.check_in_doubt_branches(&bookings).await?;
     demo.sell_sailing(bookings[IN_DOUBT_COUNT - 1].booking).await?;
     demo.resolve_bookings(&bookings).await?;
     demo.audit_rows().await?;
     Ok(writeln!(io::stdout(), "\nAll checks passed in {:.1} s.", start_time.elapsed().as_secs_f64())?)
+}
+
+fn list_random_bookings() -> impl Iterator<Item = FreightBooking> {
+    let mut random = SmallRng::seed_from_u64(1);
+    // The first sailings and customers are left for the bookings that stay in doubt.
+    (0..BOOKING_COUNT).map(move |number| FreightBooking {
+        number,
+        sailing: random.random_range(IN_DOUBT_COUNT..SAILING_COUNT),
+        customer: random.random_range(IN_DOUBT_COUNT..CUSTOMER_COUNT),
+        slot_count: random.random_range(1..=4),
+    })
 }
 
 fn print_step(title: &str) -> io::Result<()> {
@@ -78,8 +93,10 @@ fn check_claim(holds: bool, claim: &str) -> Result<()> {
 
 impl<'a> Demo<'a> {
     async fn start_nodes(executable: &Path, directory: &'a Path) -> Result<Self> {
-        print_step("1. Start three nodes, each a process with its own log")?;
-        let cluster = LocalCluster::start(&ClusterOptions::new(executable, directory, NODE_NAMES.len()))?;
+        print_step("1. Start three nodes, each with its own log; shipments is a group of three members")?;
+        let mut cluster = LocalCluster::start(&ClusterOptions::new(executable, directory, SHIPMENTS_NODE))?;
+        let group_options = ClusterOptions::new(executable, directory, NODE_NAMES.len());
+        cluster.groups.push(LocalGroup::start(&group_options, SHIPMENTS_NODE)?);
         let mut demo = Self {
             directory,
             cluster,
@@ -113,27 +130,60 @@ impl<'a> Demo<'a> {
     }
 
     async fn run_random_bookings(&mut self, coordinator: &Coordinator) -> Result<()> {
+        let booking_count = BOOKING_COUNT - FAILOVER_BOOKING_COUNT;
         print_step(&format!(
-            "2. Run {BOOKING_COUNT} bookings: each takes slots, charges a customer and adds a shipment"
+            "2. Run {booking_count} bookings: each takes slots, charges a customer and adds a shipment"
         ))?;
-        let mut random = SmallRng::seed_from_u64(1);
-        // The first sailings and customers are left for the bookings of the next step.
-        let bookings = (0..BOOKING_COUNT).map(|number| FreightBooking {
-            number,
-            sailing: random.random_range(IN_DOUBT_COUNT..SAILING_COUNT),
-            customer: random.random_range(IN_DOUBT_COUNT..CUSTOMER_COUNT),
-            slot_count: random.random_range(1..=4),
-        });
+        let bookings = list_random_bookings().take(booking_count);
         let start_time = Instant::now();
         let committed_count = self.run_bookings(coordinator, bookings).await?;
         print_detail(format!(
             "{committed_count} committed by two-phase commit in {:.2} s",
             start_time.elapsed().as_secs_f64()
         ))?;
-        let refused_count = BOOKING_COUNT - committed_count;
+        let refused_count = booking_count - committed_count;
         Ok(print_detail(format!(
             "{refused_count} found no free slots or no credit, and were rolled back on every node"
         ))?)
+    }
+
+    async fn kill_leader(&mut self, coordinator: &Coordinator) -> Result<()> {
+        print_step(&format!(
+            "3. Run {FAILOVER_BOOKING_COUNT} more, and kill the leader of shipments in the middle"
+        ))?;
+        let group = &mut self.cluster.groups[0];
+        let (endpoint, leader_index) = (group.get_endpoint(), group.wait_for_redundancy()?);
+        let mut leader = group.members.remove(leader_index);
+        print_detail(format!(
+            "kill -9 {} ({})",
+            leader.get_process_id().unwrap_or_default(),
+            leader.get_endpoint()
+        ))?;
+        let mut kill_result = Ok(());
+        let bookings =
+            list_random_bookings().skip(BOOKING_COUNT - FAILOVER_BOOKING_COUNT).inspect(|booking| {
+                if booking.number == BOOKING_COUNT - FAILOVER_BOOKING_COUNT / 2 {
+                    kill_result = leader.kill();
+                }
+            });
+        let start_time = Instant::now();
+        let committed_count = self.run_bookings(coordinator, bookings).await?;
+        kill_result?;
+        print_detail(format!(
+            "{committed_count} committed and {} found no free slots or no credit in {:.2} s; none failed",
+            FAILOVER_BOOKING_COUNT - committed_count,
+            start_time.elapsed().as_secs_f64()
+        ))?;
+        let successor = find_leader_address(&endpoint, &ClientOptions::default()).await?;
+        check_claim(
+            successor != leader.get_endpoint(),
+            &format!("failed over: {successor} leads, without an operator"),
+        )?;
+        leader.start()?;
+        let group = &mut self.cluster.groups[0];
+        group.members.insert(leader_index, leader);
+        group.wait_for_redundancy()?;
+        Ok(print_detail("the killed member has restarted and caught up".into())?)
     }
 
     /// Returns the number that committed. The others failed a counter's bound.
@@ -161,7 +211,7 @@ impl<'a> Demo<'a> {
 
     async fn crash_between_phases(&mut self, coordinator: Coordinator) -> Result<Vec<InDoubtBooking>> {
         print_step(&format!(
-            "3. Prepare {IN_DOUBT_COUNT} more bookings, then crash before any node hears a decision"
+            "4. Prepare {IN_DOUBT_COUNT} more bookings, then crash before any node hears a decision"
         ))?;
         let (mut bookings, mut decided_transactions) = (Vec::new(), Vec::new());
         for index in 0..IN_DOUBT_COUNT {
@@ -194,7 +244,7 @@ impl<'a> Demo<'a> {
     }
 
     async fn check_in_doubt_branches(&mut self, bookings: &[InDoubtBooking]) -> Result<()> {
-        print_step("4. Restart billing")?;
+        print_step("5. Restart billing")?;
         let start_time = Instant::now();
         self.cluster.nodes[BILLING_NODE].start()?;
         self.connect_sessions().await?;
@@ -225,7 +275,7 @@ impl<'a> Demo<'a> {
     async fn sell_sailing(&mut self, in_doubt_booking: FreightBooking) -> Result<()> {
         let FreightBooking { number, sailing, slot_count: held_count, .. } = in_doubt_booking;
         print_step(&format!(
-            "5. Sell sailing {sailing} through a second coordinator, while booking {number} holds {held_count} of its {SLOTS_PER_SAILING} slots"
+            "6. Sell sailing {sailing} through a second coordinator, while booking {number} holds {held_count} of its {SLOTS_PER_SAILING} slots"
         ))?;
         let free_count = (SLOTS_PER_SAILING - held_count) as usize;
         // The bookings in doubt hold these customers' credit too.
@@ -258,7 +308,7 @@ impl<'a> Demo<'a> {
     }
 
     async fn resolve_bookings(&mut self, bookings: &[InDoubtBooking]) -> Result<()> {
-        print_step("6. Restart the coordinator: it commits what its log says and rolls back the rest")?;
+        print_step("7. Restart the coordinator: it commits what its log says and rolls back the rest")?;
         let coordinator = self.open_coordinator("coordinator").await?;
         let report = coordinator.recover(TIMEOUT).await;
         coordinator.close().await;
@@ -290,8 +340,9 @@ impl<'a> Demo<'a> {
     }
 
     async fn audit_rows(&mut self) -> Result<()> {
-        print_step("7. kill -9 every node, restart them, and audit every row")?;
-        self.cluster.nodes.iter_mut().try_for_each(|node| node.restart())?;
+        print_step("8. kill -9 every node, restart them, and audit every row")?;
+        self.cluster.list_processes().try_for_each(LocalNode::kill)?;
+        self.cluster.list_processes().try_for_each(LocalNode::start)?;
         self.connect_sessions().await?;
         for ((name, session), expected_rows) in
             NODE_NAMES.iter().zip(&self.sessions).zip(&self.expected_rows.0)

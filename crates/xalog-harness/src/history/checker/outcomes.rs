@@ -43,6 +43,7 @@ fn check_response_type(exchange: &Exchange, report: &mut Report) {
             ErrorCode::LockConflict
             | ErrorCode::Overloaded
             | ErrorCode::StorageFull
+            | ErrorCode::NotLeader
             | ErrorCode::Unavailable => error.retryable,
             // The workload is valid, and no fault may cost a node an acknowledged record.
             ErrorCode::InvalidArgument | ErrorCode::StaleStore | ErrorCode::DataCorrupted => false,
@@ -128,7 +129,7 @@ fn check_decision(branch: &Branch, exchange: &Exchange, fences: &Fences, report:
                     && (has_condition(exchange, UnlessVoted) || has_condition(exchange, UnlessFenced))
                     && branch.find_first_rollback(UnlessVoted) < exchange.received_at => {}
             // `check_observation` reports an unknown XID.
-            ErrorCode::Unavailable | ErrorCode::UnknownXid => {}
+            ErrorCode::NotLeader | ErrorCode::Unavailable | ErrorCode::UnknownXid => {}
             code => report.add_violation(
                 ViolationKind::WrongDecisionResponse,
                 [exchange.sent_at, exchange.received_at],

@@ -419,6 +419,24 @@ fn unrelated_or_released_key_must_not_be_refused() {
 }
 
 #[test]
+fn only_a_replaced_leader_may_refuse_a_released_key_and_it_must_return_no_old_value() {
+    let fail_over = || {
+        let mut script = start_with_prepared_branch();
+        for incarnation in [1, 2] {
+            let point = Some(HistoryPoint { incarnation, ..Default::default() });
+            let response = Response::GetStoreInfo(GetStoreInfoResponse { point, ..Default::default() });
+            script.select_stream(incarnation).call(Request::GetStoreInfo(Default::default()), response);
+        }
+        script.commit("x");
+        script
+    };
+    fail_over().select_stream(1).refuse_read("a", "x").expect(&[]);
+    fail_over().select_stream(2).refuse_read("a", "x").expect(&[SpuriousLockConflict]);
+    fail_over().select_stream(1).refuse_read("b", "x").expect(&[SpuriousLockConflict]);
+    fail_over().select_stream(1).read(get("a"), create_empty_result()).expect(&[CommittedWriteMissing]);
+}
+
+#[test]
 fn shared_lock_must_not_refuse_a_reader_unless_a_writer_is_queued() {
     for read in [get("k5"), scan("k1", "k9", 0)] {
         let check_refusal = |queued_key: &str, expected| {

@@ -69,6 +69,9 @@ pub struct Arguments {
     /// Use these nodes instead of starting any; writes keys that start with "xb/"
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "NodeArguments")]
     endpoints: Vec<String>,
+    /// Make each node a group of three members with automatic failover
+    #[arg(long, conflicts_with_all = ["mirrors", "endpoints"])]
+    failover: bool,
     /// Print the report as JSON
     #[arg(long)]
     json: bool,
@@ -147,6 +150,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut cluster_options =
         arguments.node_arguments.build_cluster_options(directory, workload.node_count)?;
     cluster_options.cores_per_thread = estimate_cores_per_thread(&workload);
+    cluster_options.has_failover = arguments.failover;
     let machine = Machine::measure(directory)?;
     let default_cpus = find_default_cpus(directory);
     cluster_options.cpu_list = cluster_options.cpu_list.or(default_cpus);

@@ -22,9 +22,12 @@ pub struct Arguments {
     /// Node I keeps its data in DIRECTORY/node-I and its messages in DIRECTORY/node-I.log
     #[arg(long)]
     directory: PathBuf,
-    /// Node I listens on loopback port PORT + I [default: free ports]
+    /// Node I listens on loopback port PORT + I, or its member J on PORT + 3 I + J [default: free ports]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     first_port: Option<u16>,
+    /// Make each node a group of three members with automatic failover
+    #[arg(long, conflicts_with_all = ["mirrors"])]
+    failover: bool,
     /// Print the nodes as one line of JSON
     #[arg(long)]
     json: bool,
@@ -37,14 +40,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.node_arguments.build_cluster_options(&arguments.directory, arguments.nodes.into())?;
     super::block_on(async {
         let stop_signal = register_stop_signals()?;
-        let mut cluster =
-            LocalCluster::start(&ClusterOptions { first_port: arguments.first_port, ..options })?;
+        let mut cluster = LocalCluster::start(&ClusterOptions {
+            first_port: arguments.first_port,
+            has_failover: arguments.failover,
+            ..options
+        })?;
         print_nodes(&cluster, arguments.json)?;
         tokio::select! {
             () = stop_signal => cluster.stop(),
             result = report_exits(&mut cluster) => result,
         }
     })
+}
+
+fn describe_process(node: &LocalNode) -> String {
+    let process_id = node.get_process_id().unwrap_or_default();
+    format!("{}  process {process_id}  {:?}", node.get_endpoint(), node.data_directory)
 }
 
 fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
@@ -60,17 +71,18 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
             json!({ "endpoints": endpoints, "process_ids": process_ids, "mirrors": mirrors })
         );
     }
-    for (index, (node, process_id)) in cluster.nodes.iter().zip(process_ids).enumerate() {
-        writeln!(
-            output,
-            "node {index:<3} {}  process {process_id}  {:?}",
-            node.get_endpoint(),
-            node.data_directory
-        )?;
-        for mirror in &node.mirrors {
-            let (endpoint, process_id) = (mirror.get_endpoint(), mirror.get_process_id().unwrap_or_default());
-            writeln!(output, "  mirror {endpoint}  process {process_id}  {:?}", mirror.data_directory)?;
-        }
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        writeln!(output, "node {index:<3} {}", describe_process(node))?;
+        node.mirrors
+            .iter()
+            .try_for_each(|mirror| writeln!(output, "  mirror {}", describe_process(mirror)))?;
+    }
+    for (index, group) in cluster.groups.iter().enumerate() {
+        writeln!(output, "node {index}")?;
+        group
+            .members
+            .iter()
+            .try_for_each(|member| writeln!(output, "  member {}", describe_process(member)))?;
     }
     writeln!(output, "endpoints: {}", endpoints.join(","))
 }
@@ -78,7 +90,7 @@ fn print_nodes(cluster: &LocalCluster, is_json: bool) -> io::Result<()> {
 /// A node that exits stays down, so that a user can kill one and start it again by hand.
 async fn report_exits(cluster: &mut LocalCluster) -> Result<()> {
     loop {
-        for error in cluster.nodes.iter_mut().filter_map(|node| node.check_process().err()) {
+        for error in cluster.list_processes().filter_map(|node| node.check_process().err()) {
             eprintln!("{error:#}");
         }
         ensure!(!cluster.get_process_ids().is_empty(), "every node has exited");

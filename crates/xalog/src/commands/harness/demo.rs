@@ -5,7 +5,7 @@ use xalog_harness::demo::run_demo;
 
 use super::local_nodes::{create_temporary_directory, run_until_signal};
 
-/// Run bookings on three nodes, kill one between the two phases, and check its recovery
+/// Run bookings on three nodes, fail one over, kill one between the two phases, and check the results
 #[derive(Args)]
 pub struct Arguments {
     /// Where to create the temporary directory [default: $TMPDIR]

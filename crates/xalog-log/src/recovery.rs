@@ -180,11 +180,13 @@ impl RecoveringLog {
         mut cursor: ReplayCursor,
         mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<LogEnd, E> {
-        while let Some(tip) = self.followed_tip.filter(|tip| cursor.end.next_batch < tip.next_batch) {
+        // Only the general path skips cleaned segments.
+        let followed_tip = self.followed_tip.filter(|_| cursor.skipped_sequence.is_some());
+        while let Some(tip) = followed_tip.filter(|tip| cursor.end.next_batch < tip.next_batch) {
             cursor.replay_step(&self.directory, tip, &mut visitor)?;
         }
         // Searching for the end would evict the last segment, and read all of it from the device.
-        let is_end_known = self.followed_tip.is_some() && cursor.end.tip == self.followed_tip;
+        let is_end_known = followed_tip.is_some() && cursor.end.tip == followed_tip;
         let manifest = self.directory.get_manifest();
         let mut replay = Replay::new(&self.directory, &manifest, &mut cursor);
         replay.synced_files = std::mem::take(&mut self.synced_files);

@@ -10,7 +10,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, RecoveryReport, Standby, mirroring::StorePin};
-use xalog_log::{FollowerLog, SegmentPin};
+use xalog_log::{FollowerLog, SegmentId, SegmentPin};
 use xalog_platform::{
     Environment,
     simulated_disk::{IoKind, SimulatedDisk},
@@ -199,7 +199,6 @@ impl Pair {
             assert_eq!(actual, expected);
         }
         let report = promoted.engine.get_status().recovery;
-        assert!(!report.was_rebuilt);
         assert_eq!(report.replayed_bytes, recovered.engine.get_status().recovery.replayed_bytes);
         for node in [promoted, recovered, self.leader] {
             node.engine.close().await;
@@ -294,6 +293,15 @@ async fn promotion_replays_what_exceeds_the_memory_limit_of_a_standby() {
     let options = EngineOptions { checkpoint_memtable_bytes: 200 << 10, ..get_small_options() };
     let (report, _) = create_pair_with_long_tail(options).await.compare_promotion_with_recovery().await;
     assert!((1..report.replayed_bytes * 2 / 3).contains(&report.standby_bytes), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn promotion_rebuilds_a_lost_index_from_a_cleaned_log() {
+    let mut pair = Pair::create(1, get_small_options()).await;
+    pair.run_random_work(600).await;
+    assert!(!pair.log.get_directory().get_manifest().segments.contains_key(&SegmentId::from_head_number(0)));
+    pair.disk.delete_file("/data/index/checkpoint");
+    assert!(pair.compare_promotion_with_recovery().await.0.was_rebuilt);
 }
 
 #[tokio::test(start_paused = true)]

@@ -406,6 +406,8 @@ impl Replica {
 
     fn apply_to_closed_log(&self, installation: &Installation) -> Result<()> {
         self.files.forget_headers();
+        // The operator may have deleted `index/` since a crash interrupted the installation.
+        self.staging.create_directories()?;
         self.staging.rename_files(installation)?;
         if !installation.keeps_tail {
             self.staging.replace_manifest(installation)?;

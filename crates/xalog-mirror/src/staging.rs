@@ -300,8 +300,7 @@ mod tests {
     use super::*;
     use crate::replica::Replica;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_listed_length_has_only_whole_blocks_that_are_synced() {
+    async fn create_replica() -> (SimulatedDisk, Arc<Replica>, Snapshot) {
         let (disk, path) = (SimulatedDisk::new(1), Path::new("/data"));
         let environment = SimulatedScheduler::new(1).create_environment(&disk);
         create_store(&environment, path).unwrap();
@@ -309,9 +308,29 @@ mod tests {
         Engine::open(environment.clone(), path, EngineOptions::default(), &progress).unwrap().close().await;
         let replica = Replica::open(&environment, path).unwrap();
         let (snapshot, _) = replica.connect().open_snapshot().await.unwrap();
+        (disk, replica, snapshot)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_installation_completes_without_the_index_directory() {
+        let (disk, replica, snapshot) = create_replica().await;
+        let (environment, tip) = (&replica.files.environment, snapshot.tip);
+        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
+        let log_copy = Path::new("/copy/log");
+        environment.file_system.create_directory(log_copy).unwrap();
+        for path in disk.list_files("/data/log") {
+            disk.write_file(log_copy.join(path.file_name().unwrap()), &disk.read_file(&path));
+        }
+        assert_eq!(Replica::open(environment, Path::new("/copy")).unwrap().get_tip(), Some(tip));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_listed_length_has_only_whole_blocks_that_are_synced() {
+        let (disk, replica, snapshot) = create_replica().await;
         let Location { segment, offset: synced_length } = snapshot.tip.next_batch;
         let file_length = synced_length as usize + BLOCK_SIZE + 100;
-        disk.write_file(path.join(format!("log/{segment}")), &vec![0; file_length]);
+        disk.write_file(format!("/data/log/{segment}"), &vec![0; file_length]);
 
         let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
         let staging = Staging::new(replica.files.clone());

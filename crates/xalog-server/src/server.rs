@@ -297,6 +297,7 @@ fn log_start(engine: &Engine) {
         in_doubt_count = status.in_doubt_count,
         recovery_ms = status.recovery.duration.as_millis() as u64,
         replayed_bytes = status.recovery.replayed_bytes,
+        standby_bytes = status.recovery.standby_bytes,
         was_rebuilt = status.recovery.was_rebuilt,
         "serving"
     );

@@ -74,7 +74,9 @@ pub struct LoadShape {
 
 impl Workload {
     pub fn read_file(path: &Path) -> Result<Self> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read workload {path:?}"))?;
+        let bytes = fs::read(path).with_context(|| format!("cannot read workload {path:?}"))?;
+        // A byte order mark selects UTF-16.
+        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         text.parse().with_context(|| format!("invalid workload {path:?}"))
     }
 
@@ -179,6 +181,14 @@ mod tests {
     use super::*;
 
     const FLEET: &str = include_str!("../../../../workloads/fleet.toml");
+
+    #[test]
+    fn workload_file_may_be_utf_16() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let text = format!("\u{feff}{}", FLEET.replace('\n', "\r\n"));
+        fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+        assert_eq!(Workload::read_file(file.path()).unwrap(), FLEET.parse().unwrap());
+    }
 
     #[test]
     fn every_bundled_workload_is_valid() {

@@ -1,5 +1,7 @@
 //! `xalog import` and `xalog export` against real nodes.
 
+mod formats;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -97,7 +99,7 @@ fn invalid_lines_are_named_and_nothing_is_written() {
     let node = TestNode::start();
     let long_key = json!({ "key": "k".repeat(4097), "value": "" }).to_string();
     let cases = BTreeMap::<&[u8], _>::from([
-        (&br#"{"key":"a","value":7}"#[..], "expected a string"),
+        (&br#"{"key":"a","value":true}"#[..], "expected a string"),
         (br#"{"key":"a"}"#, "`value` or `value_hex` is required"),
         (br#"{"key":"a","key_hex":"61","value":""}"#, "exclude each other"),
         (br#"{"key":"a","key":"b","value":""}"#, "duplicate field"),
@@ -133,11 +135,8 @@ async fn import_resumes_after_the_command_and_the_node_are_killed() {
     child.kill().unwrap();
     child.wait().unwrap();
     let result = node.run_command(&[&arguments[..], &["--retry-timeout", "0s"]].concat());
-    assert!(
-        result.stderr.contains("resuming after line") && result.stderr.contains("1:blocker:"),
-        "{result:?}"
-    );
-    result.assert_failure(5, "stopped after line 14000");
+    assert!(result.stderr.contains("resuming after") && result.stderr.contains("1:blocker:"), "{result:?}");
+    result.assert_failure(5, "stopped after 14000 rows");
 
     let mut child = spawn_command(&node, &arguments);
     wait_for_retry(&mut child);

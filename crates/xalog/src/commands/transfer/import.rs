@@ -1,8 +1,8 @@
 //! The file is cut into chunks, and each chunk is divided among the connections by key. So the
-//! lines of one key are written in order, and repeating a chunk after a crash is harmless.
+//! rows of one key are written in order, and repeating a chunk after a crash is harmless.
 
 use std::{
-    fs::{self, File},
+    fs,
     hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
     sync::Arc,
@@ -19,11 +19,13 @@ use xalog_proto::{BranchState, GetStoreInfoRequest, Operation, ReleaseOutcomesRe
 
 use super::{
     Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
-    print_summary, read_progress,
-    row_file::{ContentHash, FilePosition, RowReader},
-    save_progress,
+    input::{ContentHash, InputArguments},
+    print_summary, read_progress, save_progress,
 };
-use crate::{exit_status::ExitStatus, output::create_byte_progress_bar};
+use crate::{
+    exit_status::{ExitStatus, find_exit_status},
+    output::create_byte_progress_bar,
+};
 
 /// "ximp" in ASCII.
 const FORMAT_ID: i32 = 0x7869_6d70;
@@ -31,21 +33,32 @@ const FORMAT_ID: i32 = 0x7869_6d70;
 const BATCH_ROW_COUNT: u64 = 1000;
 const BATCH_BYTES: u64 = 512 << 10;
 const QUEUED_BATCH_COUNT: usize = 4;
-const MAX_REPORTED_LINE_COUNT: usize = 20;
+const MAX_REPORTED_ROW_COUNT: usize = 20;
 
-/// Write the rows of a JSON Lines file to a node
+/// Write the rows of a JSON Lines, JSON or CSV file to a node
 ///
-/// Each line is {"key":"...","value":"..."}, with key_hex or value_hex for binary data. Every line
-/// is checked before any is written. Existing keys are overwritten, and the last line of a key wins.
+/// A row is {"key":"...","value":"..."}, or a CSV record under the header key,value. Binary data goes
+/// under key_hex or value_hex. Every row is checked before any is written. Existing keys are
+/// overwritten, and the last row of a key wins.
 /// The import is not atomic; repeating an interrupted command resumes it.
 #[derive(Args)]
 pub struct Arguments {
     file: PathBuf,
+    #[command(flatten)]
+    input: InputArguments,
     /// Exists until the import is complete [default: FILE.STORE_ID.progress]
     #[arg(long, value_name = "FILE")]
     progress_file: Option<PathBuf>,
     #[command(flatten)]
     transfer: TransferArguments,
+}
+
+/// The point after one row.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct FilePosition {
+    row_count: u64,
+    /// Only for display: it includes what the parser has buffered.
+    offset: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +70,7 @@ struct Progress {
     /// Of the whole input. Its length and modification time may equal those of another file.
     content_hash: ContentHash,
     point: SavedPoint,
-    /// Every line up to here is committed.
+    /// Every row up to here is committed.
     position: FilePosition,
 }
 
@@ -80,56 +93,102 @@ struct InputChanged;
 /// One connection's rows of a chunk, and the end of that chunk.
 type Batch = (Vec<Operation>, FilePosition);
 
-fn check_lines(path: &Path, file_length: u64) -> Result<ContentHash> {
-    let bar = create_byte_progress_bar(file_length);
-    let mut reader = RowReader::new(File::open(path)?, FilePosition::default())?;
-    let mut invalid_count = 0;
-    while invalid_count < MAX_REPORTED_LINE_COUNT
-        && let Some(row) = reader.read_row()?
-    {
+fn check_rows(input: &InputArguments, path: &Path, file_length: u64) -> Result<ContentHash> {
+    let (bar, mut displayed_offset, mut invalid_count) = (create_byte_progress_bar(file_length), 0, 0);
+    let create_error = |count: String| {
+        ExitStatus::InvalidArgument.with_message(format!("invalid rows: {count}; nothing was imported"))
+    };
+    let result = input.read_rows(path, |row, offset| {
         if let Err(reason) = row {
             bar.suspend(|| eprintln!("{reason}"));
             invalid_count += 1;
+            if invalid_count == MAX_REPORTED_ROW_COUNT {
+                return Err(create_error(format!("at least {invalid_count}")));
+            }
         }
-        if reader.position.row_count % BATCH_ROW_COUNT == 0 {
-            bar.set_position(reader.position.offset);
+        if offset != displayed_offset {
+            displayed_offset = offset;
+            bar.set_position(offset);
         }
-    }
-    if invalid_count == 0 {
-        return Ok(reader.finish_hash()?);
-    }
-    let prefix = if invalid_count == MAX_REPORTED_LINE_COUNT { "at least " } else { "" };
-    Err(ExitStatus::InvalidArgument
-        .with_message(format!("invalid lines in {path:?}: {prefix}{invalid_count}; nothing was imported")))
+        Ok(())
+    });
+    result
+        .and_then(
+            |hash| if invalid_count == 0 { Ok(hash) } else { Err(create_error(invalid_count.to_string())) },
+        )
+        .with_context(|| format!("cannot import {path:?}"))
 }
 
-/// Returns early if a connection has failed.
+/// Collects the rows of one chunk.
+struct ChunkBuilder {
+    queues: Vec<mpsc::Sender<Batch>>,
+    batches: Vec<Vec<Operation>>,
+    hasher: RandomState,
+    row_count: u64,
+    byte_count: u64,
+}
+
+impl ChunkBuilder {
+    fn new(queues: Vec<mpsc::Sender<Batch>>) -> Self {
+        Self {
+            batches: vec![Vec::new(); queues.len()],
+            queues,
+            hasher: RandomState::new(),
+            row_count: 0,
+            byte_count: 0,
+        }
+    }
+
+    /// Sends the chunk if the row, which ends at `position`, fills it.
+    fn add_row(&mut self, key: Vec<u8>, value: Vec<u8>, position: FilePosition) -> Result<()> {
+        let queue_count = self.queues.len() as u64;
+        self.row_count += 1;
+        self.byte_count += (key.len() + value.len()) as u64;
+        self.batches[(self.hasher.hash_one(&key) % queue_count) as usize].push(operation::put(key, value));
+        if self.row_count >= BATCH_ROW_COUNT * queue_count || self.byte_count >= BATCH_BYTES * queue_count {
+            self.send_chunk(position)?;
+        }
+        Ok(())
+    }
+
+    fn send_chunk(&mut self, end: FilePosition) -> Result<()> {
+        (self.row_count, self.byte_count) = (0, 0);
+        for (queue, batch) in self.queues.iter().zip(&mut self.batches) {
+            queue.blocking_send((std::mem::take(batch), end))?;
+        }
+        Ok(())
+    }
+}
+
+/// Sends every row after the first `skipped_row_count`.
 fn distribute_rows(
-    mut reader: RowReader,
+    input: &InputArguments,
+    path: &Path,
+    skipped_row_count: u64,
     expected_hash: ContentHash,
     queues: Vec<mpsc::Sender<Batch>>,
 ) -> Result<()> {
-    let (hasher, queue_count) = (RandomState::new(), queues.len() as u64);
-    loop {
-        let start = reader.position;
-        let mut batches = vec![Vec::new(); queues.len()];
-        while reader.position.offset - start.offset < BATCH_BYTES * queue_count
-            && reader.position.row_count - start.row_count < BATCH_ROW_COUNT * queue_count
-            && let Some(row) = reader.read_row()?
-        {
-            let row = row.map_err(|_| InputChanged)?;
-            batches[(hasher.hash_one(&row.key) % queue_count) as usize]
-                .push(operation::put(row.key, row.value));
+    let (mut chunk, mut row_count) = (ChunkBuilder::new(queues), 0);
+    let result = input.read_rows(path, |row, offset| {
+        let row = row.map_err(|_| InputChanged)?;
+        row_count += 1;
+        if row_count > skipped_row_count {
+            chunk.add_row(row.key, row.value, FilePosition { row_count, offset })?;
         }
-        if reader.position == start {
-            anyhow::ensure!(reader.finish_hash()? == expected_hash, InputChanged);
-            return Ok(());
+        Ok(())
+    });
+    let result = result.and_then(|hash| {
+        anyhow::ensure!(hash == expected_hash, InputChanged);
+        chunk.send_chunk(FilePosition { row_count, offset: fs::metadata(path)?.len() })
+    });
+    match result {
+        // A connection has failed, and reports its own error.
+        Err(error) if error.is::<mpsc::error::SendError<Batch>>() => Ok(()),
+        // The check found no syntax error.
+        Err(error) if matches!(find_exit_status(&error), ExitStatus::InvalidArgument) => {
+            Err(InputChanged.into())
         }
-        let send_batch =
-            |(queue, batch): (&mpsc::Sender<Batch>, _)| queue.blocking_send((batch, reader.position)).is_ok();
-        if !queues.iter().zip(batches).all(send_batch) {
-            return Ok(());
-        }
+        result => result,
     }
 }
 
@@ -147,7 +206,7 @@ async fn commit_batch(
         let Err(error) = branch.execute_and_commit(operations.clone()).await else { return Ok(()) };
         let is_outcome_unknown = error.is_outcome_unknown();
         retries.wait_after(error).await?;
-        // Unless it is rolled back, the request could still overwrite a later line of the same key.
+        // Unless it is rolled back, the request could still overwrite a later row of the same key.
         while is_outcome_unknown && let Err(error) = branch.rollback().await {
             if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) {
                 return Ok(());
@@ -183,10 +242,12 @@ async fn write_rows(
         });
         writers.push(writer);
     }
-    let (file, expected_hash) = (File::open(&arguments.file)?, progress.content_hash);
-    let bar = create_byte_progress_bar(file.metadata()?.len()).with_position(progress.position.offset);
-    let reader = RowReader::new(file, progress.position)?;
-    writers.push(tokio::task::spawn_blocking(move || distribute_rows(reader, expected_hash, queues)));
+    let (input, path) = (arguments.input.clone(), arguments.file.clone());
+    let (start, expected_hash) = (progress.position, progress.content_hash);
+    let bar = create_byte_progress_bar(fs::metadata(&path)?.len()).with_position(start.offset);
+    writers.push(tokio::task::spawn_blocking(move || {
+        distribute_rows(&input, &path, start.row_count, expected_hash, queues)
+    }));
 
     let mut writers = try_join_all(writers.into_iter().map(async |writer| writer.await?));
     loop {
@@ -225,28 +286,29 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if !metadata.is_file() {
         return refuse(format!("{path:?} is not a regular file; the input is read twice"));
     }
-    let compute_hash = || RowReader::new(File::open(path)?, FilePosition::default())?.finish_hash();
     let point = transfer.fetch_point().await?;
     let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&point.store_id)));
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
-    let mut progress = match read_progress::<Progress>(&progress_path)? {
-        Some(progress) if progress.content_hash != compute_hash()? => {
+    let saved_progress = read_progress::<Progress>(&progress_path)?;
+    let content_hash = check_rows(&arguments.input, path, metadata.len())?;
+    let mut progress = match saved_progress {
+        Some(progress) if progress.content_hash != content_hash => {
             return refuse(format!(
-                "{path:?} has changed, or is not the file whose import {progress_path:?} records; delete the \
-                 progress file to start from line 1"
+                "{path:?} has changed, or is not the file whose import {progress_path:?} records, or that import \
+                 began with other flags; delete the progress file to start from the first row"
             ));
         }
         Some(progress) => {
             eprintln!(
-                "note: resuming after line {}; delete {progress_path:?} to start from line 1",
-                progress.position.line_number
+                "note: resuming after {} rows; delete {progress_path:?} to start from the first",
+                progress.position.row_count
             );
             progress
         }
         None => Progress {
             import_id: rand::random(),
             epoch: 0,
-            content_hash: check_lines(path, metadata.len())?,
+            content_hash,
             point,
             position: FilePosition::default(),
         },
@@ -269,9 +331,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         release_outcomes(&clients[0], progress.import_id, transfer.retry_timeout).await
     };
     result.await.map_err(|error| {
-        let (line_number, next_step) =
-            (progress.position.line_number, describe_next_step(&error, &progress_path));
-        error.context(format!("the import stopped after line {line_number}, and {next_step}"))
+        let (row_count, next_step) =
+            (progress.position.row_count, describe_next_step(&error, &progress_path));
+        error.context(format!("the import stopped after {row_count} rows, and {next_step}"))
     })?;
     fs::remove_file(&progress_path).with_context(|| format!("cannot delete {progress_path:?}"))?;
     print_summary("imported", resumed, to_totals(progress.position), start_time, transfer.json)

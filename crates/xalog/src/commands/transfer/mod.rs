@@ -2,7 +2,7 @@
 
 pub mod export;
 pub mod import;
-mod row_file;
+mod input;
 
 use std::{
     ffi::OsString,

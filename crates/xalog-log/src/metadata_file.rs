@@ -20,6 +20,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+/// The format version in the header of `bytes`, whose checksum it does not verify.
+pub fn peek_version(bytes: &[u8]) -> Option<u32> {
+    bytes.strip_prefix(MAGIC)?.first_chunk().copied().map(u32::from_le_bytes)
+}
+
 /// `path` only labels errors.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8], path: &Path) -> Result<T, LogError> {
     decode_prefix(bytes, path).map(|(value, _)| value)

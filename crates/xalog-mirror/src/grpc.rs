@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Code, Status, Streaming, transport::Channel};
 use xalog_client::{ClientOptions, describe_status};
-use xalog_log::metadata_file;
+use xalog_log::metadata_file::{self, FORMAT_VERSION};
 use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 use xalog_tls::{Caller, Role};
 
@@ -37,6 +37,8 @@ mod generated {
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
 pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
 const MAX_FRAME_SIZE: u32 = 1 << 20;
+const VERSION_ADVICE: &str =
+    "a node, its mirrors and the commands that manage or copy them must run the same release";
 
 /// On a node, the sessions and their connections share this thread, so a confirmation never queues
 /// behind requests. On a mirror, it reads, syncs and confirms the appends. A process that has no mirror
@@ -66,6 +68,14 @@ pub(crate) fn encode_call(Call { epoch, request, data }: Call) -> Frame {
 
 /// Every call from another process passes through here, so none escapes the check of its role.
 pub(crate) fn decode_call(frame: Frame, caller: &Caller) -> Result<Call, Status> {
+    // An earlier release cannot decode a reply, so its call must have no effect. It does print a status.
+    if let Some(version) =
+        metadata_file::peek_version(&frame.header).filter(|version| *version < FORMAT_VERSION)
+    {
+        return Err(Status::failed_precondition(format!(
+            "the caller has format version {version}, but the receiver has {FORMAT_VERSION}; {VERSION_ADVICE}"
+        )));
+    }
     let (epoch, request) =
         decode_header(&frame).map_err(|error| Status::invalid_argument(error.to_string()))?;
     authorize_request(caller, &request).map_err(|denial| Status::permission_denied(denial.0))?;
@@ -81,7 +91,10 @@ pub(crate) fn encode_reply(reply: Reply) -> Frame {
 }
 
 pub(crate) fn decode_reply(frame: Frame) -> Reply {
-    Ok((decode_header::<Result<Response>>(&frame)??, frame.data))
+    // As a `LogError`, it would count as corruption of this process's store, and end the process for good.
+    let result = decode_header::<Result<Response>>(&frame)
+        .map_err(|error| MirrorError::Unreachable(format!("undecodable reply: {error}")))?;
+    Ok((result?, frame.data))
 }
 
 #[derive(Clone)]
@@ -172,6 +185,10 @@ impl Peer for GrpcPeer {
         let is_command = get_permitted_roles(&call.request).contains(&Role::Operator);
         let convert_status = move |status: Status| match status.code() {
             Code::PermissionDenied if is_command => MirrorError::Refused(describe_status(&status)),
+            // The peer cannot decode the call.
+            Code::InvalidArgument => {
+                MirrorError::Unreachable(format!("{}; {VERSION_ADVICE}", status.message()))
+            }
             _ => MirrorError::Unreachable(describe_status(&status)),
         };
         let response = self.clone().exchange_frames(encode_call(call));

@@ -3,8 +3,10 @@
 use std::{
     io::{self, IsTerminal},
     net::{SocketAddr, ToSocketAddrs},
+    str::FromStr,
 };
 
+use anyhow::Context;
 use clap::{Args, ValueEnum};
 use futures::future::LocalBoxFuture;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -31,8 +33,8 @@ enum LogFormat {
 #[derive(Args)]
 pub struct DaemonArguments {
     /// Address for /metrics and /health, over plain HTTP
-    #[arg(long, env = "XALOG_METRICS_LISTEN", value_name = "HOST:PORT", value_parser = parse_address)]
-    pub metrics_listen: Option<SocketAddr>,
+    #[arg(long, env = "XALOG_METRICS_LISTEN", value_name = "HOST:PORT")]
+    metrics_listen: Option<ListenAddress>,
     /// Listen beyond loopback without TLS, where anyone who can connect can read and write
     #[arg(long, env = "XALOG_ALLOW_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     allow_insecure: bool,
@@ -46,10 +48,37 @@ pub struct DaemonArguments {
     pub tls: TlsArguments,
 }
 
-pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
-    let mut addresses =
-        text.trim().to_socket_addrs().map_err(|error| format!("expected HOST:PORT: {error}"))?;
-    addresses.next().ok_or_else(|| "the host has no address".into())
+/// `HOST:PORT`. Parsing does not resolve the host: a parser's error exits with status 2, after which
+/// a supervisor does not restart the process, but DNS may be back in a second.
+#[derive(Clone)]
+pub struct ListenAddress {
+    pub text: String,
+}
+
+impl FromStr for ListenAddress {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.trim().rsplit_once(':') {
+            Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => {
+                Ok(Self { text: text.trim().into() })
+            }
+            _ => Err("expected HOST:PORT"),
+        }
+    }
+}
+
+impl ListenAddress {
+    fn resolve_host(&self, flag: &str) -> anyhow::Result<SocketAddr> {
+        let describe_failure = || format!("cannot resolve {flag} {:?}", self.text);
+        self.text.to_socket_addrs().with_context(describe_failure)?.next().with_context(describe_failure)
+    }
+}
+
+pub struct ListenOptions {
+    pub listen_address: SocketAddr,
+    pub metrics_address: Option<SocketAddr>,
+    pub tls: Option<TlsContext>,
 }
 
 impl DaemonArguments {
@@ -67,9 +96,15 @@ impl DaemonArguments {
     }
 
     /// Fails if `listen` or the metrics address would be open to the network without permission.
-    pub fn read_server_tls(&self, listen: SocketAddr) -> anyhow::Result<Option<TlsContext>> {
+    pub fn build_listen_options(&self, listen: &ListenAddress) -> anyhow::Result<ListenOptions> {
+        let listen_address = listen.resolve_host("--listen")?;
+        let metrics_address = self
+            .metrics_listen
+            .as_ref()
+            .map(|address| address.resolve_host("--metrics-listen"))
+            .transpose()?;
         let tls = self.tls.get_files().map(TlsFiles::start_reloading).transpose()?;
-        let mut addresses = [Some(listen), self.metrics_listen].into_iter().flatten();
+        let mut addresses = [Some(listen_address), metrics_address].into_iter().flatten();
         if let Some(address) = addresses.find(|address| !address.ip().to_canonical().is_loopback())
             && tls.is_none()
             && !self.allow_insecure
@@ -79,7 +114,7 @@ impl DaemonArguments {
                  --allow-insecure to serve anyone who can connect"
             )));
         }
-        Ok(tls)
+        Ok(ListenOptions { listen_address, metrics_address, tls })
     }
 
     /// `serve` gets a function that prints its address, and a future that a signal completes.

@@ -1,6 +1,6 @@
 //! Running a mirror, and changing a store's mirrors.
 
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -18,7 +18,7 @@ use xalog_mirror::{
 };
 use xalog_server::{MirrorOptions, run_mirror};
 
-use super::daemon::{DaemonArguments, parse_address};
+use super::daemon::{DaemonArguments, ListenAddress, ListenOptions};
 use crate::{
     arguments::ConnectionArguments,
     exit_status::ExitStatus,
@@ -45,17 +45,16 @@ pub struct Arguments {
     data_directory: PathBuf,
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7430")]
-    #[arg(value_parser = parse_address)]
-    listen: SocketAddr,
+    listen: ListenAddress,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
 
 pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
     daemon.run(async |announce, shutdown| {
-        let (metrics_address, tls) = (daemon.metrics_listen, daemon.read_server_tls(listen)?);
+        let ListenOptions { listen_address, metrics_address, tls } = daemon.build_listen_options(&listen)?;
         warn_of_unsupported_file_systems(&data_directory);
-        let options = MirrorOptions { data_directory, listen_address: listen, metrics_address, tls };
+        let options = MirrorOptions { data_directory, listen_address, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)
     })
 }

@@ -12,7 +12,7 @@ use xalog_mirror::{
 use xalog_server::{GroupOptions, ServerOptions, run_server};
 
 use super::{
-    daemon::{DaemonArguments, parse_address},
+    daemon::{DaemonArguments, ListenAddress, ListenOptions},
     mirror::parse_mirror_address,
 };
 use crate::{
@@ -38,7 +38,6 @@ pub struct Arguments {
     store_id: Option<[u8; 16]>,
     /// Address for gRPC; port 0 takes a free one
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = DEFAULT_ENDPOINT)]
-    #[arg(value_parser = parse_listen_address)]
     listen: ListenAddress,
     /// Another member of a group of three that elects its leader; pass both. Run `xalog init` on one member
     /// only. The group remembers its members until `xalog replace-member`
@@ -93,17 +92,6 @@ pub struct Arguments {
     sync_poll_interval: Duration,
     #[command(flatten)]
     daemon: DaemonArguments,
-}
-
-#[derive(Clone)]
-struct ListenAddress {
-    /// Keeps the host's name, which a TLS certificate must match.
-    text: String,
-    socket_address: SocketAddr,
-}
-
-fn parse_listen_address(text: &str) -> Result<ListenAddress, String> {
-    Ok(ListenAddress { text: text.trim().into(), socket_address: parse_address(text)? })
 }
 
 /// Returns `None` without `--peer`.
@@ -169,13 +157,14 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
         Some(count) => count,
         None => thread::available_parallelism()?.min(MAX_DEFAULT_THREAD_COUNT),
     };
-    let tls = arguments.daemon.read_server_tls(arguments.listen.socket_address)?;
+    let ListenOptions { listen_address, metrics_address, tls } =
+        arguments.daemon.build_listen_options(&arguments.listen)?;
     Ok(ServerOptions {
         thread_count,
         data_directory: arguments.data_directory.clone(),
         engine,
-        listen_address: arguments.listen.socket_address,
-        metrics_address: arguments.daemon.metrics_listen,
+        listen_address,
+        metrics_address,
         tls: tls.clone(),
         expected_store_id: arguments.store_id.map(StoreId),
         mirror_addresses: [&arguments.mirrors[..], &arguments.peers].concat(),

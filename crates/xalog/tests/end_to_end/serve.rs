@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use xalog_client::operation::put;
+use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::ErrorCode;
 
 use crate::support::*;
@@ -69,6 +70,73 @@ fn invalid_flags_are_refused_with_their_name() {
     let data_directory = directory.path().to_str().unwrap();
     run_xalog(&["serve", "--data-directory", data_directory, "--listen", "7420"])
         .assert_failure(2, "--listen");
+}
+
+/// systemd restarts a process after status 1, but not after 2 or 8.
+#[test]
+fn transient_startup_failures_exit_with_status_1() {
+    let node = TestNode::start();
+    // DNS cannot encode a label of more than 63 bytes, so the lookup fails without a query.
+    let unknown_host = format!("{}.invalid:0", "a".repeat(64));
+    let missing_file = node.directory.path().join("missing.pem");
+    let missing_tls_files =
+        ["certificate", "key", "ca"].map(|name| format!("--tls-{name}={}", missing_file.display()));
+    for subcommand in ["serve", "mirror"] {
+        let directory = create_directory();
+        let run_server = |data_directory: &Path, listen: &str, flags: &[&str]| {
+            run_xalog(
+                &[
+                    &[subcommand, "--data-directory", data_directory.to_str().unwrap(), "--listen", listen],
+                    flags,
+                ]
+                .concat(),
+            )
+        };
+        run_server(&node.process.data_directory, "127.0.0.1:0", &[]).assert_failure(1, "in use");
+        for (listen, flags, expected_message) in [
+            (&unknown_host[..], &[][..], "cannot resolve --listen"),
+            (&unknown_host, &["--log-format=json"], r#""message":"cannot resolve --listen"#),
+            ("127.0.0.1:0", &["--metrics-listen", &unknown_host], "cannot resolve --metrics-listen"),
+            (&node.process.get_endpoint(), &[], "cannot listen"),
+            (
+                "127.0.0.1:0",
+                &missing_tls_files.each_ref().map(String::as_str),
+                "cannot read --tls-certificate",
+            ),
+        ] {
+            run_server(directory.path(), listen, flags).assert_failure(1, expected_message);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_waits_for_a_mirror_whose_replies_are_undecodable() {
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.kill().unwrap();
+    node.process.mirrors[0].kill().unwrap();
+    let listener = tokio::net::TcpListener::bind(node.process.mirrors[0].get_endpoint()).await.unwrap();
+    let faulty_mirror = tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let Ok(mut connection) = h2::server::handshake(socket).await else { continue };
+            while let Some(Ok((_, mut responder))) = connection.accept().await {
+                let mut body = responder.send_response(http::Response::new(()), false).unwrap();
+                // An empty gRPC message, which lacks the checksum of a reply.
+                body.send_data(bytes::Bytes::from_static(&[0; 5]), true).unwrap();
+            }
+        }
+    });
+    node.process.start().unwrap();
+    wait_until("the node reports the reply", async || {
+        node.run_command(&["mirrors"]).assert_success().contains("undecodable reply")
+    })
+    .await;
+    faulty_mirror.abort();
+    faulty_mirror.await.unwrap_err();
+    node.process.mirrors[0].start().unwrap();
+    assert_eq!(try_get(&node.create_client(), "key").await.unwrap().as_deref(), Some("value"));
 }
 
 #[test]

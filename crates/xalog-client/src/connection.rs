@@ -314,6 +314,10 @@ impl Connection {
             })?
             .into_inner();
         match responses.message().await.map_err(convert_status)?.map(|message| message.reply.into_result()) {
+            // That release ignores newer fields: it would scan forwards for `Scan::reverse`, and roll back
+            // a committed transaction's branch despite `RollbackRequest::condition`.
+            Some(Ok(Response::GetStoreInfo(response))) if !response.has_rollback_conditions => Err(self
+                .create_not_sent_error("it runs xalog 0.1.0; upgrade nodes before clients and coordinators")),
             Some(Ok(Response::GetStoreInfo(GetStoreInfoResponse {
                 point: Some(point),
                 member_addresses,

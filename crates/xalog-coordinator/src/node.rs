@@ -47,10 +47,6 @@ impl Node {
     }
 
     fn extract_store_id(&self, response: GetStoreInfoResponse) -> Result<[u8; 16], String> {
-        // A resolver's question would roll back that node's branch of a committed transaction.
-        if !response.has_rollback_conditions {
-            return Err(format!("{} runs xalog 0.1.0; upgrade nodes before coordinators", self.endpoint));
-        }
         let store_id = response.point.unwrap_or_default().store_id;
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
     }
@@ -149,23 +145,4 @@ pub(crate) async fn run_node(shared: Arc<Shared>, node_index: usize) {
         RecoveryWorker::new(&shared, &store).run(),
         join_all(store.get_streams().iter().map(|stream| stream.window.serve_waiters(&stream.client))),
     );
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn node_without_rollback_conditions_is_refused() {
-        let point = Some(xalog_proto::HistoryPoint { store_id: vec![7; 16], ..Default::default() });
-        let [old, current] = [false, true].map(|has_rollback_conditions| {
-            Node::new("node:1".into()).extract_store_id(GetStoreInfoResponse {
-                point: point.clone(),
-                has_rollback_conditions,
-                ..Default::default()
-            })
-        });
-        assert!(old.unwrap_err().contains("upgrade nodes before coordinators"));
-        assert_eq!(current, Ok([7; 16]));
-    }
 }

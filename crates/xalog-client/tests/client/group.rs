@@ -20,7 +20,7 @@ fn create_store_info(point: HistoryPoint, members: &[&ScriptedNode]) -> Response
     Response::GetStoreInfo(GetStoreInfoResponse {
         point: Some(point),
         member_addresses,
-        ..Default::default()
+        has_rollback_conditions: true,
     })
 }
 

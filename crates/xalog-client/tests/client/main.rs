@@ -65,6 +65,19 @@ async fn no_request_reaches_a_store_that_refuses_the_handshake() {
 }
 
 #[tokio::test]
+async fn no_request_reaches_a_node_of_the_previous_release() {
+    let mut node = ScriptedNode::start();
+    let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();
+    let response = client.execute(create_execute("a"));
+    let mut stream = node.accept_stream().await;
+    let store_info = GetStoreInfoResponse { point: Some(create_point(1, 10)), ..Default::default() };
+    stream.answer_handshake(Response::GetStoreInfo(store_info)).await;
+    let error = response.await.unwrap_err();
+    assert!(!error.is_outcome_unknown() && error.to_string().contains("upgrade nodes before"), "{error}");
+    assert!(!matches!(stream.requests.message().await, Ok(Some(_))));
+}
+
+#[tokio::test]
 async fn a_timeout_tells_sent_from_unsent_requests() {
     let mut node = ScriptedNode::start();
     let client = Client::new(&node.endpoint, ClientOptions::default()).unwrap();

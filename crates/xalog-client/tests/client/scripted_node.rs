@@ -66,8 +66,12 @@ impl ScriptedStream {
 
     pub async fn accept_handshake(&mut self, incarnation: u64) -> GetStoreInfoRequest {
         let point = Some(create_point(incarnation, 10));
-        self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse { point, ..Default::default() }))
-            .await
+        self.answer_handshake(Response::GetStoreInfo(GetStoreInfoResponse {
+            point,
+            has_rollback_conditions: true,
+            ..Default::default()
+        }))
+        .await
     }
 }
 

@@ -40,10 +40,6 @@ async fn identify_stores(fleet: &FleetArguments) -> Result<Vec<SourceStore<'_>>>
     for (endpoint, result) in results.0 {
         let (leader_address, response) = result?;
         let store_id = hex::encode(response.point.unwrap_or_default().store_id);
-        if !response.has_rollback_conditions {
-            return Err(ExitStatus::Refused
-                .with_message(format!("{endpoint} runs xalog 0.1.0, which cannot hold commits")));
-        }
         if let Some(other) = stores.iter().find(|other| other.store_id == store_id) {
             let message = format!("{} and {endpoint} both serve store {store_id}", other.endpoint);
             return Err(ExitStatus::DamagedStore.with_message(message));

@@ -28,6 +28,12 @@ pub fn parse_segment(text: &str) -> Result<SegmentId, &'static str> {
     name.and_then(SegmentId::from_file_name).ok_or("expected a name such as head-000000000007.segment")
 }
 
+/// The values of `--endpoints`, without blank ones. Each may hold several lines, as from `"$(cat FILE)"`.
+pub fn split_endpoint_list<'a, T: From<&'a str>>(values: &'a [String]) -> Vec<T> {
+    let endpoints = values.iter().flat_map(|value| value.split(['\n', '\r', '\u{feff}'])).map(str::trim);
+    endpoints.filter(|endpoint| !endpoint.is_empty()).map(T::from).collect()
+}
+
 pub fn parse_store_id(text: &str) -> Result<[u8; 16], String> {
     hex::FromHex::from_hex(text.trim()).map_err(|error| format!("expected 32 hexadecimal digits: {error}"))
 }

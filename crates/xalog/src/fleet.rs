@@ -10,7 +10,7 @@ use xalog_client::{ClientError, ClientOptions};
 use xalog_proto::Xid;
 
 use crate::{
-    arguments::ConnectionArguments,
+    arguments::{ConnectionArguments, split_endpoint_list},
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
 };
@@ -32,8 +32,7 @@ impl FleetArguments {
     }
 
     pub fn list_endpoints(&self) -> Result<Vec<&str>> {
-        let mut endpoints: Vec<&str> = self.endpoints.iter().map(|endpoint| endpoint.trim()).collect();
-        endpoints.retain(|endpoint| !endpoint.is_empty());
+        let endpoints: Vec<&str> = split_endpoint_list(&self.endpoints);
         let mut seen_endpoints = BTreeSet::new();
         let message = match endpoints.iter().find(|endpoint| !seen_endpoints.insert(**endpoint)) {
             Some(endpoint) => format!("--endpoints lists {endpoint:?} twice"),

@@ -12,7 +12,7 @@ use xalog_coordinator::{
 use xalog_proto::Xid;
 
 use crate::{
-    arguments::{TlsArguments, parse_duration},
+    arguments::{TlsArguments, parse_duration, split_endpoint_list},
     exit_status::ExitStatus,
     output::{escape_bytes, format_state, print_line, print_table},
 };
@@ -69,12 +69,8 @@ fn convert_open_error(error: OpenError) -> anyhow::Error {
     }
 }
 
-fn list_endpoints(arguments: &Arguments) -> Vec<String> {
-    arguments.endpoints.iter().filter(|endpoint| !endpoint.trim().is_empty()).cloned().collect()
-}
-
 async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
-    let (endpoints, is_json) = (list_endpoints(arguments), arguments.json);
+    let (endpoints, is_json) = (split_endpoint_list::<String>(&arguments.endpoints), arguments.json);
     if endpoints.is_empty() {
         return Err(
             ExitStatus::InvalidArgument.with_message("--endpoints is empty; --watch needs every node")
@@ -92,7 +88,7 @@ async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
 }
 
 async fn choose_endpoints(arguments: &Arguments, directory: &Path) -> anyhow::Result<Vec<String>> {
-    let listed_endpoints = list_endpoints(arguments);
+    let listed_endpoints = split_endpoint_list(&arguments.endpoints);
     let logged_endpoints = Coordinator::list_logged_endpoints(directory, &arguments.retire_store).await;
     match logged_endpoints.map_err(convert_open_error)? {
         Some(logged_endpoints) if listed_endpoints.is_empty() => Ok(logged_endpoints),

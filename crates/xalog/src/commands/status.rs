@@ -8,7 +8,7 @@ use xalog_client::{AdminClient, ClientError, split_endpoint};
 use xalog_proto::{NodeState, NodeStatus};
 
 use crate::{
-    arguments::ConnectionArguments,
+    arguments::{ConnectionArguments, split_endpoint_list},
     exit_status::ExitStatus,
     output::{escape_bytes, format_duration_ms, print_line, print_table},
 };
@@ -153,7 +153,7 @@ fn check_unique_stores(
 }
 
 pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> anyhow::Result<()> {
-    endpoints.retain(|endpoint| !endpoint.trim().is_empty());
+    endpoints = split_endpoint_list(&endpoints);
     if endpoints.is_empty() {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }

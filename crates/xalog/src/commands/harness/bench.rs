@@ -29,7 +29,7 @@ use xalog_harness::{
 
 use super::local_nodes::{NodeArguments, create_temporary_directory, run_until_signal};
 use crate::{
-    arguments::{TlsArguments, parse_duration},
+    arguments::{TlsArguments, parse_duration, split_endpoint_list},
     exit_status::ExitStatus,
 };
 
@@ -158,7 +158,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         arguments.endpoints.is_empty().then(|| LocalCluster::start(&cluster_options)).transpose()?;
     // After the nodes have started, so that they do not inherit it, and before any runtime thread has.
     arguments.apply_generator_cpus(default_cpus)?;
-    let remote_endpoints = || arguments.endpoints.iter().map(|endpoint| endpoint.trim().to_owned()).collect();
+    let remote_endpoints = || split_endpoint_list(&arguments.endpoints);
     let setup = ProcessSetup {
         process_index: 0,
         coordinator_count: arguments.build_load_options().get_coordinator_count(&workload),

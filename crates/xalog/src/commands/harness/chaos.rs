@@ -24,7 +24,7 @@ use super::{
     local_nodes::{create_temporary_directory, run_until_signal},
 };
 use crate::{
-    arguments::{parse_duration, parse_size},
+    arguments::{parse_duration, parse_size, split_endpoint_list},
     exit_status::ExitStatus,
 };
 
@@ -120,7 +120,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             serve_arguments: [&sizes, &arguments.serve_arguments[..]].concat(),
         }
     } else {
-        Nodes::Remote { endpoints: arguments.endpoints }
+        Nodes::Remote { endpoints: split_endpoint_list(&arguments.endpoints) }
     };
     let mut fault_kinds = arguments.faults;
     if fault_kinds.is_empty() {

@@ -47,6 +47,22 @@ tests:
       - {series: 'xalog_failing_mirrors{instance="healthy"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="degraded"}', values: 2x40}
       - {series: 'xalog_counting_mirrors{instance="degraded"}', values: 1x40}
+      - {series: 'xalog_serving{instance="follower"}', values: 0x40}
+      - {series: 'xalog_following{instance="follower"}', values: 1x40}
+      - {series: 'xalog_mirrors{instance="follower"}', values: 0x40}
+      - {series: 'xalog_following{instance="recovering"}', values: 0x40}
+      - {series: 'xalog_oldest_active_age_seconds{instance="healthy"}', values: 0.5x40}
+      - {series: 'xalog_oldest_active_age_seconds{instance="old-branch"}', values: 0x39 45}
+      - {series: 'xalog_retained_outcome_bytes{instance="healthy"}', values: 4e11+1e6x40}
+      - {series: 'xalog_retained_outcome_bytes{instance="retaining"}', values: 0+1e8x40}
+      - {series: 'xalog_volume_available_bytes{instance="retaining"}', values: 1e12-1e8x40}
+      - {series: 'xalog_tls_certificate_expiry_timestamp_seconds{instance="healthy"}', values: 1300000x40}
+      - {series: 'xalog_tls_certificate_expiry_timestamp_seconds{instance="expiring"}', values: 1200000x40}
+      - {series: 'xalog_tls_certificate_expiry_timestamp_seconds{instance="expired"}', values: 60x40}
+      - {series: 'xalog_tls_ca_expiry_timestamp_seconds{instance="healthy"}', values: 5300000x40}
+      - {series: 'xalog_tls_ca_expiry_timestamp_seconds{instance="old-authority"}', values: 5100000x40}
+      - {series: 'xalog_tls_reload_failed{instance="healthy"}', values: 0x39 1}
+      - {series: 'xalog_tls_reload_failed{instance="invalid-files"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
@@ -68,3 +84,11 @@ tests:
           - {labels: '{alertname="XalogThrottled",instance="throttled"}', value: 1}
           - {labels: '{alertname="XalogOverloaded",instance="overloaded"}', value: 1}
           - {labels: '{alertname="XalogCorruption",instance="misread"}', value: 1}
+          - {labels: '{alertname="XalogNoSecondCopy",instance="unmirrored"}', value: 1}
+          - {labels: '{alertname="XalogOldActiveBranch",instance="old-branch"}', value: 1}
+          - {labels: '{alertname="XalogOutcomesGrowing",instance="retaining"}', value: 1}
+          - {labels: '{alertname="XalogCertificateExpiring",instance="expiring"}', value: 1}
+          - {labels: '{alertname="XalogCertificateExpiring",instance="expired"}', value: 1}
+          - {labels: '{alertname="XalogCertificateExpiringWithinADay",instance="expired"}', value: 1}
+          - {labels: '{alertname="XalogCertificateAuthorityExpiring",instance="old-authority"}', value: 1}
+          - {labels: '{alertname="XalogTlsReloadFailed",instance="invalid-files"}', value: 1}

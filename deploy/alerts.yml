@@ -10,12 +10,12 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
           description: Its prepared branches keep their transactions waiting. Restart it on the same disk; never run xalog init.
       - alert: XalogNodeNotServing
-        expr: xalog_serving == 0 unless xalog_stale == 1
+        expr: xalog_serving == 0 unless xalog_stale == 1 unless xalog_following == 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering"
-          description: xalog status shows whether it is rebuilding its index, and how far it is.
+          summary: "{{ $labels.instance }} is still recovering, joining its group or without a leader"
+          description: xalog status shows which, and the progress of an index rebuild.
       - alert: XalogStoreStale
         expr: xalog_stale == 1
         labels: {severity: critical}
@@ -36,6 +36,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a mirror that is failing or catching up"
           description: The node cannot restart without hearing from it. Repair it, or run xalog drop-mirror.
+      - alert: XalogNoSecondCopy
+        expr: xalog_mirrors == 0 and xalog_serving == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the only copy of its store"
+          description: Losing its disk loses acknowledged commits. Run xalog add-mirror, or serve the store with --peer.
+      - alert: XalogOldActiveBranch
+        # Clients time a branch out after 60 s by default.
+        expr: xalog_oldest_active_age_seconds > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a branch that has been active for over 30 s"
+          description: It keeps its locks until it votes or times out. xalog branches shows its client and its waiters.
       - alert: XalogBranchInDoubt
         expr: xalog_oldest_in_doubt_age_seconds > 60
         labels: {severity: warning}
@@ -69,6 +83,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will fill its volume within 12 hours"
           description: Compare xalog_log_bytes with xalog_live_bytes, and grow the volume or delete rows.
+      - alert: XalogOutcomesGrowing
+        expr: deriv(xalog_retained_outcome_bytes[1d]) * 30 * 86400 > xalog_volume_available_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its volume with retained outcomes within 30 days"
+          description: A JTA manager never releases outcomes. Set or shorten --outcome-retention, or grow the volume.
       - alert: XalogCorruption
         expr: xalog_damaged_segments > 0 or increase(xalog_damaged_reads_total[15m]) > 0
         labels: {severity: critical}
@@ -103,3 +124,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests as OVERLOADED"
           description: The error that clients get names the limit.
+      - alert: XalogCertificateExpiring
+        expr: xalog_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that expires within 14 days"
+          description: Replace the files of --tls-certificate and --tls-key. No restart is needed.
+      - alert: XalogCertificateExpiringWithinADay
+        expr: xalog_tls_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a certificate that has expired, or expires within a day"
+          description: After that, no client or peer can connect. Replace the files of --tls-certificate and --tls-key.
+      - alert: XalogCertificateAuthorityExpiring
+        expr: xalog_tls_ca_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} trusts an authority that expires within 60 days"
+          description: Add its successor to every CA file, replace the certificates, and then remove it.
+      - alert: XalogTlsReloadFailed
+        expr: xalog_tls_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its TLS files"
+          description: It still uses the previous ones, but could not restart. Its log has the cause.

@@ -109,6 +109,7 @@ pub struct EngineStatus {
     pub recovery: RecoveryReport,
 
     pub active_count: u64,
+    pub oldest_active_age: Option<Duration>,
     pub in_doubt_count: u64,
     pub oldest_in_doubt_age: Option<Duration>,
     pub heuristic_count: u64,
@@ -126,6 +127,8 @@ pub struct EngineStatus {
     pub log_bytes: u64,
     /// An estimate of the values, in-doubt prepare records and retained outcomes in the log.
     pub live_bytes: u64,
+    /// The outcomes among those. They count once the cleaner has copied them.
+    pub retained_outcome_bytes: u64,
     /// Tombstones and released decisions that cannot be dropped yet.
     pub pinned_bytes: u64,
     pub segment_count: u64,
@@ -268,12 +271,14 @@ impl Node {
     pub fn get_status(&self) -> EngineStatus {
         let (mut active_count, mut in_doubt_count, mut heuristic_count, mut outcome_counts) =
             (0, 0, 0, [0; Outcome::ALL.len()]);
-        let mut oldest_prepare_time = None;
+        let (mut oldest_start_time, mut oldest_prepare_time) = (None, None);
         for shard in self.state.branches.lock_each_shard() {
             active_count += shard.active.len() as u64;
             in_doubt_count += shard.prepared.len() as u64;
             heuristic_count += shard.heuristics.len() as u64;
             outcome_counts.iter_mut().zip(shard.outcome_counts).for_each(|(total, count)| *total += count);
+            oldest_start_time =
+                shard.active.values().map(|branch| branch.start_time).chain(oldest_start_time).min();
             oldest_prepare_time = shard
                 .prepared
                 .values()
@@ -303,6 +308,7 @@ impl Node {
             stale_reason: self.stale_reason.get().cloned(),
             recovery: self.recovery_report.clone(),
             active_count,
+            oldest_active_age: oldest_start_time.map(|time| time.elapsed()),
             in_doubt_count,
             oldest_in_doubt_age: oldest_prepare_time.map(|time| self.get_age(time)),
             heuristic_count,
@@ -317,6 +323,7 @@ impl Node {
             log_bytes: manifest.segments.values().map(|length| u64::from(*length)).sum::<u64>()
                 + self.log.get_recyclable_bytes(),
             live_bytes: space.live_bytes,
+            retained_outcome_bytes: space.outcome_bytes,
             pinned_bytes: space.pinned_bytes,
             segment_count: manifest.segments.len() as u64,
             damaged_segment_count,

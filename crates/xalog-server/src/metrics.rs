@@ -36,6 +36,7 @@ impl Snapshot {
         let state = phase.get_state().await;
         let mut metrics = list_metrics! {
             serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
+            following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";
             rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
             unsent_response_bytes = node.pools.replies.get_total_bytes(), "Responses that wait for a sync or for their client";
@@ -74,6 +75,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         recovery_duration_seconds = status.recovery.duration.as_secs_f64(), "Time that the latest recovery took";
         recovery_replayed_bytes = status.recovery.replayed_bytes, "Log bytes that the latest recovery read";
         active_branches = status.active_count, "Branches that have started and not voted";
+        oldest_active_age_seconds = status.oldest_active_age.unwrap_or_default().as_secs_f64(), "Age of the oldest active branch, or 0";
         in_doubt_branches = status.in_doubt_count, "Prepared branches that await their decision";
         oldest_in_doubt_age_seconds = oldest_age.as_secs_f64(), "Age of the oldest prepared branch, or 0";
         heuristic_branches = status.heuristic_count, "Heuristic decisions that are not forgotten";
@@ -87,6 +89,7 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         lock_conflicts_total = status.lock_conflict_count, "Lock requests that were refused";
         log_bytes = status.log_bytes, "Size of all segment files";
         live_bytes = status.live_bytes, "Estimated values, in-doubt prepare records and outcomes in the log";
+        retained_outcome_bytes = status.retained_outcome_bytes, "Outcomes that the cleaner has copied, and that are neither released nor expired";
         pinned_bytes = status.pinned_bytes, "Tombstones and released decisions that cannot be dropped yet";
         segments = status.segment_count, "Segments in the log";
         damaged_segments = status.damaged_segment_count, "Segments in which the cleaner found corruption";

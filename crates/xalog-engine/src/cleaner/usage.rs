@@ -15,6 +15,8 @@ use crate::{
 pub struct SpaceUsage {
     /// Values, in-doubt prepare records and retained outcomes.
     pub live_bytes: u64,
+    /// The retained outcomes among those.
+    pub outcome_bytes: u64,
     pub dead_bytes: u64,
     /// Tombstones and released decisions that older segments keep alive.
     pub pinned_bytes: u64,
@@ -47,6 +49,7 @@ fn measure_segment(
         summary.outcome_sample.as_ref().is_some_and(|sample| filter.is_decision_obsolete(sample));
     *if is_released { &mut space.dead_bytes } else { &mut space.live_bytes } +=
         summary.outcome_bytes.min(length);
+    space.outcome_bytes = if is_released { 0 } else { summary.outcome_bytes.min(length) };
     *if summary.pinned_sequence < min_horizon { &mut space.dead_bytes } else { &mut space.pinned_bytes } +=
         summary.pinned_bytes.min(length);
     space.dead_bytes = space.dead_bytes.min(length);
@@ -83,6 +86,7 @@ pub fn measure_space(table: &SegmentTable, manifest: &Manifest, filter: &Outcome
 impl SpaceUsage {
     pub(super) fn add_usage(&mut self, other: &Self) {
         self.live_bytes += other.live_bytes;
+        self.outcome_bytes += other.outcome_bytes;
         self.dead_bytes += other.dead_bytes;
         self.pinned_bytes += other.pinned_bytes;
         self.pinned_sequence = self.pinned_sequence.max(other.pinned_sequence);

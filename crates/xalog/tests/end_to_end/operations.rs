@@ -38,6 +38,8 @@ async fn status_shows_every_node_and_fails_if_one_is_down() {
     let nodes: Value = serde_json::from_str(&result.stdout).unwrap();
     assert_eq!((&nodes[0]["in_doubt_branches"], &nodes[1]["state"]), (&json!(1), &json!("unreachable")));
     result.assert_failure(6, "1 of 2 nodes");
+    let file_content = format!("\u{feff}{}\r\n", endpoints.replace(',', "\r\n\r\n"));
+    node.run_command(&["status", "--endpoints", &file_content]).assert_failure(6, "1 of 2 nodes");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,10 +120,39 @@ async fn metrics_count_what_happened_and_match_the_documents() {
     }
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|character: char| character != '_' && !character.is_alphanumeric());
-    for word in words.filter(|word| word.starts_with("xalog_")) {
+    // The test of certificate reload checks the TLS metrics.
+    for word in words.filter(|word| word.starts_with("xalog_") && !word.starts_with("xalog_tls_")) {
         let is_sample = |line: &str| line.split(['{', ' ']).next() == Some(word);
         assert!(metrics.lines().any(is_sample), "an alert uses the unknown metric {word}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_report_the_oldest_active_branch_and_retained_outcomes() {
+    let node = TestNode::start_with(&[&METRICS_ARGUMENTS[..], &["--segment-size=64KiB"]].concat());
+    let client = node.create_client();
+    let get_metric = |name| find_sample(&get_http(&node, "/metrics"), name);
+    let [mut older, mut newer] = ["older", "newer"].map(|name| create_branch(&client, name));
+    older.execute(vec![xalog_client::operation::put("a", "")]).await.unwrap();
+    let start_time = std::time::Instant::now();
+    for _ in 0..100 {
+        try_put(&client, "key", vec![0; 4096]).await.unwrap();
+    }
+    newer.execute(vec![xalog_client::operation::put("b", "")]).await.unwrap();
+    let min_age = start_time.elapsed().as_secs_f64();
+    assert!(get_metric("xalog_oldest_active_age_seconds") >= min_age);
+    for branch in [&mut older, &mut newer] {
+        branch.rollback().await.unwrap();
+    }
+    assert_eq!(get_metric("xalog_oldest_active_age_seconds"), 0.0);
+
+    node.run_command(&["clean"]).assert_success();
+    let outcome_bytes = get_metric("xalog_retained_outcome_bytes");
+    assert!((1000.0..20_000.0).contains(&outcome_bytes), "{outcome_bytes}");
+    let request =
+        xalog_proto::ReleaseOutcomesRequest { format_id: 1, start_id: "a".into(), end_id: "z".into() };
+    client.release_outcomes(request).await.unwrap();
+    assert_eq!(get_metric("xalog_retained_outcome_bytes"), 0.0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

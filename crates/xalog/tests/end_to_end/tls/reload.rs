@@ -14,6 +14,10 @@ async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unu
     let connected_client = create_client(&node, Some(old_tls.clone()));
     connected_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     assert!(has_metric("certificate_expiry_timestamp_seconds 4102444800") && has_metric("reload_failed 0"));
+    for suffix in include_str!("../../../../../deploy/alerts.yml").split("xalog_tls_").skip(1) {
+        let name = suffix.split_inclusive(' ').next().unwrap();
+        assert!(has_metric(name), "an alert uses the unknown metric xalog_tls_{name}");
+    }
     // The first day of the year 4096.
     assert!(has_metric("ca_expiry_timestamp_seconds 67090118400"));
 

@@ -371,9 +371,9 @@ impl BranchSet {
         mut requests: PendingRequests,
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
-        let checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
+        let mut checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
         while !requests.is_empty() {
-            let (tag, response) = poll_fn(|context| {
+            let next_response = poll_fn(|context| {
                 prefetch_for_write(self);
                 if let Poll::Ready(response) = self.responses.poll_response(context) {
                     return Poll::Ready(Ok(response.expect("each of requests has a response")));
@@ -384,7 +384,18 @@ impl BranchSet {
                 }
                 Poll::<Result<_, TransactionError>>::Pending
             })
-            .await?;
+            .await;
+            let (tag, response) = match next_response {
+                Err(mut error) if self.may_be_committed() => {
+                    if Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Rollback {
+                        return Err(error);
+                    }
+                    // Every branch has voted, so the responses are on their way.
+                    checks_silence = false;
+                    continue;
+                }
+                next_response => next_response?,
+            };
             let request_index = requests.iter().position(|request| request.handle_index == tag as usize);
             let request = requests.swap_remove(request_index.expect("the tag is that of a request"));
             let handle = &mut self.handles[request.handle_index];

@@ -142,25 +142,47 @@ impl BranchSet {
         shard.entries.insert(self.id, shared.start_resolution(self.id, transaction));
     }
 
+    /// Tries to roll back after `error`, when every vote has been requested. Returns the decision that holds.
+    pub async fn withdraw_votes(&mut self, error: &mut TransactionError) -> Result<Decision, TransactionError> {
+        let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
+        let (shared, start_time) = (coordinator.get_shared(), Instant::now());
+        let decision = transaction.roll_back_as_owner(shared);
+        self.schedule.finish(shared);
+        // A retried transaction stops waiting for a slow node early, which must not make its outcome unknown.
+        let retried_timeout = shared.options.retry_timeout.max(shared.options.request_timeout);
+        let limit = shared.options.delivery_timeout.max(retried_timeout * u32::from(self.is_retried()));
+        let Ok(Some(decision)) = timeout(limit, decision).await else {
+            let xid = &transaction.xid;
+            return Err(TransactionError::OutcomeUnknown(format!(
+                "no participant of {xid} has confirmed its rollback after: {error}"
+            )));
+        };
+        if decision == Decision::Rollback {
+            self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
+            self.is_marked = false;
+            shorten_retry_delay(error, start_time.elapsed());
+        }
+        Ok(decision)
+    }
+
     /// Returns `error`, which promises a rollback, only if no process can commit the transaction.
     pub async fn settle_failure(mut self: Box<Self>, mut error: TransactionError) -> TransactionError {
+        if error.is_outcome_unknown() {
+            return error;
+        }
         let is_vote_excluded =
             matches!(&error, TransactionError::Node { source, .. } if excludes_vote(source));
         if self.may_be_committed() && !is_vote_excluded {
-            let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
-            let shared = coordinator.get_shared();
-            let start_time = Instant::now();
-            let is_rolled_back = transaction.roll_back_as_owner(shared);
-            self.schedule.finish(shared);
-            let retry_timeout = if self.is_retried() { shared.options.retry_timeout } else { Duration::ZERO };
-            if timeout(shared.options.delivery_timeout.max(retry_timeout), is_rolled_back).await != Ok(true) {
-                let xid = &transaction.xid;
-                return TransactionError::OutcomeUnknown(format!(
-                    "no participant of {xid} has confirmed its rollback after: {error}"
-                ));
+            match self.withdraw_votes(&mut error).await {
+                Ok(Decision::Rollback) => {}
+                Ok(Decision::Commit) => {
+                    let xid = self.describe_transaction().xid;
+                    return TransactionError::OutcomeUnknown(format!(
+                        "another process commits {xid}, whose results are lost after: {error}"
+                    ));
+                }
+                Err(error) => return error,
             }
-            self.handles.iter_mut().for_each(|handle| handle.status = BranchStatus::Finished);
-            shorten_retry_delay(&mut error, start_time.elapsed());
         }
         self.is_marked = false;
         error

@@ -119,10 +119,10 @@ impl MarkedTransaction {
     }
 
     /// For the owner, while it lacks a vote. The rollbacks are sent by this call, so no branch keeps its
-    /// locks across a sync. The future returns `true` once one is durable, and `false` if none can
-    /// succeed. It retries for as long as a participant is unreachable.
-    pub fn roll_back_as_owner<'a>(&'a self, transport: &'a dyn Transport) -> BoxFuture<'a, bool> {
-        let attempts = FuturesUnordered::new();
+    /// locks across a sync. The future returns `Rollback` once one is durable, `Commit` if a resolver has made
+    /// every vote final, and otherwise `None`. It retries for as long as a participant is unreachable.
+    pub fn roll_back_as_owner<'a>(&'a self, transport: &'a dyn Transport) -> BoxFuture<'a, Option<Decision>> {
+        let mut attempts = FuturesUnordered::new();
         for &voter in &self.voters {
             let send_rollback = move || self.send_rollback(transport, voter, RollbackCondition::UnlessFenced);
             let first_response = send_rollback();
@@ -132,10 +132,20 @@ impl MarkedTransaction {
                     sleep(ROLLBACK_RETRY_DELAY).await;
                     result = send_rollback().await;
                 }
-                extract_proof(&result) == Some(Proof::Outcome(Decision::Rollback))
+                extract_proof(&result)
             });
         }
-        attempts.any(std::future::ready).boxed()
+        Box::pin(async move {
+            let mut vote_count = 0;
+            while let Some(proof) = attempts.next().await {
+                match proof {
+                    Some(Proof::Outcome(decision)) => return Some(decision),
+                    Some(Proof::Vote) => vote_count += 1,
+                    Some(Proof::Release) | None => {}
+                }
+            }
+            (vote_count == self.voters.len()).then_some(Decision::Commit)
+        })
     }
 
     /// Every call that succeeds, in any process, finds the same decision, unless the transaction has

@@ -241,6 +241,7 @@ impl CommitDelivery {
         }
     }
 
+    /// Returns the sequence number that must be durable before a `Commit` is sent.
     fn append_commit(&self) -> u64 {
         let BranchSet { coordinator, id, handles, .. } = &*self.branch_set;
         let participants = (0..handles.len()).map(|index| {
@@ -250,10 +251,14 @@ impl CommitDelivery {
         let shared = coordinator.get_shared();
         // Appended under the shard's lock: compaction must find the entry of every appended record.
         let mut shard = shared.table.lock_shard(*id);
-        let log_sequence = shared.log.append(&record).sequence;
+        let log_sequence = if self.branch_set.is_marked {
+            shard.deferred_records.push(record);
+            0
+        } else {
+            shared.log.append(&record).sequence
+        };
         let entry = shard.entries.get_mut(id).expect("only its owner removes a prepared transaction");
-        entry.phase =
-            Phase::Committing { log_sequence: if self.branch_set.is_marked { 0 } else { log_sequence } };
+        entry.phase = Phase::Committing { log_sequence };
         log_sequence
     }
 

@@ -21,9 +21,10 @@ fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
     shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()
 }
 
-/// Appends a `Delivered` record if a commit has finished since the last one.
+/// Appends the deferred commit records, and a `Delivered` record if a commit has finished since the last one.
 pub(crate) fn record_deliveries(shared: &Shared) {
-    let ids = shared.table.take_delivered_ids();
+    let (commit_records, ids) = shared.table.take_unlogged_events();
+    commit_records.iter().for_each(|record| _ = shared.log.append(record));
     if !ids.is_empty() {
         // Read after the IDs, so that the points cover every acknowledgement.
         shared.append_record(&Record::Delivered { ids, points: list_points(shared) });

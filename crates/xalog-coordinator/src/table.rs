@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
+use xalog_log::RecordBuffer;
 
 use crate::{StoreKey, id::TransactionId, inquiry::Evidence};
 
@@ -20,7 +21,7 @@ pub(crate) enum Phase {
     Running,
     /// Every participant has voted, and the caller has not decided.
     Prepared,
-    /// The commit record is appended. No `Commit` may be sent before `log_sequence` is durable.
+    /// The commit record is appended or deferred. No `Commit` may be sent before `log_sequence` is durable.
     Committing { log_sequence: u64 },
     /// Found by a scan: unmarked, of an earlier epoch and without a decision. The participants are asked.
     Inquiring,
@@ -85,6 +86,8 @@ pub(crate) struct Shard {
     pub entries: HashMap<TransactionId, Entry>,
     /// Finished transactions whose commit records the log still counts as undelivered.
     delivered_ids: Vec<TransactionId>,
+    /// Of marked transactions. Nobody waits for these, so they share the sync of the next `Delivered` record.
+    pub deferred_records: Vec<RecordBuffer>,
 }
 
 impl Shard {
@@ -154,10 +157,14 @@ impl TransactionTable {
         }
     }
 
-    pub fn take_delivered_ids(&self) -> Vec<TransactionId> {
-        let mut ids = Vec::new();
-        self.shards.iter().for_each(|shard| ids.append(&mut shard.0.lock().delivered_ids));
-        ids
+    /// Returns the deferred commit records and the delivered IDs. No later call returns the record of such an ID.
+    pub fn take_unlogged_events(&self) -> (Vec<RecordBuffer>, Vec<TransactionId>) {
+        let (mut records, mut ids) = (Vec::new(), Vec::new());
+        for mut shard in self.shards.iter().map(|shard| shard.0.lock()) {
+            records.append(&mut shard.deferred_records);
+            ids.append(&mut shard.delivered_ids);
+        }
+        (records, ids)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The holders and waiters of one key.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
+use foldhash::fast::FixedState;
 use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
@@ -27,7 +28,7 @@ struct Holder {
 struct Sharing {
     /// The holders after the oldest, by grant number. Every prepared branch of a node may share one key.
     later_holders: BTreeMap<u64, Holder>,
-    grant_numbers: BTreeMap<BranchId, u64>,
+    grant_numbers: HashMap<BranchId, u64, FixedState>,
     /// Each waits until no holder has a grant number below its own. They are in the order of that number.
     observers: VecDeque<(u64, oneshot::Sender<ReleaseSequence>)>,
 }

@@ -51,7 +51,7 @@ impl OperationExecutor<'_> {
         let increment = Reservation { delta: delta.into(), minimum, maximum };
         let key = self.lock_key(&key, LockMode::Escrow).await?;
         if self.lock_workspace()?.keys[&key].mode == LockMode::Escrow {
-            self.load_counter(&key).await?;
+            self.add_escrow_hold(&key)?;
             return self.reserve_increment(&key, increment).await;
         }
         let value = parse_counter(&key, self.read_key(&key, true).await?)
@@ -60,47 +60,47 @@ impl OperationExecutor<'_> {
     }
 
     /// Adds the counter of `key`, on which the branch has an escrow lock, to the workspace.
-    async fn load_counter(&mut self, key: &Key) -> Result<(), RequestError> {
-        let counter = {
-            let mut workspace = self.lock_workspace()?;
-            if workspace.escrow_holds.contains_key(key) {
-                return Ok(());
-            }
-            workspace.counter_write_bytes += get_counter_write_size(key);
-            RequestError::check_limit(
-                "size of the branch's counters in bytes",
-                workspace.counter_write_bytes,
-                MAX_COUNTER_WRITE_BYTES,
-            )?;
-            self.charge_memory(&mut workspace, COUNTER_OVERHEAD)?;
-            workspace.exclude_from_scan_gaps(key);
-            let counter = self.node.locks.get_counter(key);
-            workspace
-                .escrow_holds
-                .insert(key.clone(), EscrowHold { counter: counter.clone(), reservation: None });
-            counter
-        };
-        if counter.lock().committed.is_none() {
-            // Another holder can commit during this read only after it has set the value itself.
-            let (entry, value) = self.read_committed_row(key, true).await?;
-            let value = parse_counter(key, value).map_err(RequestError::from_invalid_argument)?;
-            let version = entry.map_or(0, |entry| entry.version);
-            let location = entry.and_then(|entry| ReplacedValue::from_value(entry.value));
-            counter.lock().committed.get_or_insert(CommittedValue { value, version, location });
+    fn add_escrow_hold(&self, key: &Key) -> Result<(), RequestError> {
+        let mut workspace = self.lock_workspace()?;
+        if workspace.escrow_holds.contains_key(key) {
+            return Ok(());
         }
-        if counter.lock().get_committed().is_damaged() {
-            let message = format!("checksum mismatch in the value of key {}", describe_key(key));
-            return Err(RequestError::new(ErrorCode::DataCorrupted, message));
-        }
+        workspace.counter_write_bytes += get_counter_write_size(key);
+        RequestError::check_limit(
+            "size of the branch's counters in bytes",
+            workspace.counter_write_bytes,
+            MAX_COUNTER_WRITE_BYTES,
+        )?;
+        self.charge_memory(&mut workspace, COUNTER_OVERHEAD)?;
+        workspace.exclude_from_scan_gaps(key);
+        let counter = self.node.locks.get_counter(key);
+        workspace.escrow_holds.insert(key.clone(), EscrowHold { counter, reservation: None });
         Ok(())
     }
 
+    async fn read_counter(&mut self, key: &Key) -> Result<CommittedValue, RequestError> {
+        let (entry, value) = self.read_committed_row(key, true).await?;
+        Ok(CommittedValue {
+            value: parse_counter(key, value).map_err(RequestError::from_invalid_argument)?,
+            version: entry.map_or(0, |entry| entry.version),
+            location: entry.and_then(|entry| ReplacedValue::from_value(entry.value)),
+        })
+    }
+
     async fn reserve_increment(&mut self, key: &Key, increment: Reservation) -> Result<(), RequestError> {
+        let mut stored_value = None;
         loop {
-            let release = {
+            let release = 'reservation: {
                 let mut workspace = self.lock_workspace()?;
-                let hold = workspace.escrow_holds.get_mut(key).expect("the counter is loaded");
+                let hold = workspace.escrow_holds.get_mut(key).expect("the hold was added");
                 let mut counter = hold.counter.lock();
+                // Another holder can have committed since the read only after it has set the value itself.
+                counter.committed = counter.committed.or(stored_value);
+                let Some(committed) = counter.committed else { break 'reservation None };
+                if committed.is_damaged() {
+                    let message = format!("checksum mismatch in the value of key {}", describe_key(key));
+                    return Err(RequestError::new(ErrorCode::DataCorrupted, message));
+                }
                 match counter.reserve_increment(hold.reservation, increment) {
                     Ok(reservation) => {
                         hold.reservation = Some(reservation);
@@ -109,9 +109,13 @@ impl OperationExecutor<'_> {
                     }
                     Err(ReserveError::Unsatisfiable) => return Err(refuse_increment(key, increment)),
                     Err(ReserveError::Undecided) => {
-                        self.may_wait().then(|| counter.subscribe_to_release()).flatten()
+                        Some(self.may_wait().then(|| counter.subscribe_to_release()).flatten())
                     }
                 }
+            };
+            let Some(release) = release else {
+                stored_value = Some(self.read_counter(key).await?);
+                continue;
             };
             let Some(release) = release else { return Err(self.refuse_lock_conflict(key, LockMode::Escrow)) };
             self.node.counters.add_escrow_wait();

@@ -2,7 +2,7 @@
 //! checkpoints. Its latency is the bound that the disk, the scheduler and the hot keys set.
 //!
 //! A node is a thread that reads 8-byte requests from loopback sockets, writes one batch, syncs and
-//! answers. A coordinator's decision log is such a thread too. See `journal/measurements-0.1.0.md`.
+//! answers. The votes decide, so there is no decision log. See `journal/measurements-0.1.0.md`.
 
 use std::{
     collections::HashSet,
@@ -32,12 +32,11 @@ const BLOCK_SIZE: usize = 4096;
 const FILE_SIZE: usize = 4 << 20;
 /// The booking's index and the length of its log record, as two 32-bit integers.
 const MESSAGE_SIZE: usize = 8;
-/// The record length of each round trip: a read, a write, a prepare, a decision and a commit. A
+/// The record length of each round trip: a read, a prepare with the writes, and a commit. A
 /// one-shot booking starts with its prepare.
-const RECORD_LENGTHS: [u32; 5] = [0, 0, 1400, 100, 80];
-const PREPARE_ROUND: usize = 2;
-const DECISION_ROUND: usize = 3;
-const COMMIT_ROUND: usize = 4;
+const RECORD_LENGTHS: [u32; 3] = [0, 1400, 80];
+const PREPARE_ROUND: usize = 1;
+const COMMIT_ROUND: usize = 2;
 /// With the 256-byte inodes of ext4.
 const INODES_PER_BLOCK: usize = 16;
 const WARM_UP: Duration = Duration::from_millis(500);
@@ -53,7 +52,7 @@ struct Arguments {
     /// An existing directory on the disk to measure
     #[arg(long)]
     directory: PathBuf,
-    /// Bookings a second [default: one client, which syncs its own decisions]
+    /// Bookings a second [default: one client]
     #[arg(long)]
     rate: Option<f64>,
     #[arg(long, default_value_t = 4, requires = "rate")]
@@ -242,14 +241,11 @@ impl Booking {
         Self { node_indexes, keys, round, pending_count: 0, times }
     }
 
-    /// The last of `connections` leads to the decision log.
     fn send_requests(&mut self, index: usize, connections: &mut Connections) {
-        let log_index = [connections.sockets.len() - 1];
-        let socket_indexes = if self.round == DECISION_ROUND { &log_index[..] } else { &self.node_indexes };
-        for &socket_index in socket_indexes {
+        for &socket_index in &self.node_indexes {
             connections.queue_message(socket_index, index as u32, RECORD_LENGTHS[self.round]);
         }
-        self.pending_count = socket_indexes.len();
+        self.pending_count = self.node_indexes.len();
     }
 }
 
@@ -260,8 +256,6 @@ fn run_coordinator(
     locked_keys: &Mutex<HashSet<Key>>,
     connections: &mut Connections,
 ) -> Result<LoadStatistics> {
-    let mut own_log =
-        arguments.rate.is_none().then(|| LogFile::create(arguments, Duration::ZERO)).transpose()?;
     let (start_time, end) = (Instant::now(), WARM_UP + Duration::try_from_secs_f64(arguments.seconds)?);
     let interval = arguments
         .rate
@@ -292,25 +286,18 @@ fn run_coordinator(
         let timeout = if waiting_indexes.is_empty() { timeout } else { Some(MIN_TICK) };
         for (_, index, _) in connections.receive_messages(timeout)? {
             let booking = &mut bookings[index as usize];
-            if booking.round != DECISION_ROUND {
-                spin_for(Duration::from_micros(arguments.coordinator_cpu_us));
-            }
+            spin_for(Duration::from_micros(arguments.coordinator_cpu_us));
             booking.pending_count -= 1;
             if booking.pending_count > 0 {
                 continue;
             }
             booking.times.extend((booking.round >= PREPARE_ROUND).then(|| start_time.elapsed()));
             booking.round += 1;
-            if let Some(log) = own_log.as_mut().filter(|_| booking.round == DECISION_ROUND) {
-                log.write_and_sync(RECORD_LENGTHS[DECISION_ROUND] as usize)?;
-                booking.times.push(start_time.elapsed());
-                booking.round += 1;
-            }
             if booking.round == COMMIT_ROUND {
                 let mut locked_keys = locked_keys.lock();
                 booking.keys.iter().for_each(|key| _ = locked_keys.remove(key));
             }
-            let Ok(times @ [intended_start, .., now]) = <[Duration; 5]>::try_from(&booking.times[..]) else {
+            let Ok(times @ [intended_start, .., now]) = <[Duration; 4]>::try_from(&booking.times[..]) else {
                 booking.send_requests(index as usize, connections);
                 continue;
             };
@@ -327,21 +314,15 @@ fn run_coordinator(
     Ok(statistics)
 }
 
-/// Starts the nodes and the decision logs, and returns each coordinator's connections to them.
+/// Starts the nodes, and returns each coordinator's connections to them.
 fn start_logs(arguments: &Arguments, node_count: usize) -> Result<Vec<Connections>> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let coordinator_count = if arguments.rate.is_some() { arguments.coordinators } else { 1 };
     let mut coordinator_sockets: Vec<_> = (0..coordinator_count).map(|_| Vec::new()).collect();
-    for log_index in 0..node_count + coordinator_count {
-        let (clients, microseconds) = match log_index.checked_sub(node_count) {
-            Some(owner_index) => (&mut coordinator_sockets[owner_index..=owner_index], [0; 3]),
-            None => (
-                &mut coordinator_sockets[..],
-                [arguments.sync_interval_us, arguments.node_cpu_us, arguments.sync_poll_interval_us],
-            ),
-        };
+    let microseconds = [arguments.sync_interval_us, arguments.node_cpu_us, arguments.sync_poll_interval_us];
+    for _ in 0..node_count {
         let mut sockets = Vec::new();
-        for client_sockets in clients {
+        for client_sockets in &mut coordinator_sockets {
             client_sockets.push(TcpStream::connect(listener.local_addr()?)?);
             sockets.push(listener.accept()?.0);
         }

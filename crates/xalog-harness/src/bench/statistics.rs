@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{commit_gaps::CommitGaps, ledger::NodeLedger};
 
 /// The consecutive parts of a committed booking's latency. `docs/testing.md` defines them.
-pub const STAGE_NAMES: [&str; 4] = ["start", "prepare", "decision", "commit"];
+pub const STAGE_NAMES: [&str; 3] = ["start", "prepare", "commit"];
 
 /// Microseconds, to two significant digits.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -251,8 +251,7 @@ impl CommitDelivery {
         let shared = coordinator.get_shared();
         // Appended under the shard's lock: compaction must find the entry of every appended record.
         let mut shard = shared.table.lock_shard(*id);
-        let log_sequence = if self.branch_set.is_marked && xalog_proto::get_trial_value!("EAGER", 0.0) == 0.0
-        {
+        let log_sequence = if self.branch_set.is_marked {
             shard.deferred_records.push(record);
             0
         } else {

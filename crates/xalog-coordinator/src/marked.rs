@@ -143,10 +143,7 @@ impl BranchSet {
     }
 
     /// Tries to roll back after `error`, when every vote has been requested. Returns the decision that holds.
-    pub async fn withdraw_votes(
-        &mut self,
-        error: &mut TransactionError,
-    ) -> Result<Decision, TransactionError> {
+    pub async fn withdraw_votes(&mut self, error: &mut TransactionError) -> Result<Decision, TransactionError> {
         let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
         let (shared, start_time) = (coordinator.get_shared(), Instant::now());
         let decision = transaction.roll_back_as_owner(shared);

@@ -40,27 +40,6 @@ impl Coordinator {
             if matches!(error, TransactionError::Unavailable { .. }) {
                 silence_policy = SilencePolicy::Avoid;
             }
-            if let TransactionError::Node { node_index, source } = &error
-                && let Some(xid) = source.get_node_error().and_then(|error| error.blocking_xid.as_ref())
-                && xid.format_id == 0
-                && xalog_proto::get_trial_value!("PARK", 0.0) > 0.0
-                && let Ok(store) = self.wait_for_store(*node_index).await
-            {
-                let key = xid.global_transaction_id.clone();
-                let get = xalog_proto::Get { key, for_update: true, read_committed: true };
-                let request = xalog_proto::ReadRequest {
-                    operations: vec![xalog_proto::Operation {
-                        kind: Some(xalog_proto::operation::Kind::Get(get)),
-                    }],
-                    lock_timeout_ms: Some(next_attempt.get_remaining_time().as_millis() as u32),
-                };
-                if store.get_streams()[0].client.read(request).await.is_err()
-                    || next_attempt.schedule_retry(Some(Duration::ZERO)).is_none()
-                {
-                    return Retried { result: Err(error), retry_count };
-                }
-                continue;
-            }
             let advice = if let TransactionError::Node { source, .. } = &error {
                 source.get_retry_delay()
             } else {

@@ -20,7 +20,6 @@ pub mod mirroring;
 pub mod offline;
 mod operations;
 mod options;
-mod parking;
 mod reads;
 mod recovery;
 mod request_error;

@@ -48,14 +48,3 @@ impl Request {
 /// The `format_id` of xalog's own coordinator: `xal2` in ASCII. Its outcomes are released, and never
 /// expire, because a resolver takes a missing outcome as proof that the branch has not voted.
 pub const COORDINATOR_FORMAT_ID: i32 = i32::from_be_bytes(*b"xal2");
-
-/// The value of an environment variable that selects a trial, or `$default`.
-#[macro_export]
-macro_rules! get_trial_value {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("XALOG_", $name)).map_or($default, |text| text.parse().unwrap_or(1.0))
-        });
-        *VALUE
-    }};
-}

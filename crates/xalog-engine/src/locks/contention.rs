@@ -117,9 +117,7 @@ impl ContentionPolicy {
     pub fn get_wait_timeout(&self, terms: &WaitTerms, holder_start_time: Option<Instant>) -> Duration {
         let Some((start_time, _)) = terms.retry_period else { return terms.lock_timeout };
         let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        let younger_count = xalog_proto::get_trial_value!("YOUNG", 1.0) as u32;
-        self.get_hold_time().max(MIN_WAIT_TIMEOUT)
-            * if is_older { OLDER_WAIT_HOLD_COUNT } else { younger_count }
+        self.get_hold_time().max(MIN_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
     /// Returns how long a refused request should stay away. Refused writers get successive turns, about as
@@ -134,7 +132,6 @@ impl ContentionPolicy {
         let last_turn_us = &self.last_turns_us[FixedState::default().hash_one(key) as usize % SCHEDULE_COUNT];
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
         let turn_length = hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time);
-        let turn_length = turn_length.mul_f64(xalog_proto::get_trial_value!("SPACING", 1.0));
         let stall_delay = (hold_age / 2).min(MAX_STALL_DELAY);
         // A lost update only gives two requests one turn.
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));

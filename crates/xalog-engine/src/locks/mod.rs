@@ -268,12 +268,6 @@ impl LockTable {
             }
             self.ranges.visit_key(key, true, |ranges| self.grant_waiters(ranges, release_sequences, lock));
         }
-        if was_holder {
-            let (is_free, has_slot) = (usize::from(lock.is_unused()), usize::from(lock.waiters.is_empty()));
-            let count =
-                [0, is_free, has_slot, 2 * is_free][xalog_proto::get_trial_value!("PARK", 0.0) as usize];
-            crate::parking::wake_requests(key, count);
-        }
         if lock.is_unused() {
             locks.remove_lock(hash, key);
         }

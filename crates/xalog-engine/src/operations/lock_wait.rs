@@ -99,10 +99,6 @@ impl OperationExecutor<'_> {
         let delay = node.contention.schedule_retry(key, mode, &self.wait_terms, hold_age);
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
-        if xalog_proto::get_trial_value!("PARK", 0.0) > 0.0 && mode == LockMode::Exclusive {
-            refusal.error.blocking_xid =
-                Some(xalog_proto::Xid { global_transaction_id: key.to_vec(), ..Default::default() });
-        }
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);
         refusal
     }

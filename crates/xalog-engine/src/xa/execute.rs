@@ -316,10 +316,7 @@ impl Node {
         refusal: RequestError,
     ) -> RequestError {
         self.finish_active(shard, branch, Outcome::RolledBack);
-        let is_prompt = refusal.error.code() == ErrorCode::LockConflict
-            && branch.presence.is_some()
-            && xalog_proto::get_trial_value!("NOSYNC", 0.0) > 0.0;
-        if is_prompt { refusal } else { refusal.with_state(BranchState::RolledBack) }
+        refusal.with_state(BranchState::RolledBack)
     }
 
     /// Rolls back an active branch whose timeout has passed, and returns its state after that.
@@ -349,23 +346,6 @@ impl Node {
         if let Some(index) = request.operations.iter().position(|operation| !is_read(&operation.kind)) {
             return Err(RequestError::from_invalid_argument("Read accepts only Get and Scan")
                 .with_operation_index(index));
-        }
-        if let [xalog_proto::Operation { kind: Some(Kind::Get(get)) }] = &request.operations[..]
-            && get.for_update
-            && get.read_committed
-            && xalog_proto::get_trial_value!("PARK", 0.0) > 0.0
-        {
-            let remaining_time = Duration::from_millis(request.lock_timeout_ms.unwrap_or(0).into());
-            let (receiver, position) =
-                crate::parking::park_request(&get.key, Instant::now() + remaining_time);
-            let expected_wait = self.contention.get_hold_time() * (position as u32 + 1);
-            if 3 * expected_wait > remaining_time {
-                return Err(RequestError::new(ErrorCode::LockConflict, "the queue is too long"));
-            }
-            if position > 0 || self.locks.get_oldest_hold(&get.key[..].into()).is_some() {
-                let _ = tokio::time::timeout((20 * expected_wait).min(remaining_time / 2), receiver).await;
-            }
-            return Ok(Reply::new(Response::Read(ReadResponse::default()), 0));
         }
         self.prefetch_operations(None, &request.operations);
         let owner = BranchId::from_read_number(self.read_count.fetch_add(1, Ordering::Relaxed));

@@ -18,42 +18,41 @@
 //! # }
 //! ```
 
-pub mod assessment;
-mod branches;
-mod coordinator;
-mod decision;
+mod branch_handle;
 mod decision_log;
+mod discovery;
+mod endpoint;
 mod error;
 mod id;
 mod inquiry;
-mod key_order;
-mod key_queue;
+mod lifecycle;
 mod maintenance;
-mod marked;
-mod node;
-pub mod one_sync;
+mod messages;
 mod options;
+mod protocol;
 mod recovery;
-mod release;
-mod report;
-pub mod resolver;
 mod retry;
-mod schedule;
-mod silence;
-mod slow_start;
+mod scheduling;
+mod shared;
 mod store;
 mod table;
-mod transaction;
-mod window;
+mod tuning;
 
-pub use branches::{Branch, BranchResults, LockPolicy};
-pub use coordinator::Coordinator;
-pub use decision::{DecidedTransaction, Delivery, PreparedTransaction};
 pub use error::{OpenError, OutcomeConflict, TransactionError};
 pub use id::{CoordinatorId, FORMAT_ID, ParseIdError, StoreKey};
 pub use inquiry::Decision;
-pub use key_queue::KeyQueues;
 pub use options::CoordinatorOptions;
-pub use report::{RecoveryReport, UnreachableNode, UnresolvedTransaction};
+pub use protocol::{
+    branches::{Branch, BranchResults, LockPolicy},
+    decision::{DecidedTransaction, Delivery, PreparedTransaction},
+    one_sync,
+    transaction::Transaction,
+};
+pub use recovery::{
+    assessment,
+    report::{RecoveryReport, UnreachableNode, UnresolvedTransaction},
+    resolver,
+};
 pub use retry::Retried;
-pub use transaction::Transaction;
+pub use scheduling::key_queue::KeyQueues;
+pub use shared::Coordinator;

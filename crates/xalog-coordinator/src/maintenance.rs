@@ -1,21 +1,16 @@
 //! Keeps the decision log short: records which commits are delivered, and compacts.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::sync::{Arc, atomic::Ordering};
 
 use xalog_log::{LogError, SegmentId};
 
 use crate::{
     StoreKey,
-    coordinator::Shared,
     decision_log::{Point, Record},
+    shared::Shared,
     table::Phase,
+    tuning::DELIVERY_RECORD_INTERVAL,
 };
-
-/// A restart resends the commits of about this long.
-const DELIVERY_RECORD_INTERVAL: Duration = Duration::from_millis(50);
 
 fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
     shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()

@@ -5,10 +5,9 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use xalog_client::Attempt;
 
-use crate::{Coordinator, Transaction, TransactionError, silence::SilencePolicy};
-
-/// A retry waits this long for a node that is down or silent, because the next attempt may choose another.
-const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(1);
+use crate::{
+    Coordinator, Transaction, TransactionError, scheduling::admission::FailurePolicy, tuning::MAX_OUTAGE_WAIT,
+};
 
 #[derive(Debug)]
 pub struct Retried<T> {
@@ -27,9 +26,9 @@ impl Coordinator {
     ) -> Retried<T> {
         let options = &self.get_shared().options;
         let mut next_attempt = Attempt::new(options.retry_timeout);
-        let (mut priority, mut silence_policy) = (None, SilencePolicy::Abort);
+        let (mut priority, mut failure_policy) = (None, FailurePolicy::Abort);
         loop {
-            let mut transaction = Transaction::begin(self, silence_policy);
+            let mut transaction = Transaction::begin(self, failure_policy);
             transaction.options.attempt = Some(next_attempt);
             transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
             let retry_count = next_attempt.get_retry_count();
@@ -38,7 +37,7 @@ impl Coordinator {
                 result => return Retried { result, retry_count },
             };
             if matches!(error, TransactionError::Unavailable { .. }) {
-                silence_policy = SilencePolicy::Avoid;
+                failure_policy = FailurePolicy::Avoid;
             }
             let advice = if let TransactionError::Node { source, .. } = &error {
                 source.get_retry_delay()
@@ -54,7 +53,7 @@ impl Coordinator {
         }
     }
 
-    /// Returns `false` at once unless `error` names a node that is down or silent. An outage accumulates
+    /// Returns `false` at once unless `error` names a node that is down or unresponsive. An outage accumulates
     /// transactions, and polling for its end would take the CPU from those on other nodes.
     async fn wait_for_failed_node(&self, error: &TransactionError, remaining_time: Duration) -> bool {
         let shared = self.get_shared();

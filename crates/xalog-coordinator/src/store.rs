@@ -20,8 +20,7 @@ use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
-    slow_start::SlowStart,
-    window::Window,
+    scheduling::{slow_start::SlowStart, window::Window},
 };
 
 /// Two handles to one `Multiplex` stream, which differ in their timeouts.

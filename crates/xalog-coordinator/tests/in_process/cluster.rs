@@ -75,7 +75,7 @@ pub fn build_puts(node_indexes: impl IntoIterator<Item = usize>, key: &str) -> V
 }
 
 /// A machine that does not run a node for 200 ms makes it silent, which ends an attempt without any conflict.
-pub fn is_silence(error: &TransactionError) -> bool {
+pub fn is_unresponsive_node(error: &TransactionError) -> bool {
     matches!(error, TransactionError::Unavailable { reason, .. } if reason.contains("has sent no response"))
 }
 
@@ -91,7 +91,7 @@ pub async fn prepare_puts(
             coordinator.run_with_retries(|transaction| transaction.execute_and_prepare(branches.clone()));
         match retried.await.result {
             // Some tests have a `retry_timeout` of zero.
-            Err(error) if is_silence(&error) && start_time.elapsed() < TIMEOUT => {
+            Err(error) if is_unresponsive_node(&error) && start_time.elapsed() < TIMEOUT => {
                 tokio::time::sleep(SHORT_WAIT).await
             }
             result => return result.unwrap().0,

@@ -44,8 +44,9 @@ async fn run_conflicting_bookings(coordinators: &[Coordinator], policy: Option<L
                     policy.into_iter().for_each(|policy| transaction.set_lock_policy(policy));
                     run_booking(transaction, worker, round).await
                 };
-                let count_silence =
-                    |error: &TransactionError| _ = silence_count.fetch_add(is_silence(error).into(), Relaxed);
+                let count_silence = |error: &TransactionError| {
+                    _ = silence_count.fetch_add(is_unresponsive_node(error).into(), Relaxed)
+                };
                 let booking = coordinator
                     .run_with_retries(|transaction| run_attempt(transaction).inspect_err(count_silence))
                     .await;
@@ -179,7 +180,10 @@ async fn conflicts_with_a_stalled_branch_do_not_limit_transactions_on_other_keys
         let retried =
             coordinator.run_with_retries(|transaction| transaction.execute_and_commit(branches.clone()));
         let error = retried.await.result.unwrap_err();
-        assert!(error.get_code() == Some(ErrorCode::LockConflict) || is_silence(&error), "{error:?}");
+        assert!(
+            error.get_code() == Some(ErrorCode::LockConflict) || is_unresponsive_node(&error),
+            "{error:?}"
+        );
     };
     let open_transaction = async |index| {
         tokio::time::sleep(8 * SHORT_WAIT).await;

@@ -121,16 +121,19 @@ async fn owner_that_lost_a_vote_reports_no_rollback_after_a_survivor_has_committ
 #[tokio::test(flavor = "multi_thread")]
 async fn retried_booking_that_gives_up_on_a_slow_node_too_late_reports_its_commit() {
     let cluster = Cluster::start(2).await;
-    let (owner, _survivor) = (cluster.open_coordinator().await, open_survivor(&cluster).await);
+    let owner = cluster.open_coordinator().await;
     cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
-    let transaction = begin_retried(&owner).await;
+    let begin_first_attempt =
+        async || owner.run_with_retries(async |transaction| Ok(transaction)).await.result.unwrap();
+    let transaction = begin_first_attempt().await;
     let xid = transaction.get_xid();
     let mut booking = Box::pin(transaction.execute_and_commit(build_puts(0..2, "k")));
     // The owner sends its requests, and runs again only after the survivor has committed.
     assert!((&mut booking).now_or_never().is_none());
+    let _survivor = open_survivor(&cluster).await;
     cluster.wait_for_states(&xid, &[Committed; 2]).await;
-    let other_booking = begin_retried(&owner).await.execute_and_commit(build_puts(0..2, "other"));
-    assert!(is_silence(&other_booking.await.unwrap_err()));
+    let other_booking = begin_first_attempt().await.execute_and_commit(build_puts(0..2, "other"));
+    assert!(is_unresponsive_node(&other_booking.await.unwrap_err()));
     tokio::time::timeout(SHORT_WAIT, &mut booking).await.unwrap_err();
     cluster.nodes[1].proxy.set_flow(Flow::Open);
     assert!(booking.await.unwrap().1.iter().all(|results| results.len() == 1));

@@ -130,14 +130,18 @@ impl Owner {
                 report_decision(Decision::Rollback, "a refusal excludes a vote");
                 self.finish_transaction(&transaction, Decision::Rollback).await;
             }
-            Err(_) => match timeout(ROLLBACK_TIMEOUT, transaction.roll_back_as_owner(&self.link)).await.ok()? {
-                Some(Decision::Rollback) => {
-                    report_decision(Decision::Rollback, "the owner's rollback succeeds");
-                    self.release_outcomes(&transaction);
+            Err(_) => {
+                match timeout(ROLLBACK_TIMEOUT, transaction.roll_back_as_owner(&self.link)).await.ok()? {
+                    Some(Decision::Rollback) => {
+                        report_decision(Decision::Rollback, "the owner's rollback succeeds");
+                        self.release_outcomes(&transaction);
+                    }
+                    Some(Decision::Commit) => {
+                        report_decision(Decision::Commit, "the owner's rollback is too late")
+                    }
+                    None => {}
                 }
-                Some(Decision::Commit) => report_decision(Decision::Commit, "the owner's rollback is too late"),
-                None => {}
-            },
+            }
         }
         Some(())
     }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use std::sync::atomic::{AtomicI32, Ordering};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::index::sample};
@@ -63,9 +65,8 @@ fn writer_that_gives_up_admits_the_readers_behind_it() {
 
 #[test]
 fn key_that_is_read_and_written_is_claimed_once_and_exclusively() {
-    let operations = vec![operation::get("a"), operation::put("a", ""), operation::scan("a", "", 1)];
-    let key_uses = KeyQueues::default()
-        .list_key_uses(&[Branch { node_index: 0, operations }], [StoreKey([1; 8])].into_iter());
+    let operations = [operation::get("a"), operation::put("a", ""), operation::scan("a", "", 1)];
+    let key_uses = KeyQueues::default().list_key_uses([(StoreKey([0; 8]), &operations[..])].into_iter());
     assert!(matches!(key_uses[..], [key_use] if !key_use.is_shared()));
 }
 

@@ -9,14 +9,19 @@ use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
 use crate::{
     Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
     PreparedTransaction, TransactionError,
-    branches::{BranchSet, BranchStatus, ExecuteOptions},
-    decision::{Acknowledgement, build_decision_request, roll_back_branches},
+    branch_handle::BranchStatus,
     id::{MAX_VOTER_COUNT, TransactionId},
-    key_queue::get_locked_key,
-    silence::SilencePolicy,
+    messages::{Acknowledgement, build_decision_request},
+    protocol::{
+        branches::{BranchSet, ExecuteOptions},
+        decision::roll_back_branches,
+    },
+    scheduling::{
+        admission::{Admission, FailurePolicy},
+        key_queue::get_locked_key,
+    },
+    tuning::OUTCOME_QUERY_INTERVAL,
 };
-
-const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Any error but `OutcomeUnknown` and `Conflict` rolls the whole transaction back. So does dropping it, or the
 /// future of a call that does not commit.
@@ -29,8 +34,15 @@ pub struct Transaction {
     branch_set: Option<Box<BranchSet>>,
 }
 
+impl Coordinator {
+    /// Sends nothing.
+    pub fn begin(&self) -> Transaction {
+        Transaction::begin(self, FailurePolicy::Ignore)
+    }
+}
+
 impl Transaction {
-    pub(crate) fn begin(coordinator: &Coordinator, silence_policy: SilencePolicy) -> Self {
+    pub(crate) fn begin(coordinator: &Coordinator, failure_policy: FailurePolicy) -> Self {
         let id = coordinator.get_shared().table.begin_transaction();
         let branch_set = BranchSet {
             coordinator: coordinator.clone(),
@@ -39,8 +51,7 @@ impl Transaction {
             keeps_entry: false,
             is_marked: false,
             vote_request_count: 0,
-            schedule: Default::default(),
-            silence_policy,
+            admission: Admission::new(id, failure_policy),
             responses: Default::default(),
         };
         Self {

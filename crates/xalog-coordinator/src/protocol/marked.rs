@@ -18,19 +18,16 @@ use xalog_proto::{Request, Xid};
 
 use crate::{
     Decision, StoreKey, TransactionError,
-    branches::{BranchSet, BranchStatus},
-    coordinator::Shared,
+    branch_handle::BranchStatus,
     id::TransactionId,
     inquiry::Evidence,
     one_sync::{MarkedTransaction, ResponseResult, Transport, Voter, excludes_vote},
+    protocol::branches::BranchSet,
     resolver::run_resolver,
+    shared::{Resolution, Shared},
     table::{Entry, Participant, Phase, Progress},
+    tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
 };
-
-const MIN_RESOLUTION_BACKOFF: Duration = Duration::from_millis(5);
-const MAX_RESOLUTION_BACKOFF: Duration = Duration::from_millis(250);
-
-pub(crate) type Resolution = (TransactionId, MarkedTransaction);
 
 impl Transport for Shared {
     fn list_stores(&self) -> Vec<StoreKey> {
@@ -143,14 +140,18 @@ impl BranchSet {
     }
 
     /// Tries to roll back after `error`, when every vote has been requested. Returns the decision that holds.
-    pub async fn withdraw_votes(&mut self, error: &mut TransactionError) -> Result<Decision, TransactionError> {
+    pub async fn withdraw_votes(
+        &mut self,
+        error: &mut TransactionError,
+    ) -> Result<Decision, TransactionError> {
         let (coordinator, transaction) = (self.coordinator.clone(), self.describe_transaction());
         let (shared, start_time) = (coordinator.get_shared(), Instant::now());
         let decision = transaction.roll_back_as_owner(shared);
-        self.schedule.finish(shared);
+        self.admission.release_keys(shared);
         // A retried transaction stops waiting for a slow node early, which must not make its outcome unknown.
         let retried_timeout = shared.options.retry_timeout.max(shared.options.request_timeout);
-        let limit = shared.options.delivery_timeout.max(retried_timeout * u32::from(self.is_retried()));
+        let limit =
+            shared.options.delivery_timeout.max(retried_timeout * u32::from(self.admission.is_retried()));
         let Ok(Some(decision)) = timeout(limit, decision).await else {
             let xid = &transaction.xid;
             return Err(TransactionError::OutcomeUnknown(format!(

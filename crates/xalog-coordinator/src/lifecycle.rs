@@ -1,4 +1,4 @@
-//! Opening and closing a coordinator, and the state that its tasks and transactions share.
+//! Opening and closing a coordinator.
 
 use std::{
     path::Path,
@@ -13,75 +13,34 @@ use parking_lot::RwLock;
 use tokio::{sync::mpsc, task::JoinSet};
 use xalog_log::{Log, LogError, LogOptions, Watermark};
 use xalog_platform::Environment;
-use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
 
 use crate::{
-    CoordinatorId, CoordinatorOptions, OpenError, StoreKey, Transaction, TransactionError,
+    CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
     decision_log::{LoggedState, Record, open_log, replay_log},
+    discovery::run_endpoint,
+    endpoint::ConfiguredEndpoint,
     id::choose_epoch,
-    key_queue::KeyQueues,
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
-    marked::{Resolution, run_resolutions, run_takeover},
-    node::{Node, run_node},
-    release::run_release_timer,
-    report::Findings,
-    silence::run_stream_checks,
+    protocol::marked::{run_resolutions, run_takeover},
+    recovery::{release::run_release_timer, results::RecoveryResults},
+    scheduling::stream_checks::run_stream_checks,
+    shared::{Coordinator, Owner, Shared},
     store::{Store, StoreSet, build_client_options},
     table::{Entry, Participant, Participants, Phase, TransactionTable},
 };
 
-pub(crate) struct Shared {
-    pub id: CoordinatorId,
-    pub options: CoordinatorOptions,
-    pub log: Log,
-    /// Follows the log's durable position; see [`relay_durable_sequence`].
-    pub durable: Watermark,
-    pub table: TransactionTable,
-    pub key_queues: Arc<KeyQueues>,
-    pub nodes: Vec<Node>,
-    pub stores: StoreSet,
-    pub findings: Findings,
-    pub resolution_sender: mpsc::UnboundedSender<Resolution>,
-    pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
-    pub has_log_failed: AtomicBool,
-    is_closed: AtomicBool,
-}
-
-impl Shared {
-    pub fn is_closed(&self) -> bool {
-        self.is_closed.load(Ordering::Acquire)
-    }
-
-    /// Whether a commit record would become durable soon.
-    pub fn can_log_commits(&self) -> bool {
-        !self.is_closed() && !self.has_log_failed.load(Ordering::Acquire) && !self.log.is_out_of_space()
-    }
-
-    /// Returns the record's sequence number.
-    pub fn append_record(&self, record: &Record) -> u64 {
-        self.log.append(&record.encode()).sequence
-    }
-}
-
-/// Stops the background tasks when the last handle or transaction is dropped.
-struct Owner {
-    shared: Arc<Shared>,
-    tasks: tokio::sync::Mutex<JoinSet<()>>,
-}
-
-/// A handle to one coordinator. Clones share it.
-#[derive(Clone)]
-pub struct Coordinator(Arc<Owner>);
-
-fn validate_endpoints(endpoints: &[String], options: &CoordinatorOptions) -> Result<Vec<Node>, OpenError> {
-    let mut nodes: Vec<Node> = Vec::new();
+fn validate_endpoints(
+    endpoints: &[String],
+    options: &CoordinatorOptions,
+) -> Result<Vec<ConfiguredEndpoint>, OpenError> {
+    let mut nodes: Vec<ConfiguredEndpoint> = Vec::new();
     for endpoint in endpoints.iter().map(|endpoint| endpoint.trim()) {
         let client = xalog_client::Client::new(endpoint, build_client_options(options));
         client.map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
         if nodes.iter().any(|node| node.shares_address(endpoint)) {
             return Err(OpenError::InvalidArgument(format!("endpoint {endpoint:?} is listed twice")));
         }
-        nodes.push(Node::new(endpoint.into()));
+        nodes.push(ConfiguredEndpoint::new(endpoint.into()));
     }
     Ok(nodes)
 }
@@ -201,7 +160,7 @@ impl Coordinator {
             nodes,
             stores,
             resolution_sender,
-            findings: Findings::default(),
+            recovery_results: RecoveryResults::default(),
             compaction_lock: Arc::default(),
             has_log_failed: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
@@ -218,7 +177,7 @@ impl Coordinator {
             tasks.spawn(run_release_timer(shared.clone(), interval));
         }
         for node_index in 0..shared.nodes.len() {
-            tasks.spawn(run_node(shared.clone(), node_index));
+            tasks.spawn(run_endpoint(shared.clone(), node_index));
         }
         Ok(Self(Arc::new(Owner { shared, tasks: tasks.into() })))
     }
@@ -241,60 +200,6 @@ impl Coordinator {
         endpoints.sort();
         endpoints.dedup();
         Ok(Some(endpoints))
-    }
-
-    pub(crate) fn get_shared(&self) -> &Shared {
-        &self.0.shared
-    }
-
-    pub fn get_id(&self) -> CoordinatorId {
-        self.get_shared().id
-    }
-
-    /// Whether this coordinator created `xid`, in any epoch.
-    pub fn owns_xid(&self, xid: &Xid) -> bool {
-        self.get_id().decode_xid(xid).is_some()
-    }
-
-    pub fn get_node_count(&self) -> usize {
-        self.get_shared().nodes.len()
-    }
-
-    /// Sends nothing.
-    pub fn begin(&self) -> Transaction {
-        Transaction::begin(self, Default::default())
-    }
-
-    /// Reads committed data on one node, outside any transaction. `Get` and `Scan` only.
-    pub async fn read(
-        &self,
-        node_index: usize,
-        operations: Vec<Operation>,
-    ) -> Result<Vec<OperationResult>, TransactionError> {
-        let stream = self.wait_for_store(node_index).await?.get_stream(self.get_shared().table.get_next_id());
-        let response = stream.client.read(ReadRequest { operations, lock_timeout_ms: None }).await;
-        response
-            .map(|response| response.results)
-            .map_err(|source| TransactionError::Node { node_index, source })
-    }
-
-    pub(crate) async fn wait_for_store(&self, node_index: usize) -> Result<&Store, TransactionError> {
-        let shared = self.get_shared();
-        let node = shared.nodes.get(node_index).ok_or_else(|| {
-            let node_count = shared.nodes.len();
-            TransactionError::InvalidUse(format!(
-                "node_index {node_index} is out of range for {node_count} nodes"
-            ))
-        })?;
-        match node.store.get() {
-            Some(store) => Ok(store),
-            // Boxed because it is rare, and would enlarge every transaction's future.
-            None => match Box::pin(node.wait_for_store()).await {
-                Ok(store) => Ok(store),
-                Err(_) if shared.is_closed() => Err(TransactionError::Closed),
-                Err(reason) => Err(TransactionError::Unavailable { node_index, reason }),
-            },
-        }
     }
 
     /// Stops the background work and unlocks the directory. Like a crash, this decides nothing:

@@ -6,14 +6,15 @@ use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
 };
-use xalog_client::ClientError;
 use xalog_platform::prefetch::prefetch_for_write;
-use xalog_proto::{BranchState, CommitRequest, ErrorCode, Request, Response, RollbackRequest, Xid};
+use xalog_proto::Xid;
 
 use crate::{
     Decision, TransactionError,
-    branches::{BranchSet, BranchStatus, create_unexpected_response_error},
+    branch_handle::BranchStatus,
     decision_log::Record,
+    messages::Acknowledgement,
+    protocol::branches::BranchSet,
     table::{Participant, Phase, Progress},
 };
 
@@ -24,51 +25,6 @@ pub enum Delivery {
     Complete,
     /// A participant has not; its branch keeps its locks until recovery reaches it.
     Pending,
-}
-
-pub(crate) fn build_decision_request(decision: Decision, xid: Xid) -> Request {
-    match decision {
-        Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
-        Decision::Rollback => Request::Rollback(RollbackRequest {
-            xid: Some(xid),
-            heuristic_reason: None,
-            ..Default::default()
-        }),
-    }
-}
-
-/// A final response to a decision.
-#[derive(PartialEq)]
-pub(crate) enum Acknowledgement {
-    Plain,
-    /// An operator made the same decision, which remains to be forgotten.
-    Heuristic,
-    Contrary {
-        state: BranchState,
-        is_heuristic: bool,
-    },
-}
-
-impl Acknowledgement {
-    /// An error means that the decision must be sent again.
-    pub fn from_response(response: Result<Response, ClientError>) -> Result<Self, ClientError> {
-        let convert_flag = |is_heuristic| if is_heuristic { Self::Heuristic } else { Self::Plain };
-        match response {
-            Ok(Response::Commit(response)) => Ok(convert_flag(response.heuristic)),
-            Ok(Response::Rollback(response)) => Ok(convert_flag(response.heuristic)),
-            Ok(_) => Err(create_unexpected_response_error()),
-            Err(ClientError::Node(error)) => match error.code() {
-                // Only finished transactions are released.
-                ErrorCode::OutcomeReleased => Ok(Self::Plain),
-                ErrorCode::AlreadyDecided if error.state() == BranchState::ReadOnly => Ok(Self::Plain),
-                ErrorCode::AlreadyDecided | ErrorCode::UnknownXid => {
-                    Ok(Self::Contrary { state: error.state(), is_heuristic: error.heuristic })
-                }
-                _ => Err(ClientError::Node(error)),
-            },
-            Err(error) => Err(error),
-        }
-    }
 }
 
 /// A rollback is neither logged nor remembered: a scan finds whatever this call does not reach.
@@ -101,7 +57,7 @@ pub(crate) async fn roll_back_branches(mut branch_set: Box<BranchSet>) -> Result
         stores_to_scan.into_iter().for_each(|store| _ = store.request_scan());
     }
     if has_conflict {
-        Err(TransactionError::Conflict(shared.findings.list_conflicts(branch_set.id)))
+        Err(TransactionError::Conflict(shared.recovery_results.list_conflicts(branch_set.id)))
     } else {
         Ok(delivery)
     }
@@ -322,7 +278,7 @@ impl CommitDelivery {
         let shared = self.branch_set.coordinator.get_shared();
         let remaining_time = shared.options.delivery_timeout.saturating_sub(start_time.elapsed());
         let is_delivered = timeout(remaining_time, receiver).await.is_ok();
-        match shared.findings.list_conflicts(id) {
+        match shared.recovery_results.list_conflicts(id) {
             conflicts if !conflicts.is_empty() => Err(TransactionError::Conflict(conflicts)),
             _ if is_delivered => Ok(Delivery::Complete),
             _ => Ok(Delivery::Pending),

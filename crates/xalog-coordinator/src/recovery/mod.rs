@@ -3,7 +3,13 @@
 //! Each store has its own worker, so a store that is down delays no other. A worker takes its steps
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
-use std::{collections::hash_map, sync::atomic::Ordering, time::Duration};
+pub mod assessment;
+pub(crate) mod release;
+pub(crate) mod report;
+pub mod resolver;
+pub(crate) mod results;
+
+use std::{collections::hash_map, sync::atomic::Ordering};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
@@ -13,25 +19,17 @@ use xalog_proto::{
 
 use crate::{
     Decision,
-    branches::create_unexpected_response_error,
-    coordinator::Shared,
-    decision::{Acknowledgement, build_decision_request},
     decision_log::Record,
     id::{TransactionId, decode_context},
     inquiry::{CommitRule, Evidence, infer_decision},
+    messages::{Acknowledgement, build_decision_request, create_unexpected_response_error},
     one_sync::MarkedTransaction,
-    release::ReleasedRanges,
+    recovery::release::ReleasedRanges,
+    shared::Shared,
     store::Store,
     table::{Entry, Participant, Phase, Progress},
+    tuning::{PERIODIC_PAGE_INTERVAL, PERIODIC_PAGE_SIZE, RECOVERY_RETRY_DELAY, SCAN_PAGE_SIZE},
 };
-
-const SCAN_PAGE_SIZE: u32 = 10_000;
-/// A periodic scan lists the in-doubt branches of every manager, and shares its threads with transactions,
-/// here and on the node. So it takes small pages, with a pause after each; see `journal/wide-workloads.md`.
-const PERIODIC_PAGE_SIZE: u32 = 250;
-const PERIODIC_PAGE_INTERVAL: Duration = Duration::from_millis(4);
-/// Longest wait after a failed round. A reconnection ends it at once.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Shared {
     /// Queues a `decision` that the participants' answers have proved. The caller holds the lock of `entry`.
@@ -85,7 +83,7 @@ impl<'a> RecoveryWorker<'a> {
                     tracing::warn!(store = %store.key, reason, "recovery work failed and will be retried");
                 }
                 store.request_scan();
-                let _ = timeout(RETRY_DELAY, store.connection_signal.notified()).await;
+                let _ = timeout(RECOVERY_RETRY_DELAY, store.connection_signal.notified()).await;
                 continue;
             }
             let time_until_scan =
@@ -149,7 +147,7 @@ impl<'a> RecoveryWorker<'a> {
             }
             page_token = page.next_page_token;
             if page_token.is_empty() {
-                self.shared.findings.set_unadopted_xids(self.store.key, unadopted_xids);
+                self.shared.recovery_results.set_unadopted_xids(self.store.key, unadopted_xids);
                 return Ok(());
             }
             if self.is_scan_periodic() {
@@ -322,14 +320,14 @@ impl<'a> RecoveryWorker<'a> {
         let mut shard = self.shared.table.lock_shard(id);
         let participant = shard.entries.get_mut(&id).and_then(|entry| entry.find_participant(self.store.key));
         if participant.is_some_and(|participant| participant.is_listed) {
-            self.shared.findings.count_resolved_branch(decision);
+            self.shared.recovery_results.count_resolved_branch(decision);
         }
         shard.record_progress(id, self.store.key, Progress::Done);
     }
 
     fn record_forgotten_heuristic(&self, id: TransactionId, decision: Decision, xid: &Xid) {
         tracing::warn!(%xid, store = %self.store.key, %decision, "forgot a heuristic decision that matches");
-        self.shared.findings.forgotten_heuristic_count.fetch_add(1, Ordering::Relaxed);
+        self.shared.recovery_results.forgotten_heuristic_count.fetch_add(1, Ordering::Relaxed);
         self.shared.table.lock_shard(id).record_progress(id, self.store.key, Progress::Done);
     }
 

@@ -3,8 +3,6 @@
 //! It needs no decision log and keeps no state, so the owner, its recovery, other processes and the
 //! simulation all run this code. `model/one_sync.pml` checks its rules.
 
-use std::time::Duration;
-
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, join_all},
@@ -20,12 +18,11 @@ use xalog_proto::{
 pub use crate::id::{Voter, encode_marked_context};
 use crate::{
     Decision, FORMAT_ID, StoreKey,
-    decision::{Acknowledgement, build_decision_request},
     id::decode_marked_context,
     inquiry::{CommitRule, Evidence, infer_decision},
+    messages::{Acknowledgement, build_decision_request},
+    tuning::ROLLBACK_RETRY_DELAY,
 };
-
-const ROLLBACK_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub type ResponseResult = Result<Response, ClientError>;
 

@@ -17,19 +17,12 @@ use xalog_proto::{ErrorCode, ReleaseOutcomesRequest};
 
 use crate::{
     CoordinatorId, StoreKey,
-    coordinator::Shared,
     id::{FORMAT_BOUNDARY, TransactionId},
+    shared::Shared,
     store::Store,
     table::Phase,
+    tuning::{MAX_EAGER_RANGE_COUNT, MAX_SKIPPED_INTERVAL_COUNT, MIN_RANGE_LENGTH, SETTLING_INTERVAL_COUNT},
 };
-
-/// Fewer transactions than this are worth a request only after a wait.
-const MIN_RANGE_LENGTH: u64 = 500;
-const MAX_SKIPPED_INTERVAL_COUNT: u32 = 4;
-/// A transaction that is unfinished for this many intervals counts as stalled.
-const SETTLING_INTERVAL_COUNT: usize = 100;
-/// Up to this many ranges are all sent, however short.
-const MAX_EAGER_RANGE_COUNT: usize = 8;
 
 /// The maximal parts of `range` that contain none of the sorted `excluded_ids`.
 fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> Vec<Range<TransactionId>> {

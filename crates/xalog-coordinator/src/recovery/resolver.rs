@@ -13,15 +13,12 @@ use xalog_proto::{BranchFilter, RecoverRequest, Request, Response, Xid};
 
 use crate::{
     CoordinatorId, CoordinatorOptions, Decision, FORMAT_ID, OpenError, StoreKey,
-    branches::create_unexpected_response_error,
     id::MARKED_CONTEXT_VERSION,
+    messages::{create_unexpected_response_error, send_probe},
     one_sync::{MarkedTransaction, ResponseResult, Transport, call_store},
-    silence::send_probe,
     store::build_client_options,
+    tuning::{MIN_SCAN_INTERVAL, SCANS_PER_TIMEOUT},
 };
-
-const SCANS_PER_TIMEOUT: u32 = 3;
-const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Lists the marked transactions that have been prepared on `store` for `min_age`.
 pub async fn list_marked_transactions(

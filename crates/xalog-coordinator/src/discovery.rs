@@ -1,51 +1,23 @@
-//! The configured endpoints: finds out which store each one serves, and checks it against the log.
+//! Finds out which store each endpoint serves, and checks it against the log.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::Arc;
 
 use futures::future::join_all;
-use tokio::{sync::watch, time::sleep};
-use xalog_client::{Client, split_endpoint};
+use tokio::time::sleep;
+use xalog_client::Client;
 use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
     StoreKey,
-    coordinator::Shared,
     decision_log::{Record, StoreRecord},
+    endpoint::ConfiguredEndpoint,
     recovery::RecoveryWorker,
+    shared::Shared,
     store::{Store, build_client_options},
+    tuning::{MAX_PROBE_BACKOFF, MIN_PROBE_BACKOFF},
 };
 
-const MIN_PROBE_BACKOFF: Duration = Duration::from_millis(5);
-const MAX_PROBE_BACKOFF: Duration = Duration::from_millis(100);
-
-pub(crate) struct Node {
-    pub endpoint: String,
-    /// Set once the endpoint's store is pinned in the log. Transactions may use it from then on.
-    pub store: OnceLock<Arc<Store>>,
-    /// Why `store` is not set. Changes after each attempt.
-    pub failure: watch::Sender<Option<String>>,
-}
-
-impl Node {
-    pub fn new(endpoint: String) -> Self {
-        Self { endpoint, store: OnceLock::new(), failure: watch::Sender::new(None) }
-    }
-
-    /// A store keeps its pin when its endpoint gains or loses members.
-    pub fn shares_address(&self, endpoint: &str) -> bool {
-        split_endpoint(endpoint).any(|address| split_endpoint(&self.endpoint).any(|own| own == address))
-    }
-
-    /// Waits for the first attempt to identify the store, but for no later one.
-    pub async fn wait_for_store(&self) -> Result<&Arc<Store>, String> {
-        let mut receiver = self.failure.subscribe();
-        let failure = receiver.wait_for(|failure| failure.is_some() || self.store.get().is_some()).await;
-        self.store.get().ok_or_else(|| failure.ok().and_then(|failure| failure.clone()).unwrap_or_default())
-    }
-
+impl ConfiguredEndpoint {
     fn extract_store_id(&self, response: GetStoreInfoResponse) -> Result<[u8; 16], String> {
         let store_id = response.point.unwrap_or_default().store_id;
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
@@ -137,7 +109,7 @@ impl Node {
 }
 
 /// The background task of one endpoint.
-pub(crate) async fn run_node(shared: Arc<Shared>, node_index: usize) {
+pub(crate) async fn run_endpoint(shared: Arc<Shared>, node_index: usize) {
     let node = &shared.nodes[node_index];
     let (store, store_id) = node.retry_until_success(|| node.connect_store(&shared)).await;
     tokio::join!(

@@ -1,21 +1,15 @@
 //! What recovery has done, and what it is waiting for.
 
-use std::{
-    collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use xalog_proto::{BranchState, Xid};
 
 use crate::{
-    Coordinator, Decision, OutcomeConflict, StoreKey, coordinator::Shared, id::TransactionId,
-    release::release_earlier_epochs, store::Store, table::Phase,
+    Coordinator, Decision, OutcomeConflict, StoreKey, id::TransactionId,
+    recovery::release::release_earlier_epochs, shared::Shared, store::Store, table::Phase,
+    tuning::RECOVERY_POLL_INTERVAL,
 };
-
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Counts and conflicts are totals since the coordinator opened.
 #[derive(Clone, Debug, Default)]
@@ -54,40 +48,6 @@ pub struct UnreachableNode {
     pub reason: String,
 }
 
-#[derive(Default)]
-pub(crate) struct Findings {
-    committed_branch_count: AtomicU64,
-    rolled_back_branch_count: AtomicU64,
-    pub forgotten_heuristic_count: AtomicU64,
-    conflicts: Mutex<BTreeMap<TransactionId, Vec<OutcomeConflict>>>,
-    unadopted_xids: Mutex<BTreeMap<StoreKey, Vec<Xid>>>,
-}
-
-impl Findings {
-    pub fn count_resolved_branch(&self, decision: Decision) {
-        let counter = match decision {
-            Decision::Commit => &self.committed_branch_count,
-            Decision::Rollback => &self.rolled_back_branch_count,
-        };
-        counter.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub fn set_unadopted_xids(&self, store: StoreKey, xids: Vec<Xid>) {
-        if let Some(xid) = xids.first() {
-            tracing::error!(
-                %store, %xid, branch_count = xids.len(),
-                "this coordinator's ID is on branches that it cannot have created: another process \
-                 uses a copy of the decision log, or the clock is behind the time of a lost epoch"
-            );
-        }
-        self.unadopted_xids.lock().insert(store, xids);
-    }
-
-    pub fn list_conflicts(&self, id: TransactionId) -> Vec<OutcomeConflict> {
-        self.conflicts.lock().get(&id).cloned().unwrap_or_default()
-    }
-}
-
 impl Shared {
     /// Logs a conflict once, and keeps it for the transaction's caller and for the report.
     pub(crate) fn report_conflict(
@@ -101,7 +61,7 @@ impl Shared {
         let (xid, endpoint) = (self.id.encode_xid(id), store.get_endpoint().unwrap_or_default());
         let conflict =
             OutcomeConflict { xid, store: store.key, endpoint, decision, branch_state, is_heuristic };
-        let mut conflicts = self.findings.conflicts.lock();
+        let mut conflicts = self.recovery_results.conflicts.lock();
         let conflicts = conflicts.entry(id).or_default();
         if conflicts.iter().all(|reported| reported.store != store.key) {
             tracing::error!(%conflict, "a transaction is not atomic");
@@ -157,7 +117,7 @@ impl Shared {
                 );
             }
         });
-        let unadopted_xids = self.findings.unadopted_xids.lock();
+        let unadopted_xids = self.recovery_results.unadopted_xids.lock();
         let unadopted = unadopted_xids.values().flatten().map(|xid| UnresolvedTransaction {
             xid: xid.clone(),
             decision: None,
@@ -179,23 +139,23 @@ impl Coordinator {
             while !shared.list_unreachable_nodes(&scan_counts).is_empty()
                 || shared.stores.queued_count.load(Ordering::SeqCst) > 0
             {
-                sleep(POLL_INTERVAL).await;
+                sleep(RECOVERY_POLL_INTERVAL).await;
             }
             if shared.options.release_interval.is_some() {
                 release_earlier_epochs(shared).await;
             }
         };
         let _ = timeout(max_wait, wait_until_idle).await;
-        let findings = &shared.findings;
+        let recovery_results = &shared.recovery_results;
         let (unreachable, unresolved) =
             (shared.list_unreachable_nodes(&scan_counts), shared.list_unresolved_transactions());
         RecoveryReport {
-            committed_branch_count: findings.committed_branch_count.load(Ordering::Relaxed),
-            rolled_back_branch_count: findings.rolled_back_branch_count.load(Ordering::Relaxed),
-            forgotten_heuristic_count: findings.forgotten_heuristic_count.load(Ordering::Relaxed),
+            committed_branch_count: recovery_results.committed_branch_count.load(Ordering::Relaxed),
+            rolled_back_branch_count: recovery_results.rolled_back_branch_count.load(Ordering::Relaxed),
+            forgotten_heuristic_count: recovery_results.forgotten_heuristic_count.load(Ordering::Relaxed),
             unresolved,
             unreachable,
-            conflicts: findings.conflicts.lock().values().flatten().cloned().collect(),
+            conflicts: recovery_results.conflicts.lock().values().flatten().cloned().collect(),
         }
     }
 }

@@ -11,11 +11,11 @@ use xalog_proto::{
 
 use crate::{
     Coordinator, Decision, TransactionError,
-    decision::build_decision_request,
-    id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
-    key_order::KeyOrder,
-    schedule::Schedule,
-    silence::SilencePolicy,
+    branch_handle::{BranchHandle, BranchStatus},
+    id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context, encode_marked_context},
+    messages::{build_decision_request, create_unexpected_response_error},
+    protocol::key_order::KeyOrder,
+    scheduling::admission::Admission,
     store::{Store, Stream},
 };
 
@@ -52,29 +52,6 @@ pub(crate) struct ExecuteOptions {
     pub attempt: Option<Attempt>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum BranchStatus {
-    Unsent,
-    /// May hold locks on its node.
-    Open,
-    /// Voted read-only, or its node has reported its rollback.
-    Finished,
-}
-
-pub(crate) struct BranchHandle {
-    pub node_index: usize,
-    pub status: BranchStatus,
-    pub voter: Voter,
-    token: Vec<u8>,
-}
-
-impl BranchHandle {
-    fn get_store<'a>(&self, coordinator: &'a Coordinator) -> &'a Store {
-        let node = &coordinator.get_shared().nodes[self.node_index];
-        node.store.get().expect("a handle is created only for a node whose store is known")
-    }
-}
-
 struct PendingRequest {
     handle_index: usize,
     /// Where the operations' results go.
@@ -94,8 +71,7 @@ pub(crate) struct BranchSet {
     /// The transaction is committed once every vote is durable. Cleared when that has become impossible.
     pub is_marked: bool,
     pub vote_request_count: usize,
-    pub schedule: Schedule,
-    pub silence_policy: SilencePolicy,
+    pub admission: Admission,
     /// Tagged with their handle indexes. Every round trip reuses it.
     pub responses: ResponseSet,
 }
@@ -104,11 +80,11 @@ impl Drop for BranchSet {
     fn drop(&mut self) {
         let shared = self.coordinator.get_shared();
         if self.keeps_entry {
-            return self.schedule.finish(shared);
+            return self.admission.release_keys(shared);
         }
         if self.may_be_committed() {
             self.abandon_votes();
-            return self.schedule.finish(shared);
+            return self.admission.release_keys(shared);
         }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.
@@ -116,7 +92,7 @@ impl Drop for BranchSet {
             self.send_decision(Decision::Rollback);
         }
         let shared = self.coordinator.get_shared();
-        self.schedule.finish(shared);
+        self.admission.release_keys(shared);
         shared.table.lock_shard(self.id).finish_transaction(self.id);
     }
 }
@@ -127,12 +103,7 @@ fn convert_to_milliseconds(duration: Duration) -> u32 {
 
 impl BranchSet {
     pub fn get_store(&self, handle_index: usize) -> &Store {
-        self.handles[handle_index].get_store(&self.coordinator)
-    }
-
-    /// Whether `run_with_retries` runs the transaction.
-    pub fn is_retried(&self) -> bool {
-        self.silence_policy != SilencePolicy::Ignore
+        self.handles[handle_index].get_store(self.coordinator.get_shared())
     }
 
     pub fn get_stream(&self, handle_index: usize) -> &Stream {
@@ -144,7 +115,7 @@ impl BranchSet {
             Request::Execute(request) => request.completion() == Completion::Prepare,
             request => matches!(request, Request::Prepare(_)),
         });
-        let store = self.handles[handle_index].get_store(&self.coordinator);
+        let store = self.handles[handle_index].get_store(self.coordinator.get_shared());
         let Stream { client, decision_client, .. } = store.get_stream(self.id);
         let is_decision = matches!(request, Request::Commit(_) | Request::Rollback(_));
         let client = if is_decision { decision_client } else { client };
@@ -165,7 +136,6 @@ impl BranchSet {
 
     /// Sends `decision` to every open branch. From now on, only those requests' responses are received.
     pub fn send_decision(&mut self, decision: Decision) {
-        self.schedule.prefetch_keys(self.coordinator.get_shared());
         self.responses.discard_responses();
         let request = build_decision_request(decision, self.coordinator.get_id().encode_xid(self.id));
         for handle_index in 0..self.handles.len() {
@@ -174,7 +144,7 @@ impl BranchSet {
             }
         }
         // The next transaction's requests follow the decision, so they need not wait for its response.
-        self.schedule.finish(self.coordinator.get_shared());
+        self.admission.release_keys(self.coordinator.get_shared());
     }
 
     /// Returns the handle index for each branch.
@@ -209,21 +179,8 @@ impl BranchSet {
         Ok(handle_indexes)
     }
 
-    /// Otherwise each retry during an outage would cost every other participant a prepare, a rollback and
-    /// the wait of whoever needs the same keys.
-    fn check_participants(&self) -> Result<(), TransactionError> {
-        for (index, &BranchHandle { node_index, status, .. }) in self.handles.iter().enumerate() {
-            if status == BranchStatus::Unsent
-                && let Some(source) = self.get_stream(index).client.get_connection_error()
-            {
-                return Err(TransactionError::Node { node_index, source });
-            }
-        }
-        self.avoid_silent_nodes()
-    }
-
     /// Only for the first call. `handle_indexes` has the handle of each branch.
-    pub async fn wait_for_turn(
+    pub async fn wait_for_admission(
         &mut self,
         branches: &[Branch],
         handle_indexes: &[usize],
@@ -231,11 +188,14 @@ impl BranchSet {
     ) -> Result<(), TransactionError> {
         let shared = self.coordinator.get_shared();
         let stores = handle_indexes.iter().map(|&index| self.get_store(index).key);
-        let key_uses = shared.key_queues.list_key_uses(branches, stores);
-        if self.wait_for_windows((options.priority, self.id)).await? {
-            self.check_participants()?;
-        }
-        self.schedule.wait_for_keys(shared, key_uses, options).await
+        let key_uses =
+            shared.key_queues.list_key_uses(stores.zip(branches.iter().map(|branch| &branch.operations[..])));
+        let lock_timeout = shared.options.lock_timeout;
+        let get_key_timeout =
+            || options.attempt.map_or(lock_timeout, |attempt| attempt.get_remaining_time().min(lock_timeout));
+        self.admission
+            .wait_for_admission(shared, &self.handles, key_uses, options.priority, get_key_timeout)
+            .await
     }
 
     fn build_context(&self) -> Vec<u8> {
@@ -254,15 +214,15 @@ impl BranchSet {
     ) -> Result<BranchResults, TransactionError> {
         let is_first_call = self.handles.is_empty();
         let handle_indexes = self.add_participants(&branches).await?;
-        self.check_participants()?;
+        self.admission.check_nodes(self.coordinator.get_shared(), &self.handles)?;
         // A later call holds locks already, and only a node's lock timeout can bound its wait safely.
         if is_first_call && options.lock_policy.is_none() {
-            if self.is_retried()
+            if self.admission.is_retried()
                 && let Some(stages) = self.plan_stages()
             {
                 return Box::pin(self.execute_in_stages(stages, branches, completion, options)).await;
             }
-            self.wait_for_turn(&branches, &handle_indexes, options).await?;
+            self.wait_for_admission(&branches, &handle_indexes, options).await?;
         }
         let policy = self.choose_lock_policy(options, self.handles.len());
         self.send_branches(branches, &handle_indexes, completion, !is_first_call, policy, options).await
@@ -361,7 +321,7 @@ impl BranchSet {
             PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default() }
         };
         let requests = (0..handle_count).map(send_prepare).collect();
-        self.schedule.release_shared_keys(self.coordinator.get_shared());
+        self.admission.release_shared_keys(self.coordinator.get_shared());
         self.collect_responses(requests, &mut []).await
     }
 
@@ -371,16 +331,21 @@ impl BranchSet {
         mut requests: PendingRequests,
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
-        let mut checks_silence = self.silence_policy == SilencePolicy::Abort && self.handles.len() > 1;
+        let mut may_abort = true;
         while !requests.is_empty() {
             let next_response = poll_fn(|context| {
                 prefetch_for_write(self);
                 if let Poll::Ready(response) = self.responses.poll_response(context) {
                     return Poll::Ready(Ok(response.expect("each of requests has a response")));
                 }
-                // `run_stream_checks` wakes the requests of a stream that becomes silent.
-                if checks_silence {
-                    self.check_awaited_nodes(requests.iter().map(|request| request.handle_index))?;
+                // The client wakes the requests of a stream that becomes silent.
+                if may_abort {
+                    let awaited_indexes = requests.iter().map(|request| request.handle_index);
+                    self.admission.check_awaited_nodes(
+                        self.coordinator.get_shared(),
+                        &self.handles,
+                        awaited_indexes,
+                    )?;
                 }
                 Poll::<Result<_, TransactionError>>::Pending
             })
@@ -391,7 +356,7 @@ impl BranchSet {
                         return Err(error);
                     }
                     // Every branch has voted, so the responses are on their way.
-                    checks_silence = false;
+                    may_abort = false;
                     continue;
                 }
                 next_response => next_response?,
@@ -426,8 +391,4 @@ impl BranchSet {
         }
         Ok(())
     }
-}
-
-pub(crate) fn create_unexpected_response_error() -> ClientError {
-    ClientError::InvalidArgument("the node's response does not match the request".into())
 }

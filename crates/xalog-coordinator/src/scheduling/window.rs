@@ -23,7 +23,11 @@ use tokio::{
 };
 use xalog_client::{Client, StreamProgress};
 
-use crate::{TransactionError, branches::BranchSet, id::TransactionId, silence::send_probe};
+use crate::{
+    id::TransactionId,
+    messages::send_probe,
+    tuning::{MAX_OVERCOMMIT_FACTOR, MIN_WINDOW_SIZE, WAITER_EXPIRY_INTERVAL},
+};
 
 /// Identifies a transaction in a queue. The oldest goes first.
 type Ticket = (u64, TransactionId);
@@ -31,14 +35,6 @@ type Ticket = (u64, TransactionId);
 #[cfg(test)]
 mod tests;
 
-/// The window of an idle stream, in requests. It doubles in each round trip while it is full.
-const MIN_WINDOW_SIZE: u64 = 64;
-/// A transaction waits for one window only, unless another is this many times full when it wakes.
-const MAX_OVERCOMMIT_FACTOR: u64 = 2;
-/// Waiters have no timers. Their deadlines are checked this often.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
-/// Keeps the sum of a time and any `request_timeout` representable.
-const MAX_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 const NO_WAITER: u64 = u64::MAX;
 
 /// The requests of the waiters that are woken and have not run yet.
@@ -49,7 +45,7 @@ struct Reservations {
     signal: Notify,
 }
 
-struct Grant {
+pub(crate) struct Grant {
     reservations: Arc<Reservations>,
     request_count: u64,
 }
@@ -128,7 +124,7 @@ impl Window {
     }
 
     /// Whether a transaction must wait here. One that `has_waited` may overtake the waiters.
-    fn is_full(&self, progress: StreamProgress, has_waited: bool) -> bool {
+    pub fn is_full(&self, progress: StreamProgress, has_waited: bool) -> bool {
         let (queued_count, size) = (count_queued_requests(progress), self.size.load(Relaxed));
         if has_waited {
             return queued_count >= MAX_OVERCOMMIT_FACTOR * size;
@@ -137,7 +133,12 @@ impl Window {
             || queued_count + self.reservations.request_count.load(Relaxed) >= size
     }
 
-    fn enqueue_waiter(
+    /// The priority of the oldest waiter, or the highest value if there is none.
+    pub fn get_first_priority(&self) -> u64 {
+        self.first_priority.load(Relaxed)
+    }
+
+    pub fn enqueue_waiter(
         &self,
         ticket: Ticket,
         request_count: u64,
@@ -165,7 +166,7 @@ impl Window {
             let _ = sender.send(Grant { reservations: self.reservations.clone(), request_count });
         }
         if now >= state.expiry_time {
-            state.expiry_time = now + EXPIRY_INTERVAL;
+            state.expiry_time = now + WAITER_EXPIRY_INTERVAL;
             state.waiters.retain(|_, waiter| waiter.deadline > now);
         }
         self.first_priority
@@ -173,7 +174,7 @@ impl Window {
         !state.waiters.is_empty()
     }
 
-    /// Wakes every waiter without a grant, so that those which avoid a silent node can fail.
+    /// Wakes every waiter without a grant, so that those which avoid an unresponsive node can fail.
     pub fn interrupt_waiters(&self) {
         self.state.lock().waiters.clear();
     }
@@ -195,7 +196,7 @@ impl Window {
                 signal.await;
                 continue;
             }
-            let probe_delay = (self.max_queue_delay / 2).min(EXPIRY_INTERVAL);
+            let probe_delay = (self.max_queue_delay / 2).min(WAITER_EXPIRY_INTERVAL);
             tokio::select! {
                 biased;
                 () = signal => {}
@@ -206,43 +207,6 @@ impl Window {
                         probe.get_or_insert_with(|| send_probe(client));
                     }
                 }
-            }
-        }
-    }
-}
-
-impl BranchSet {
-    /// Waits, holding nothing, at the full window with the oldest waiter. Returns whether it waited.
-    pub async fn wait_for_windows(&self, ticket: Ticket) -> Result<bool, TransactionError> {
-        let shared = self.coordinator.get_shared();
-        let mut deadline = None;
-        loop {
-            let full_windows = (0..self.handles.len()).filter_map(|index| {
-                let stream = self.get_stream(index);
-                stream
-                    .window
-                    .is_full(stream.client.get_progress(), deadline.is_some())
-                    .then_some((index, &stream.window))
-            });
-            let Some((handle_index, window)) =
-                full_windows.min_by_key(|(_, window)| window.first_priority.load(Relaxed))
-            else {
-                return Ok(deadline.is_some());
-            };
-            let request_timeout = shared.options.request_timeout;
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + request_timeout.min(MAX_WAIT));
-            let grant = window.enqueue_waiter(ticket, self.handles.len() as u64, deadline);
-            // After the enqueuing, so that a node which falls silent meanwhile interrupts the wait.
-            self.avoid_silent_nodes()?;
-            let is_granted = grant.await.is_ok();
-            if shared.is_closed() {
-                return Err(TransactionError::Closed);
-            } else if !is_granted && Instant::now() >= deadline {
-                let reason = format!("its backlog outlasted the request_timeout of {request_timeout:?}");
-                return Err(TransactionError::Unavailable {
-                    node_index: self.handles[handle_index].node_index,
-                    reason,
-                });
             }
         }
     }

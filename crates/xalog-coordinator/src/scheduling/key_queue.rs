@@ -7,12 +7,7 @@
 //! Whoever frees a key tries its waiters' other keys for them. So a hot key is never idle while a
 //! task wakes up only to find another of its keys taken.
 
-use std::{
-    fmt,
-    hash::BuildHasher,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fmt, hash::BuildHasher, sync::Arc, time::Instant};
 
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
@@ -21,18 +16,14 @@ use tokio::sync::oneshot;
 use xalog_proto::{Operation, operation::Kind};
 
 use self::shard::ShardTable;
-use crate::{Branch, StoreKey};
+use crate::{
+    StoreKey,
+    tuning::{MAX_QUEUED_OPERATION_COUNT, MAX_YIELDING_TIME, MAX_YIELDING_WAIT_COUNT},
+};
 
 mod shard;
 #[cfg(test)]
 mod tests;
-
-/// A call with more operations is a bulk load, whose keys would cost more to track than they save.
-const MAX_OPERATION_COUNT: usize = 4096;
-/// After this many waits a transaction keeps the keys that it gets, so that it cannot starve.
-const MAX_YIELDING_WAIT_COUNT: u32 = 16;
-/// Or this long after the end of its first wait. With long holds, it would time out before that count.
-const MAX_YIELDING_TIME: Duration = Duration::from_millis(250);
 
 /// A hash of (store, key) whose lowest bit is set for shared access.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,20 +119,19 @@ impl KeyQueues {
         self.start_time.elapsed().as_nanos() as u64
     }
 
-    /// `stores` has the store of each branch.
-    pub(crate) fn list_key_uses(
+    /// `branches` has the store and the operations of each branch.
+    pub(crate) fn list_key_uses<'a>(
         &self,
-        branches: &[Branch],
-        stores: impl Iterator<Item = StoreKey>,
+        branches: impl Iterator<Item = (StoreKey, &'a [Operation])> + Clone,
     ) -> KeyUses {
         let mut key_uses = KeyUses::new();
-        if branches.iter().map(|branch| branch.operations.len()).sum::<usize>() <= MAX_OPERATION_COUNT {
-            for (branch, store) in branches.iter().zip(stores) {
-                key_uses.extend(branch.operations.iter().filter_map(get_locked_key).map(
-                    |(key, is_shared)| {
-                        KeyUse::new(self.hasher.hash_one((u64::from_ne_bytes(store.0), key)), is_shared)
-                    },
-                ));
+        if branches.clone().map(|(_, operations)| operations.len()).sum::<usize>()
+            <= MAX_QUEUED_OPERATION_COUNT
+        {
+            for (store, operations) in branches {
+                key_uses.extend(operations.iter().filter_map(get_locked_key).map(|(key, is_shared)| {
+                    KeyUse::new(self.hasher.hash_one((u64::from_ne_bytes(store.0), key)), is_shared)
+                }));
             }
         }
         // An exclusive use sorts before a shared one of the same key, and so remains.

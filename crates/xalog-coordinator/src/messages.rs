@@ -1,0 +1,63 @@
+//! Requests and responses that several parts of the coordinator use.
+
+use xalog_client::{Client, ClientError, ResponseFuture};
+use xalog_proto::{
+    BranchState, CommitRequest, ErrorCode, GetStoreInfoRequest, GetStoreInfoResponse, Request, Response,
+    RollbackRequest, Xid,
+};
+
+use crate::Decision;
+
+/// A request that a node answers without waiting for a lock or a sync.
+pub(crate) fn send_probe(client: &Client) -> ResponseFuture<GetStoreInfoResponse> {
+    client.get_store_info(GetStoreInfoRequest::default())
+}
+
+pub(crate) fn build_decision_request(decision: Decision, xid: Xid) -> Request {
+    match decision {
+        Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
+        Decision::Rollback => Request::Rollback(RollbackRequest {
+            xid: Some(xid),
+            heuristic_reason: None,
+            ..Default::default()
+        }),
+    }
+}
+
+/// A final response to a decision.
+#[derive(PartialEq)]
+pub(crate) enum Acknowledgement {
+    Plain,
+    /// An operator made the same decision, which remains to be forgotten.
+    Heuristic,
+    Contrary {
+        state: BranchState,
+        is_heuristic: bool,
+    },
+}
+
+impl Acknowledgement {
+    /// An error means that the decision must be sent again.
+    pub fn from_response(response: Result<Response, ClientError>) -> Result<Self, ClientError> {
+        let convert_flag = |is_heuristic| if is_heuristic { Self::Heuristic } else { Self::Plain };
+        match response {
+            Ok(Response::Commit(response)) => Ok(convert_flag(response.heuristic)),
+            Ok(Response::Rollback(response)) => Ok(convert_flag(response.heuristic)),
+            Ok(_) => Err(create_unexpected_response_error()),
+            Err(ClientError::Node(error)) => match error.code() {
+                // Only finished transactions are released.
+                ErrorCode::OutcomeReleased => Ok(Self::Plain),
+                ErrorCode::AlreadyDecided if error.state() == BranchState::ReadOnly => Ok(Self::Plain),
+                ErrorCode::AlreadyDecided | ErrorCode::UnknownXid => {
+                    Ok(Self::Contrary { state: error.state(), is_heuristic: error.heuristic })
+                }
+                _ => Err(ClientError::Node(error)),
+            },
+            Err(error) => Err(error),
+        }
+    }
+}
+
+pub(crate) fn create_unexpected_response_error() -> ClientError {
+    ClientError::InvalidArgument("the node's response does not match the request".into())
+}

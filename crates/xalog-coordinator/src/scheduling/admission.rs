@@ -1,0 +1,171 @@
+//! Decides when one transaction may send its requests, and when it stops waiting for a node.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+
+use crate::{
+    TransactionError,
+    branch_handle::{BranchHandle, BranchStatus},
+    id::TransactionId,
+    scheduling::key_queue::{KeyClaims, KeyUses},
+    shared::Shared,
+    store::Stream,
+};
+
+/// Keeps the sum of a time and any `request_timeout` representable.
+const MAX_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// What a transaction on several nodes does about an unresponsive one. While it waits, it keeps its locks on the
+/// other nodes. A wrong suspicion costs one retry, so only retried transactions react; see `journal/storm.md`.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum FailurePolicy {
+    Ignore,
+    /// It does not start. This follows `Abort`, in case its own large request had blocked the stream.
+    Avoid,
+    /// It also rolls back, if it has locks or key claims for a node that responds.
+    Abort,
+}
+
+/// [`Self::release_keys`] must be called, also after the future of `wait_for_admission` has been dropped.
+pub(crate) struct Admission {
+    id: TransactionId,
+    failure_policy: FailurePolicy,
+    key_claims: KeyClaims,
+}
+
+fn refuse_unresponsive_node(handle: Option<&BranchHandle>) -> Result<(), TransactionError> {
+    let Some(&BranchHandle { node_index, .. }) = handle else { return Ok(()) };
+    Err(TransactionError::Unavailable {
+        node_index,
+        reason: "it has sent no response, not even to a probe".into(),
+    })
+}
+
+impl Admission {
+    pub fn new(id: TransactionId, failure_policy: FailurePolicy) -> Self {
+        Self { id, failure_policy, key_claims: KeyClaims::None }
+    }
+
+    /// Whether `run_with_retries` runs the transaction.
+    pub fn is_retried(&self) -> bool {
+        self.failure_policy != FailurePolicy::Ignore
+    }
+
+    fn get_stream<'a>(&self, shared: &'a Shared, handle: &BranchHandle) -> &'a Stream {
+        handle.get_store(shared).get_stream(self.id)
+    }
+
+    /// Otherwise each retry during an outage would cost every other participant a prepare, a rollback and
+    /// the wait of whoever needs the same keys.
+    pub fn check_nodes(&self, shared: &Shared, handles: &[BranchHandle]) -> Result<(), TransactionError> {
+        for handle in handles.iter().filter(|handle| handle.status == BranchStatus::Unsent) {
+            if let Some(source) = self.get_stream(shared, handle).client.get_connection_error() {
+                return Err(TransactionError::Node { node_index: handle.node_index, source });
+            }
+        }
+        self.avoid_unresponsive_nodes(shared, handles)
+    }
+
+    fn avoid_unresponsive_nodes(
+        &self,
+        shared: &Shared,
+        handles: &[BranchHandle],
+    ) -> Result<(), TransactionError> {
+        if self.failure_policy == FailurePolicy::Ignore || handles.len() == 1 {
+            return Ok(());
+        }
+        refuse_unresponsive_node(
+            handles.iter().find(|handle| self.get_stream(shared, handle).client.is_unresponsive()),
+        )
+    }
+
+    /// Fails if the transaction should stop waiting for the handles in `awaited_indexes`.
+    pub fn check_awaited_nodes(
+        &self,
+        shared: &Shared,
+        handles: &[BranchHandle],
+        awaited_indexes: impl Iterator<Item = usize>,
+    ) -> Result<(), TransactionError> {
+        if self.failure_policy != FailurePolicy::Abort || handles.len() == 1 {
+            return Ok(());
+        }
+        let is_unresponsive = |handle| self.get_stream(shared, handle).client.is_unresponsive();
+        let unresponsive_index = awaited_indexes.filter(|&index| is_unresponsive(&handles[index])).min();
+        let delays_other_nodes = || {
+            handles.iter().any(|handle| match handle.status {
+                BranchStatus::Unsent => true,
+                BranchStatus::Open => !is_unresponsive(handle),
+                BranchStatus::Finished => false,
+            })
+        };
+        refuse_unresponsive_node(
+            unresponsive_index.filter(|_| delays_other_nodes()).map(|index| &handles[index]),
+        )
+    }
+
+    /// Only for a transaction that holds no lock. It waits for the windows, and then for its keys.
+    pub async fn wait_for_admission(
+        &mut self,
+        shared: &Shared,
+        handles: &[BranchHandle],
+        key_uses: KeyUses,
+        priority: u64,
+        get_key_timeout: impl FnOnce() -> Duration,
+    ) -> Result<(), TransactionError> {
+        if self.wait_for_windows(shared, handles, priority).await? {
+            self.check_nodes(shared, handles)?;
+        }
+        let completion;
+        (self.key_claims, completion) = shared.key_queues.claim_keys(key_uses, priority);
+        let Some(completion) = completion else { return Ok(()) };
+        let key_timeout = get_key_timeout();
+        let result = Box::pin(timeout(key_timeout, completion)).await;
+        result.ok().and_then(Result::ok).ok_or(TransactionError::KeyTimeout(key_timeout))
+    }
+
+    /// Waits at the full window with the oldest waiter. Returns whether it waited.
+    async fn wait_for_windows(
+        &self,
+        shared: &Shared,
+        handles: &[BranchHandle],
+        priority: u64,
+    ) -> Result<bool, TransactionError> {
+        let mut deadline = None;
+        loop {
+            let full_windows = handles.iter().filter_map(|handle| {
+                let Stream { window, client, .. } = self.get_stream(shared, handle);
+                window
+                    .is_full(client.get_progress(), deadline.is_some())
+                    .then_some((handle.node_index, window))
+            });
+            let Some((node_index, window)) =
+                full_windows.min_by_key(|(_, window)| window.get_first_priority())
+            else {
+                return Ok(deadline.is_some());
+            };
+            let request_timeout = shared.options.request_timeout;
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + request_timeout.min(MAX_WAIT));
+            let grant = window.enqueue_waiter((priority, self.id), handles.len() as u64, deadline);
+            // After the enqueuing, so that a node which stops responding meanwhile interrupts the wait.
+            self.avoid_unresponsive_nodes(shared, handles)?;
+            let is_granted = grant.await.is_ok();
+            if shared.is_closed() {
+                return Err(TransactionError::Closed);
+            } else if !is_granted && Instant::now() >= deadline {
+                let reason = format!("its backlog outlasted the request_timeout of {request_timeout:?}");
+                return Err(TransactionError::Unavailable { node_index, reason });
+            }
+        }
+    }
+
+    /// Call it once the transaction has all of its locks, so that waiting for it on a node is safe.
+    pub fn release_shared_keys(&mut self, shared: &Shared) {
+        shared.key_queues.release_shared_keys(&mut self.key_claims);
+    }
+
+    /// Lets other transactions start. May be repeated.
+    pub fn release_keys(&mut self, shared: &Shared) {
+        shared.key_queues.release_keys(&mut self.key_claims);
+    }
+}

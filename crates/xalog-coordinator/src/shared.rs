@@ -1,0 +1,117 @@
+//! A coordinator's handle, and the state that its tasks and transactions share.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use tokio::{sync::mpsc, task::JoinSet};
+use xalog_log::{Log, Watermark};
+use xalog_proto::{Operation, OperationResult, ReadRequest, Xid};
+
+use crate::{
+    CoordinatorId, CoordinatorOptions, KeyQueues, TransactionError,
+    decision_log::Record,
+    endpoint::ConfiguredEndpoint,
+    id::TransactionId,
+    one_sync::MarkedTransaction,
+    recovery::results::RecoveryResults,
+    store::{Store, StoreSet},
+    table::TransactionTable,
+};
+
+pub(crate) type Resolution = (TransactionId, MarkedTransaction);
+
+pub(crate) struct Shared {
+    pub id: CoordinatorId,
+    pub options: CoordinatorOptions,
+    pub log: Log,
+    /// Follows the log's durable position; see [`relay_durable_sequence`].
+    pub durable: Watermark,
+    pub table: TransactionTable,
+    pub key_queues: Arc<KeyQueues>,
+    pub nodes: Vec<ConfiguredEndpoint>,
+    pub stores: StoreSet,
+    pub recovery_results: RecoveryResults,
+    pub resolution_sender: mpsc::UnboundedSender<Resolution>,
+    pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
+    pub has_log_failed: AtomicBool,
+    pub is_closed: AtomicBool,
+}
+
+impl Shared {
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::Acquire)
+    }
+
+    /// Whether a commit record would become durable soon.
+    pub fn can_log_commits(&self) -> bool {
+        !self.is_closed() && !self.has_log_failed.load(Ordering::Acquire) && !self.log.is_out_of_space()
+    }
+
+    /// Returns the record's sequence number.
+    pub fn append_record(&self, record: &Record) -> u64 {
+        self.log.append(&record.encode()).sequence
+    }
+}
+
+/// Stops the background tasks when the last handle or transaction is dropped.
+pub(crate) struct Owner {
+    pub shared: Arc<Shared>,
+    pub tasks: tokio::sync::Mutex<JoinSet<()>>,
+}
+
+/// A handle to one coordinator. Clones share it.
+#[derive(Clone)]
+pub struct Coordinator(pub(crate) Arc<Owner>);
+
+impl Coordinator {
+    pub(crate) fn get_shared(&self) -> &Shared {
+        &self.0.shared
+    }
+
+    pub fn get_id(&self) -> CoordinatorId {
+        self.get_shared().id
+    }
+
+    /// Whether this coordinator created `xid`, in any epoch.
+    pub fn owns_xid(&self, xid: &Xid) -> bool {
+        self.get_id().decode_xid(xid).is_some()
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.get_shared().nodes.len()
+    }
+
+    /// Reads committed data on one node, outside any transaction. `Get` and `Scan` only.
+    pub async fn read(
+        &self,
+        node_index: usize,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<OperationResult>, TransactionError> {
+        let stream = self.wait_for_store(node_index).await?.get_stream(self.get_shared().table.get_next_id());
+        let response = stream.client.read(ReadRequest { operations, lock_timeout_ms: None }).await;
+        response
+            .map(|response| response.results)
+            .map_err(|source| TransactionError::Node { node_index, source })
+    }
+
+    pub(crate) async fn wait_for_store(&self, node_index: usize) -> Result<&Store, TransactionError> {
+        let shared = self.get_shared();
+        let node = shared.nodes.get(node_index).ok_or_else(|| {
+            let node_count = shared.nodes.len();
+            TransactionError::InvalidUse(format!(
+                "node_index {node_index} is out of range for {node_count} nodes"
+            ))
+        })?;
+        match node.store.get() {
+            Some(store) => Ok(store),
+            // Boxed because it is rare, and would enlarge every transaction's future.
+            None => match Box::pin(node.wait_for_store()).await {
+                Ok(store) => Ok(store),
+                Err(_) if shared.is_closed() => Err(TransactionError::Closed),
+                Err(reason) => Err(TransactionError::Unavailable { node_index, reason }),
+            },
+        }
+    }
+}

@@ -136,7 +136,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
                 && !description.may_have_lost_records(response)
         });
 
-    let mut recovery_results: Vec<(Option<Evidence>, String)> = Vec::new();
+    let mut findings: Vec<(Option<Evidence>, String)> = Vec::new();
     for &(name, response) in answers {
         let evidence = match response {
             Some(response) if description.may_use_store(response) => {
@@ -145,22 +145,21 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
             None if description.participants.is_empty() => vec![(None, "has not answered")],
             _ => continue,
         };
-        recovery_results.extend(
+        findings.extend(
             evidence.into_iter().map(|(evidence, predicate)| (evidence, format!("{name} {predicate}"))),
         );
     }
     for &key in &description.participants {
         if !list_responses().any(|response| get_store_key(response) == Some(key)) {
-            recovery_results.push((None, format!("participant {key} has not answered")));
+            findings.push((None, format!("participant {key} has not answered")));
         }
     }
 
     let commit_rule =
         if description.voters.is_empty() { CommitRule::LoggedDecision } else { CommitRule::AllVotes };
-    let decision = infer_decision(commit_rule, recovery_results.iter().map(|(evidence, _)| *evidence));
-    let describe_recovery_results = |expected: Option<Evidence>| {
-        let texts =
-            recovery_results.iter().filter(|(evidence, _)| *evidence == expected).map(|(_, text)| &text[..]);
+    let decision = infer_decision(commit_rule, findings.iter().map(|(evidence, _)| *evidence));
+    let describe_findings = |expected: Option<Evidence>| {
+        let texts = findings.iter().filter(|(evidence, _)| *evidence == expected).map(|(_, text)| &text[..]);
         Some(texts.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty())
     };
     let default_reason = match (commit_rule, decision) {
@@ -170,7 +169,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     };
     let reason = [Some(Evidence::Committed), Some(Evidence::NotCommitted), None]
         .into_iter()
-        .find_map(describe_recovery_results);
+        .find_map(describe_findings);
 
     let list_used_stores = || list_responses().filter(|response| description.may_use_store(response));
     let list_branches = || list_used_stores().flat_map(list_started_branches);

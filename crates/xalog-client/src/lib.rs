@@ -21,7 +21,6 @@ mod failure_detector;
 mod members;
 pub mod operation;
 mod options;
-mod pending_map;
 mod request_table;
 mod response_codec;
 mod response_set;

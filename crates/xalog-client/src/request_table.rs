@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use tokio::time::Instant;
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::Request;
 
-use crate::{
-    ClientError, pending_map::PendingMap, response_codec::ReceivedMessage, response_set::Inbox,
-    send_queue::SendQueue,
-};
+use crate::{ClientError, response_codec::ReceivedMessage, response_set::Inbox, send_queue::SendQueue};
 
 /// Reserved for the `GetStoreInfo` that opens each stream.
 pub(crate) const HANDSHAKE_REQUEST_ID: u64 = 0;
@@ -32,7 +30,8 @@ impl PendingRequest {
 pub(crate) struct RequestTable {
     endpoint: Arc<str>,
     /// The requests that have not finished.
-    pending: PendingMap<PendingRequest>,
+    pending: HashMap<u64, PendingRequest>,
+    last_request_id: u64,
     /// Every ID below its first has been handed to a stream or has failed.
     pub unsent: SendQueue,
     /// The highest ID of a request that has got a response or has failed.
@@ -45,7 +44,8 @@ impl RequestTable {
     pub fn new(endpoint: Arc<str>) -> Self {
         Self {
             endpoint,
-            pending: PendingMap::new(HANDSHAKE_REQUEST_ID + 1),
+            pending: HashMap::default(),
+            last_request_id: HANDSHAKE_REQUEST_ID,
             unsent: SendQueue::default(),
             last_finished_id: HANDSHAKE_REQUEST_ID,
             next_deadline: None,
@@ -53,11 +53,11 @@ impl RequestTable {
     }
 
     pub fn get_pending_count(&self) -> usize {
-        self.pending.get_entry_count()
+        self.pending.len()
     }
 
     pub fn get_last_request_id(&self) -> u64 {
-        self.pending.get_next_id() - 1
+        self.last_request_id
     }
 
     /// Returns whether `next_deadline` moved.
@@ -71,14 +71,15 @@ impl RequestTable {
         if is_earliest {
             self.next_deadline = Some(pending.deadline);
         }
-        self.unsent.push_request(self.pending.get_next_id(), request, request_size);
-        self.pending.push_entry(pending);
+        self.last_request_id += 1;
+        self.unsent.push_request(self.last_request_id, request, request_size);
+        self.pending.insert(self.last_request_id, pending);
         is_earliest
     }
 
     /// Returns `None` for a request that has already timed out.
     fn remove_request(&mut self, request_id: u64) -> Option<PendingRequest> {
-        let request = self.pending.remove_entry(request_id)?;
+        let request = self.pending.remove(&request_id)?;
         self.last_finished_id = self.last_finished_id.max(request_id);
         Some(request)
     }
@@ -89,7 +90,7 @@ impl RequestTable {
         messages: &mut Vec<ReceivedMessage>,
         completed_inboxes: &mut Vec<Arc<Inbox>>,
     ) {
-        for request in messages.iter().filter_map(|message| self.pending.get_entry(message.request_id)) {
+        for request in messages.iter().filter_map(|message| self.pending.get(&message.request_id)) {
             prefetch_for_write(&*request.inbox);
         }
         for ReceivedMessage { request_id, reply, .. } in messages.drain(..) {
@@ -102,7 +103,7 @@ impl RequestTable {
     }
 
     pub fn wake_pending_requests(&self) {
-        self.pending.list_entries().for_each(|(_, request)| request.inbox.wake_owner());
+        self.pending.values().for_each(|request| request.inbox.wake_owner());
     }
 
     /// Fails the requests that were handed to a stream.
@@ -123,19 +124,19 @@ impl RequestTable {
         self.fail_matching(|is_sent, deadline| {
             (deadline <= now).then(|| if is_sent { unanswered.clone() } else { not_sent.clone() })
         });
-        self.next_deadline = self.pending.list_entries().map(|(_, request)| request.deadline).min();
+        self.next_deadline = self.pending.values().map(|request| request.deadline).min();
     }
 
     fn fail_matching(&mut self, get_error: impl Fn(bool, Instant) -> Option<ClientError>) {
         let first_unsent_id = self.unsent.get_first_request_id().unwrap_or(u64::MAX);
         let failures: Vec<(u64, ClientError)> = self
             .pending
-            .list_entries()
-            .filter_map(|(id, request)| Some((id, get_error(id < first_unsent_id, request.deadline)?)))
+            .iter()
+            .filter_map(|(&id, request)| Some((id, get_error(id < first_unsent_id, request.deadline)?)))
             .collect();
         for (request_id, error) in failures {
             self.remove_request(request_id).expect("the request was just listed").fail_request(error);
         }
-        self.unsent.retain_requests(|request_id| self.pending.get_entry(request_id).is_some());
+        self.unsent.retain_requests(|request_id| self.pending.contains_key(&request_id));
     }
 }

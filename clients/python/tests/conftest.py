@@ -34,11 +34,12 @@ def wait_until(condition):
 class Node:
     """A real `xalog serve` process on a new store. It keeps its port across restarts."""
 
-    def __init__(self, directory, *serve_arguments):
+    def __init__(self, directory, *serve_arguments, endpoint="127.0.0.1:0", creates_store=True):
         self.directory = directory
         self.serve_arguments = serve_arguments
-        self.endpoint = "127.0.0.1:0"
-        run_xalog("init", "--data-directory", directory)
+        self.endpoint = endpoint
+        if creates_store:
+            run_xalog("init", "--data-directory", directory)
         self.start()
 
     def start(self):

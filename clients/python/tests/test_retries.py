@@ -25,6 +25,7 @@ class MockNode:
         self.clock = clock
         self.advised_delays = iter(())
         self.requests = []
+        self.has_rollback_conditions = True
         handlers = {"Multiplex": grpc.stream_stream_rpc_method_handler(self.answer_requests)}
         service = grpc.method_handlers_generic_handler("xalog.v1.ResourceManager", handlers)
         self.server = grpc.server(ThreadPoolExecutor(1), [service])
@@ -37,6 +38,8 @@ class MockNode:
             getattr(response, request.WhichOneof("request")).SetInParent()
             if request.HasField("execute"):
                 response.error.CopyFrom(self.refuse_execute(request.execute))
+            elif request.HasField("get_store_info"):
+                response.get_store_info.has_rollback_conditions = self.has_rollback_conditions
             elif request.HasField("rollback"):
                 self.clock.sleep(0.25)
             yield response.SerializeToString()
@@ -94,6 +97,14 @@ def test_attempts_without_advice_back_off_until_the_deadline(mock_node):
         xalog.run_with_retries(run_attempt, timeout=1)
     assert 15 <= len(start_times) <= 27
     assert 0.9 <= start_times[-1] < 1
+
+
+def test_node_of_the_first_release_gets_no_request(mock_node, connect):
+    mock_node.has_rollback_conditions = False
+    client = connect(mock_node.endpoint, store_id="0" * 32)
+    with pytest.raises(xalog.XalogError, match="upgrade nodes before clients"):
+        xalog.run_with_retries(lambda: add_one(client))
+    assert mock_node.requests == []
 
 
 def test_conflicting_threads_each_commit_once(client):

@@ -122,6 +122,10 @@ class Connection:
             if self._is_closed:
                 self.close()
             response = stream.run_request(self._build_probe(), timeout)
+            if response.HasField("get_store_info") and not response.get_store_info.has_rollback_conditions:
+                # It ignores the fields that it does not know, so a reverse scan would return ascending rows.
+                response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
+                response.error.message = "it runs xalog 0.1.0; upgrade nodes before clients"
             if not response.HasField("error"):
                 self._members.reported_addresses = response.get_store_info.member_addresses
                 self.store_id = response.get_store_info.point.store_id

@@ -121,10 +121,17 @@ fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStat
     }
 }
 
-/// `None` if one of the store's members serves.
+/// Several members need a leader, whereas a follower that is named alone does not.
 fn find_store_exit_status(member_results: &[Result<NodeStatus, ClientError>]) -> Option<ExitStatus> {
-    let statuses: Vec<ExitStatus> = member_results.iter().map(find_exit_status).collect::<Option<_>>()?;
-    statuses.into_iter().max_by_key(|&status| status as u8)
+    match member_results {
+        [result] => find_exit_status(result),
+        _ if member_results.iter().flatten().any(|status| status.state() == NodeState::Serving) => None,
+        _ => {
+            let statuses =
+                member_results.iter().map(|result| find_exit_status(result).unwrap_or(ExitStatus::Retryable));
+            statuses.max_by_key(|&status| status as u8)
+        }
+    }
 }
 
 /// Fails if several endpoints serve one store, which is a split brain unless they reach the same process.

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bound_branches;
+mod client_failover;
 mod command_line;
 mod duplicate_requests;
 mod fleet;

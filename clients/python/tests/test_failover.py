@@ -1,0 +1,86 @@
+import signal
+import socket
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import BINARY, ENVIRONMENT, Node, run_xalog, wait_until
+
+import xalog
+
+WORKER_COUNT = 4
+# Longer than any wait of the test, so that only the failure detector can leave a paused leader.
+LONG_TIMEOUT = 120
+
+
+@pytest.fixture
+def members(tmp_path, cleanup):
+    """The three members of one store, by address."""
+    addresses = []
+    for _ in range(3):
+        # A bound socket that does not listen reserves its port.
+        reservation = cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        addresses.append(f"127.0.0.1:{reservation.getsockname()[1]}")
+    nodes = {}
+    for index, address in enumerate(addresses):
+        peers = [f"--peer={peer}" for peer in addresses if peer != address]
+        nodes[address] = Node(tmp_path / str(index), *peers, endpoint=address, creates_store=index == 0)
+        cleanup.callback(nodes[address].kill)
+    return nodes
+
+
+def wait_for_leader(members):
+    """Also waits until both followers count."""
+    rows = []
+
+    def is_redundant():
+        command = [BINARY, "mirrors", "--endpoint", "+".join(members)]
+        output = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True).stdout
+        rows[:] = map(str.split, output.splitlines())
+        return output.count("counting") == 2
+
+    wait_until(is_redundant)
+    return next(members[row[0]] for row in rows if "leading" in row)
+
+
+@pytest.mark.parametrize("lists_all_members", [True, False])
+def test_each_transaction_commits_once_across_failovers(members, connect, lists_all_members):
+    followers = members.keys() - {wait_for_leader(members).endpoint}
+    client = connect(
+        "+".join(members) if lists_all_members else followers.pop(), request_timeout=LONG_TIMEOUT
+    )
+    commit_counts = [0] * WORKER_COUNT
+    stop_event = threading.Event()
+
+    def increment_counter():
+        with client.begin_transaction() as transaction:
+            transaction.increment(b"n", 1)
+
+    def run_worker(index):
+        while not stop_event.is_set():
+            xalog.run_with_retries(increment_counter, timeout=LONG_TIMEOUT)
+            commit_counts[index] += 1
+
+    def wait_for_commits():
+        initial_counts = commit_counts.copy()
+        wait_until(lambda: all(new > old + 1 for old, new in zip(initial_counts, commit_counts, strict=True)))
+
+    with ThreadPoolExecutor(WORKER_COUNT) as executor:
+        results = executor.map(run_worker, range(WORKER_COUNT))
+        try:
+            wait_for_commits()
+            run_xalog("transfer-leadership", "--endpoint", "+".join(members))
+            wait_for_commits()
+            leader = wait_for_leader(members)
+            leader.kill()
+            wait_for_commits()
+            leader.start()
+            wait_for_leader(members).process.send_signal(signal.SIGSTOP)
+            wait_for_commits()
+        finally:
+            stop_event.set()
+            list(results)
+    assert client.get(b"n") == sum(commit_counts).to_bytes(8, "big")

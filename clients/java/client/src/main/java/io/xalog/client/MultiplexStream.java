@@ -34,6 +34,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
     private volatile long syncedPosition;
     private volatile long responseCount;
     private volatile boolean isDeposed;
+    private volatile Metadata closeTrailers;
 
     MultiplexStream(ManagedChannel channel) {
         this.channel = channel;
@@ -97,7 +98,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
         for (Long requestId : pendingRequests.keySet()) {
             CompletableFuture<MultiplexResponse> response = pendingRequests.remove(requestId);
             if (response != null) {
-                response.completeExceptionally(closeStatus.asException());
+                response.completeExceptionally(closeStatus.asException(closeTrailers));
             }
         }
     }
@@ -122,6 +123,7 @@ final class MultiplexStream extends ClientCall.Listener<MultiplexResponse> {
 
     @Override
     public void onClose(Status status, Metadata trailers) {
+        closeTrailers = trailers;
         close(status.isOk() ? Status.UNAVAILABLE.withDescription("the node closed the stream") : status);
     }
 }

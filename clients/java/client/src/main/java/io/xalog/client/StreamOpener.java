@@ -111,6 +111,10 @@ final class StreamOpener {
         if (response.hasError()) {
             throw new XalogException(response.getError(), false, null);
         }
+        // It ignores the fields that it does not know, so a reverse scan would return ascending rows.
+        if (!response.getGetStoreInfo().getHasRollbackConditions()) {
+            throw XalogException.createInvalidArgument("it runs xalog 0.1.0; upgrade nodes before clients");
+        }
         members.recordMembers(response.getGetStoreInfo().getMemberAddressesList());
         handshakePoint = response.getGetStoreInfo().getPoint();
         storeId = handshakePoint.getStoreId();

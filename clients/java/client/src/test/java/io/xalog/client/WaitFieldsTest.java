@@ -1,6 +1,8 @@
 package io.xalog.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class WaitFieldsTest {
     private static final class RecordingNode extends ResourceManagerGrpc.ResourceManagerImplBase {
         private final List<ExecuteRequest> requests = new CopyOnWriteArrayList<>();
+        private volatile boolean isUpgraded;
 
         @Override
         public StreamObserver<MultiplexRequest> multiplex(StreamObserver<MultiplexResponse> responses) {
@@ -28,7 +31,9 @@ class WaitFieldsTest {
                     if (request.hasExecute()) {
                         requests.add(request.getExecute());
                     }
-                    responses.onNext(MultiplexResponse.newBuilder().setRequestId(request.getRequestId()).build());
+                    MultiplexResponse.Builder response = MultiplexResponse.newBuilder();
+                    response.getGetStoreInfoBuilder().setHasRollbackConditions(isUpgraded);
+                    responses.onNext(response.setRequestId(request.getRequestId()).build());
                 }
 
                 @Override
@@ -54,6 +59,10 @@ class WaitFieldsTest {
                 transaction.delete(new byte[1]);
                 transaction.commit();
             };
+            // Release 0.1.0 would ignore these fields, so it gets no request.
+            String message = assertThrows(XalogException.class, deleteKey::run).getMessage();
+            assertTrue(message.contains("upgrade nodes before clients"), message);
+            node.isUpgraded = true;
             deleteKey.run();
             Retries.runTransaction(Duration.ofMinutes(1), deleteKey::run);
         } finally {

@@ -14,11 +14,21 @@ public final class XalogNode implements AutoCloseable {
     private ChildProcess process;
 
     public XalogNode(Path directory, String... serveArguments) throws IOException {
+        this(directory, allocateEndpoint(), true, List.of(serveArguments));
+    }
+
+    XalogNode(Path directory, String endpoint, boolean createsStore, List<String> serveArguments) throws IOException {
         this.directory = directory.toAbsolutePath();
-        this.serveArguments = List.of(serveArguments);
-        endpoint = "127.0.0.1:" + Ports.findFreePort();
-        createStore();
+        this.serveArguments = serveArguments;
+        this.endpoint = endpoint;
+        if (createsStore) {
+            createStore();
+        }
         start();
+    }
+
+    static String allocateEndpoint() throws IOException {
+        return "127.0.0.1:" + Ports.findFreePort();
     }
 
     /** The XALOG_BINARY variable, or else the debug build in a test and the release build in the benchmark. */
@@ -44,8 +54,7 @@ public final class XalogNode implements AutoCloseable {
     }
 
     public void createStore() throws IOException {
-        List<String> command = List.of(getBinary(), "init", "--data-directory", getDataDirectory().toString());
-        ChildProcess.runCommand(command, getLogFile());
+        runCommand("init", "--data-directory", getDataDirectory().toString());
     }
 
     public void start() throws IOException {
@@ -68,8 +77,14 @@ public final class XalogNode implements AutoCloseable {
 
     /** Makes an operator's decision, "commit" or "rollback", with the command line. */
     public void decideHeuristically(String decision, String xid) throws IOException {
-        ChildProcess.runCommand(
-                List.of(getBinary(), decision, "--endpoint", endpoint, "--reason", "test", xid), getLogFile());
+        runCommand(decision, "--endpoint", endpoint, "--reason", "test", xid);
+    }
+
+    /** Returns the standard output of xalog with these arguments. */
+    String runCommand(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(arguments));
+        command.add(0, getBinary());
+        return ChildProcess.runCommand(command, getLogFile());
     }
 
     private Path getLogFile() {

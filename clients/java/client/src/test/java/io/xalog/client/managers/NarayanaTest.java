@@ -9,14 +9,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import io.xalog.client.LocalTransaction;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.testing.HookResource;
+import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Transaction;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -96,6 +99,29 @@ class NarayanaTest extends TransactionManagerTest {
         });
         new Thread(commit).start();
         return commit;
+    }
+
+    @Test
+    void eachBookingCommitsOnceAcrossFailovers(@TempDir Path directory) throws Exception {
+        Duration timeout = Duration.ofMinutes(10);
+        try (XalogGroup group = new XalogGroup(directory);
+                XalogClient client = XalogClient.newBuilder(group.getEndpoint()).setRequestTimeout(timeout).build()) {
+            long commitCount = group.runThroughFailovers(() -> Retries.callTransaction(timeout, () -> {
+                manager.begin();
+                try {
+                    XalogSession session = client.createSession();
+                    manager.getTransaction().enlistResource(session.getXAResource());
+                    session.increment(key, 1);
+                    enlistSession(0).increment(key, 1);
+                } finally {
+                    // After a failed operation this rolls back and throws.
+                    manager.commit();
+                }
+                return null;
+            }));
+            assertEquals(commitCount, readCounters(key).get(0));
+            assertEquals(commitCount, ByteBuffer.wrap(client.get(key)).getLong());
+        }
     }
 
     @Test

@@ -1,0 +1,109 @@
+package io.xalog.testing;
+
+import static io.xalog.testing.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Three real members of one store. */
+public final class XalogGroup implements AutoCloseable {
+    private static final int MEMBER_COUNT = 3;
+    private static final int WORKER_COUNT = 8;
+
+    private final List<String> addresses = new ArrayList<>();
+    private final List<XalogNode> members = new ArrayList<>();
+
+    public XalogGroup(Path directory) throws Exception {
+        while (addresses.size() < MEMBER_COUNT) {
+            addresses.add(XalogNode.allocateEndpoint());
+        }
+        for (String address : addresses) {
+            List<String> peers =
+                    addresses.stream().filter(peer -> !peer.equals(address)).map("--peer="::concat).toList();
+            members.add(new XalogNode(directory.resolve("member" + members.size()), address, members.isEmpty(), peers));
+        }
+        waitForLeaderIndex();
+    }
+
+    public String getEndpoint() {
+        return String.join("+", addresses);
+    }
+
+    public String findFollowerAddress() throws Exception {
+        return addresses.get((waitForLeaderIndex() + 1) % MEMBER_COUNT);
+    }
+
+    /** Also waits until both followers count. */
+    private int waitForLeaderIndex() throws Exception {
+        List<String> lines = new ArrayList<>();
+        waitUntil("both followers count", () -> {
+            lines.clear();
+            try {
+                lines.addAll(members.get(0).runCommand("mirrors", "--endpoint", getEndpoint()).lines().toList());
+            } catch (IOException expected) {
+                // No member leads yet.
+            }
+            return lines.stream().filter(line -> line.contains("counting")).count() == MEMBER_COUNT - 1;
+        });
+        lines.removeIf(line -> !line.contains("leading"));
+        return addresses.indexOf(lines.get(0).split(" ")[0]);
+    }
+
+    /**
+     * Repeats booking on several threads while the leadership is transferred, a leader is killed and the next one
+     * is paused for good. Returns the number of calls, none of which may fail.
+     */
+    public long runThroughFailovers(Callable<?> booking) throws Exception {
+        AtomicLongArray commitCounts = new AtomicLongArray(WORKER_COUNT);
+        AtomicBoolean isStopped = new AtomicBoolean();
+        List<FutureTask<Long>> workers = new ArrayList<>();
+        while (workers.size() < WORKER_COUNT) {
+            int workerIndex = workers.size();
+            workers.add(new FutureTask<>(() -> {
+                while (!isStopped.get()) {
+                    booking.call();
+                    commitCounts.incrementAndGet(workerIndex);
+                }
+                return commitCounts.get(workerIndex);
+            }));
+        }
+        workers.forEach(worker -> new Thread(worker).start());
+        try {
+            waitForCommits(workers, commitCounts);
+            members.get(0).runCommand("transfer-leadership", "--endpoint", getEndpoint());
+            waitForCommits(workers, commitCounts);
+            XalogNode leader = members.get(waitForLeaderIndex());
+            leader.kill();
+            waitForCommits(workers, commitCounts);
+            leader.start();
+            members.get(waitForLeaderIndex()).getProcess().sendSignal("STOP");
+            waitForCommits(workers, commitCounts);
+        } finally {
+            isStopped.set(true);
+        }
+        long commitCount = 0;
+        for (FutureTask<Long> worker : workers) {
+            commitCount += worker.get();
+        }
+        return commitCount;
+    }
+
+    private static void waitForCommits(List<FutureTask<Long>> workers, AtomicLongArray commitCounts) throws Exception {
+        for (FutureTask<Long> worker : workers) {
+            int index = workers.indexOf(worker);
+            long expectedCount = commitCounts.get(index) + 2;
+            waitUntil("each worker commits", () -> commitCounts.get(index) >= expectedCount || worker.isDone());
+        }
+    }
+
+    @Override
+    public void close() {
+        members.forEach(XalogNode::close);
+    }
+}

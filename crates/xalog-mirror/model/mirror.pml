@@ -1,5 +1,5 @@
 /*
- * The protocol of docs/mirror.md, for Spin: three starts of a node, two mirrors, and logs of up to
+ * The protocol of journal/mirror-protocol.md, for Spin: three starts of a node, two mirrors, and logs of up to
  * MAX_LENGTH batches. The membership is fixed; membership.pml has its changes and promotion.
  *
  * A log is a number in base 4 whose digits are the starts that wrote its batches. A start that

@@ -1,6 +1,6 @@
-//! Copies of a store: synchronous mirrors, catch-up, backup and restore.
+//! Copies of a store: groups with elections, synchronous mirrors, catch-up, backup and restore.
 //!
-//! `docs/mirror.md` has the protocol and its safety argument, and `docs/backup.md` the rest.
+//! `docs/mirror.md` describes replication, and `docs/backup.md` the rest.
 
 mod adoption;
 mod append_connection;

@@ -58,6 +58,9 @@ impl MirrorSet {
         old_address: &str,
         new_address: &str,
     ) -> Result<()> {
+        if self.state.lock().membership.contains_address(new_address) {
+            fail!(Refused, "{new_address} is already a member");
+        }
         let store_id = self.engine.get_store_id();
         let id = match self.connect(new_address)?.call_for_status(Request::GetStatus).await {
             Err(error) => fail!(Refused, "{new_address}: {error}"),

@@ -30,7 +30,8 @@ async fn call_leader(
                 let message = format!("{} is not a member of a group", connection.endpoint);
                 return Err(ExitStatus::Refused.with_message(message));
             }
-            None => ExitStatus::Retryable.with_message("the group has no leader; see `xalog mirrors`"),
+            None => ExitStatus::Retryable
+                .with_message("the group has no leader, or the store is not a group; see `xalog mirrors`"),
             Some(address) => match NodeLink::connect_to(connection, address)?.call(request.clone()).await {
                 Err(error) if matches!(error.downcast_ref(), Some(MirrorError::Unreachable(_))) => error,
                 result => return Ok((address.into(), result?)),

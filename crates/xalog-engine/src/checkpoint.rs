@@ -124,7 +124,7 @@ pub struct Checkpointer {
     pub compaction_trigger: Trigger,
     /// The cleaner is behind, so its retired victims do not wait for [`MAX_REMOVAL_DELAY`].
     pub is_removal_urgent: AtomicBool,
-    index_directory: PathBuf,
+    pub index_directory: PathBuf,
     published: Mutex<Arc<PublishedCheckpoint>>,
     /// By the start of this process.
     replayed_bytes: u64,

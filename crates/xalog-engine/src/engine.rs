@@ -16,6 +16,8 @@ use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::{
     admission::{Admission, AdmissionQueue},
+    background::index_repair::IndexRepair,
+    background::scrub::Scrubber,
     background::warm_up::WarmUp,
     checkpoint::{self, Checkpointer},
     cleaner::{self, Cleaner},
@@ -63,6 +65,8 @@ pub(crate) struct Node {
     pub cleaner: Cleaner,
     pub commit_holds: CommitHolds,
     pub warm_up: WarmUp,
+    pub index_repair: IndexRepair,
+    pub scrubber: Scrubber,
     pub retention_clock: RetentionClock,
     pub counters: Counters,
     pub recovery_report: RecoveryReport,
@@ -114,11 +118,13 @@ impl Node {
         RequestError::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
     }
 
-    /// Work that found no space even in the reserve is tried again later. Any other failed write or
-    /// sync stops the node.
+    /// Work that found no space even in the reserve, or a damaged table, is tried again later. Any other
+    /// failed write or sync stops the node.
     pub fn report_background_error(&self, error: StoreError) {
         if error.is_storage_full() {
             tracing::debug!(%error, "background work waits for free space");
+        } else if let StoreError::TableDamaged(_) = error {
+            self.index_repair.trigger.wake_workers();
         } else {
             self.stop_with(error.into());
         }
@@ -186,6 +192,15 @@ impl Node {
                 Box::pin(node.cleaner.run_cleaning(node.get_store_view(), &node.checkpointer, report_error))
             });
         }
+        self.spawn_worker("index-repair", |node| {
+            let report_error = |error| node.report_background_error(error);
+            let Self { index_repair, checkpointer, cleaner, .. } = &**node;
+            Box::pin(index_repair.run_repairs(node.get_store_view(), checkpointer, cleaner, report_error))
+        });
+        self.spawn_worker("scrub", |node| {
+            let report_error = |error| node.report_background_error(error);
+            Box::pin(node.scrubber.scrub_store(node.get_store_view(), &node.checkpointer, report_error))
+        });
     }
 
     pub fn reply_at_log_end(&self, response: Response) -> Reply {

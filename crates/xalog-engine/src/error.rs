@@ -11,6 +11,9 @@ pub enum StoreError {
     /// Only derived state is affected, so a rebuild from the log repairs it.
     #[error("the index is damaged: {0}")]
     IndexDamaged(String),
+    /// Only the work that needs the damaged part fails, until the running node has repaired the table.
+    #[error("an index table is being repaired: {0}")]
+    TableDamaged(String),
 }
 
 impl StoreError {
@@ -26,6 +29,7 @@ impl From<IndexError> for StoreError {
             IndexError::Io { path, source } => {
                 Self::Log(LogError::Io { action: IoAction::Access, path, cause: Arc::new(source) })
             }
+            error @ IndexError::Damaged { .. } => Self::TableDamaged(error.to_string()),
             error => Self::IndexDamaged(error.to_string()),
         }
     }
@@ -49,7 +53,7 @@ impl From<StoreError> for Failure {
         match error {
             StoreError::Log(LogError::Closed) => Self::Closed,
             StoreError::Log(error) => Self::Storage(error),
-            StoreError::IndexDamaged(reason) => Self::IndexDamaged(reason),
+            StoreError::IndexDamaged(reason) | StoreError::TableDamaged(reason) => Self::IndexDamaged(reason),
         }
     }
 }

@@ -29,6 +29,7 @@ mod status;
 mod store_view;
 mod xa;
 
+pub use background::scrub::scrub_files;
 pub use engine::{Engine, Reply};
 pub use error::{Failure, StoreError};
 pub use format::{branch_id::BranchId, records};
@@ -40,5 +41,6 @@ pub use recovery::{
 pub use state::stream_presence::StreamPresence;
 pub use status::{BranchSummary, EngineStatus, LockSummary, LockTarget, RecoveryReport};
 pub use xa::commit_hold::CommitHold;
+pub use xalog_index::TableSummary;
 pub use xalog_log::StoreId;
 pub use xalog_platform::Environment;

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
-use xalog_index::IndexState;
+use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
     IoAction, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
     metadata_file,
@@ -164,6 +164,22 @@ impl Engine {
     pub async fn wait_for_epoch_confirmation(&self, round: u64) -> Result<(), Failure> {
         let result = self.get_log().get_epoch_rounds().wait_for_confirmation(round).await;
         result.map_err(|error| StoreError::from(error).into())
+    }
+
+    /// Calls `restore_table` for each table that is found damaged, and never returns. The engine repairs
+    /// from the log those for which that future has not made [`Self::restore_table`] succeed.
+    pub async fn supply_table_copies<F: Future>(&self, restore_table: impl Fn(TableSummary) -> F) {
+        let node = self.get_node();
+        node.index_repair.supply_copies(&node.state.index, restore_table).await
+    }
+
+    /// Replaces the damaged table `number` with `bytes`. Fails unless they are an intact copy.
+    pub async fn restore_table(&self, number: u64, bytes: Vec<u8>) -> Result<(), StoreError> {
+        let (node, owned_node) = (self.get_node(), self.get_node().clone());
+        let job = move || owned_node.state.index.restore_table(number, &bytes);
+        node.run_disk_job(job).await.ok_or(LogError::Closed)??;
+        node.index_repair.record_repair(&node.checkpointer);
+        Ok(())
     }
 
     /// Changes whenever a checkpoint is published.

@@ -74,7 +74,7 @@ pub struct EngineOptions {
     /// rest of the documented 512 MiB is for files that are being written or deleted.
     pub log_slack_bytes: u64,
     pub index_table_size: u64,
-    /// Memory for sorting while the index is rebuilt from the log.
+    /// Memory for sorting while the index is repaired from the log. A rebuild at startup adds a part of the cache.
     pub rebuild_memory_bytes: usize,
     /// Turning this off lets the log grow without bound. It exists to measure the cleaner's cost;
     /// see `journal/cleaner.md`.
@@ -119,6 +119,7 @@ impl EngineOptions {
         xalog_index::IndexOptions {
             cache_size: self.cache_size - self.get_mark_bytes().saturating_sub(BASE_MARK_BYTES),
             table_size: self.index_table_size,
+            copied_key_space: Some(crate::format::keys::HEURISTIC_SPACE),
             has_fixed_shares: self.has_fixed_cache_shares,
             ..Default::default()
         }
@@ -134,6 +135,11 @@ impl EngineOptions {
     /// being flushed, one that is being filled, and as much again for a slow flush.
     pub(crate) fn get_max_memtable_bytes(&self) -> usize {
         self.checkpoint_memtable_bytes.saturating_mul(3)
+    }
+
+    /// The cache is still empty during a rebuild. More than this share of it would hardly save a merge pass.
+    pub(crate) fn get_startup_sort_bytes(&self) -> usize {
+        self.rebuild_memory_bytes + self.cache_size.min(8 * self.rebuild_memory_bytes)
     }
 
     pub(crate) fn get_checkpoint_log_bytes(&self) -> u64 {

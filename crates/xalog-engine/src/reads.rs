@@ -155,6 +155,9 @@ impl Node {
                 ReadFailure::Store(StoreError::Log(error)) if error.is_resource_exhausted() => {
                     return Err(RequestError::new(ErrorCode::Overloaded, error.to_string()));
                 }
+                ReadFailure::Store(error @ StoreError::TableDamaged(_)) => {
+                    return Err(self.index_repair.refuse_read(&error));
+                }
                 ReadFailure::Store(error) => {
                     self.stop_with(error.into());
                     return Err(self.refuse_stopped());

@@ -134,6 +134,8 @@ pub struct EngineStatus {
     pub segment_count: u64,
     pub damaged_segment_count: u64,
     pub damaged_read_count: u64,
+    pub scrubbed_bytes: u64,
+    pub index_repair_count: u64,
     /// Keys that scans examined without returning them: their branch had deleted them, or found them absent.
     pub scan_skipped_key_count: u64,
     pub available_bytes: u64,
@@ -291,8 +293,12 @@ impl Node {
         let (space, damaged_segment_count) = {
             let (mut table, shards) = self.state.lock_segments_and_shards();
             table.collect_changes(shards);
-            let damaged_count =
-                table.segments.values().filter(|usage| usage.availability == Availability::Damaged).count();
+            let scrubbed_damage = self.scrubber.damaged_segments.lock();
+            let damaged_count = (table.segments.iter())
+                .filter(|(segment, usage)| {
+                    usage.availability == Availability::Damaged || scrubbed_damage.contains(segment)
+                })
+                .count();
             (measure_space(&table, &manifest, &filter), damaged_count as u64)
         };
         let load = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
@@ -327,6 +333,8 @@ impl Node {
             pinned_bytes: space.pinned_bytes,
             segment_count: manifest.segments.len() as u64,
             damaged_segment_count,
+            scrubbed_bytes: load(&self.scrubber.checked_bytes),
+            index_repair_count: self.index_repair.get_repair_count(),
             damaged_read_count: load(&counters.damaged_read_count),
             scan_skipped_key_count: load(&counters.scan_skipped_key_count),
             available_bytes: self.space.get_available_bytes(),

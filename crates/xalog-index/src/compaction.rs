@@ -30,6 +30,11 @@ fn list_merges(tree: &Tree) -> impl Iterator<Item = Range<usize>> {
     })
 }
 
+/// Whether `merge` waits for the repair of an input.
+fn is_suspended(runs: &[Run], merge: &Range<usize>) -> bool {
+    runs[merge.start + 1..merge.end].iter().any(Run::has_damaged_table)
+}
+
 /// Returns the indexes of adjacent idle runs that should be merged.
 fn select_runs(tree: &Tree) -> Option<Range<usize>> {
     if tree.runs.iter().all(|run| run.role == Role::Idle) {
@@ -66,8 +71,11 @@ fn select_runs(tree: &Tree) -> Option<Range<usize>> {
 
 pub(crate) fn is_behind(snapshot: &Snapshot) -> bool {
     snapshot.trees.values().any(|tree| {
-        let widest_merge = list_merges(tree).map(|merge| merge.len()).max();
-        tree.runs.len() - widest_merge.unwrap_or(0) > MAX_RUN_COUNT
+        let (suspended, running): (Vec<_>, Vec<_>) =
+            list_merges(tree).partition(|merge| is_suspended(&tree.runs, merge));
+        let widest_merge = running.iter().map(Range::len).max();
+        tree.runs.len() - suspended.iter().map(Range::len).sum::<usize>() - widest_merge.unwrap_or(0)
+            > MAX_RUN_COUNT
             && (widest_merge.is_some() || select_runs(tree).is_some())
     })
 }
@@ -181,7 +189,7 @@ impl Step<'_> {
         let mut writer = RunWriter::new(storage);
         let mut dropped_count = 0;
         while let Some((key, entry)) = merge.get_current() {
-            if self.index.is_stopped.load(Ordering::Relaxed) {
+            if self.index.is_stopped() {
                 return Ok(None);
             }
             if (entry.is_outcome() && is_obsolete(key, &merge.decode_entry()?))
@@ -234,7 +242,7 @@ impl Index {
     ///
     /// Outcomes become obsolete without an insert, so an idle owner should also call it periodically.
     pub fn compact(&self, is_obsolete: &ObsoleteFilter) -> Result<bool, IndexError> {
-        if self.is_stopped.load(Ordering::Relaxed) {
+        if self.is_stopped() {
             return Ok(false);
         }
         let mut step = self.claim_step();
@@ -306,6 +314,7 @@ impl Index {
             .iter()
             .flat_map(|(key_space, tree)| list_merges(tree).map(|merge| (*key_space, &tree.runs, merge)))
             .filter(|(_, runs, merge)| !catalog.claimed_merges.contains(&runs[merge.start].id))
+            .filter(|(_, runs, merge)| !is_suspended(runs, merge))
             .min_by_key(|(_, runs, merge)| {
                 runs[merge.start + 1..merge.end].iter().map(Run::count_entries).sum::<u64>()
             })?;
@@ -326,7 +335,7 @@ impl Index {
         let snapshot = self.snapshot.load_full();
         let mut candidates: Vec<(u64, &Table)> = snapshot
             .list_runs()
-            .filter(|run| run.role == Role::Idle)
+            .filter(|run| run.role == Role::Idle && !run.has_damaged_table())
             .flat_map(|run| run.tables.iter().map(|table| (run.id, table)))
             .filter(|(_, table)| table.file.metadata.outcome_count > 0)
             .collect();

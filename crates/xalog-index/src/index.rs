@@ -38,6 +38,8 @@ pub struct Generation(pub(crate) u64);
 #[derive(Clone, Debug, Default)]
 pub struct IndexStatistics {
     pub table_count: usize,
+    /// Those that await a repair.
+    pub damaged_table_count: usize,
     pub run_count: usize,
     /// Entries in current tables, including overwritten ones and tombstones.
     pub entry_count: u64,
@@ -105,12 +107,14 @@ impl Index {
         Ok(index)
     }
 
-    /// Fails if a table is missing, and deletes the table files that are not part of the index.
+    /// Marks missing tables as damaged, and deletes the table files that are not part of the index.
     pub fn reconcile_directory(&self) -> Result<(), IndexError> {
         let listed_numbers: BTreeSet<u64> = self.catalog.lock().files.keys().copied().collect();
         let numbers = BTreeSet::from_iter(self.storage.list_tables()?);
-        if let Some(number) = listed_numbers.difference(&numbers).next() {
-            return Err(self.storage.report_damage(*number, 0, "the file is missing"));
+        for Table { file, .. } in self.snapshot.load().list_tables() {
+            if !numbers.contains(&file.metadata.number) {
+                file.report_damage(&self.storage, 0, "the file is missing");
+            }
         }
         numbers.difference(&listed_numbers).try_for_each(|number| self.storage.remove_table(*number))
     }
@@ -123,7 +127,7 @@ impl Index {
         state: IndexState,
     ) -> Result<Self, IndexError> {
         let storage = Storage::new(file_system, directory, options);
-        let trees = state.into_trees(&storage)?;
+        let trees = state.into_trees()?;
         let snapshot = Snapshot { trees, active_generation: Generation(1), ..Snapshot::default() };
         let mut catalog = Catalog { next_run_id: snapshot.list_runs().count() as u64, ..Catalog::default() };
         catalog.register_tables(snapshot.list_tables());
@@ -171,6 +175,10 @@ impl Index {
         self.get_since(key, Generation(0), mode)
     }
 
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
     /// The generation of the active memtable. It changes only while all shards are locked.
     pub fn get_generation(&self) -> Generation {
         self.snapshot.load().active_generation
@@ -194,15 +202,15 @@ impl Index {
         let snapshot = self.snapshot.load();
         let entry = self.search_snapshot(&snapshot, key, hash, since, mode)?;
         if let Some(entry) = entry.filter(|entry| RowCache::is_cacheable(key, entry)) {
-            self.fill_row_cache(key, hash, &entry, snapshot.active_generation);
+            self.fill_row_cache(key, hash, &entry, &snapshot);
         }
         Ok(entry)
     }
 
-    /// Caches `entry`, which was current during `generation`, unless an insert may have replaced it.
-    fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, generation: Generation) {
+    /// Caches `entry`, which was found in `snapshot`, unless an insert or a repair may have replaced it.
+    fn fill_row_cache(&self, key: &[u8], hash: u64, entry: &Entry, snapshot: &Arc<Snapshot>) {
         let shard = self.lock_shard(hash);
-        if self.get_generation() != generation || shard.memtable.get(key, hash).is_some() {
+        if !Arc::ptr_eq(&self.snapshot.load(), snapshot) || shard.memtable.get(key, hash).is_some() {
             return;
         }
         self.fill_caches(shard, |caches| caches.rows.fill(key, hash, entry));
@@ -349,7 +357,8 @@ impl Index {
     pub(crate) fn warm_tables(&self, tables: &[Table]) {
         for table in tables {
             // A read that needs the table reports the error.
-            let _ = table.file.get_root(&self.storage, ReadMode::Blocking);
+            let _ =
+                table.file.get_root(&self.storage, ReadMode::Blocking).and_then(|_| self.load_copy(table));
         }
     }
 
@@ -404,6 +413,7 @@ impl Index {
         let disk_bytes: u64 = list_files().map(|file| file.get_size()).sum();
         IndexStatistics {
             table_count: list_files().count(),
+            damaged_table_count: snapshot.list_tables().filter(|table| table.file.is_damaged()).count(),
             run_count: snapshot.list_runs().filter(|run| !run.tables.is_empty()).count(),
             entry_count: list_files().map(|file| u64::from(file.entry_count)).sum(),
             tombstone_count: list_files().map(|file| u64::from(file.tombstone_count)).sum(),

@@ -18,6 +18,7 @@ mod memtable;
 mod merge;
 mod padded_key;
 mod relocation;
+mod repair;
 mod row_cache;
 mod scan;
 mod shard;
@@ -27,22 +28,25 @@ mod storage;
 mod sweep;
 mod table;
 mod tree;
+mod tuning;
 mod value_cache;
 mod verify;
 
 use std::{io, path::PathBuf};
 
-pub use builder::IndexBuilder;
+pub use builder::{IndexBuilder, SortBuffer, SortOptions};
 pub use direction::Direction;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::Key;
 pub use relocation::Replacement;
+pub use repair::RepairPlan;
 pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};
 pub use storage::is_table_file_name;
 pub use sweep::{KeySpaceSize, Sweep};
+pub use verify::TableSummary;
 
 /// Marks outcomes that may be dropped without a tombstone, which can expose an older entry of the key.
 pub type ObsoleteFilter<'a> = dyn Fn(&[u8], &Entry) -> bool + Sync + 'a;
@@ -52,9 +56,13 @@ pub enum IndexError {
     /// Only in `ReadMode::CachedOnly`. Repeat the call in `ReadMode::Blocking`.
     #[error("the index read would block")]
     WouldBlock,
-    /// A table is missing, short, unreadable or not the listed one. The index must be rebuilt.
+    /// A table is missing, short, unreadable or not the listed one. Reads that need the damaged
+    /// part fail until [`Index::repair_tables`] or [`Index::restore_table`] has replaced it.
     #[error("index file {} is damaged at offset {offset}: {reason}", path.display())]
     Damaged { path: PathBuf, offset: u64, reason: String },
+    /// The index must be rebuilt.
+    #[error("{0}")]
+    InvalidState(String),
     /// A write, sync or removal failed, or a resource is exhausted. The index is intact.
     #[error("index I/O on {} failed: {source}", path.display())]
     Io { path: PathBuf, source: io::Error },
@@ -77,6 +85,8 @@ pub struct IndexOptions {
     pub block_size: usize,
     /// A table is synced after this many bytes, so that no single sync occupies the device for long.
     pub sync_interval: u64,
+    /// [`IndexState`] holds a copy of each small table of this key space, which its owner needs to start.
+    pub copied_key_space: Option<u8>,
     /// Limit on cached file handles. [`xalog_platform::file_system::FileSystem`] has one too.
     pub max_open_files: usize,
 }
@@ -107,6 +117,7 @@ impl Default for IndexOptions {
             // With its last record and its trailer, a block then fits an allocator's 2 KiB size class.
             block_size: 1950,
             sync_interval: 2 << 20,
+            copied_key_space: None,
             max_open_files: usize::MAX,
         }
     }

@@ -51,6 +51,14 @@ impl Deref for PaddedKey {
     }
 }
 
+impl From<&[u8]> for PaddedKey {
+    fn from(bytes: &[u8]) -> Self {
+        let mut key = Self::default();
+        key.set_bytes(bytes, bytes.len());
+        key
+    }
+}
+
 impl PaddedKey {
     /// Sets the key to `bytes[..length]`; see [`load_window`].
     #[inline]

@@ -127,6 +127,10 @@ impl RowCache {
         }
     }
 
+    pub fn remove_all(&mut self) {
+        self.tags.fill([EMPTY_TAG; WAY_COUNT]);
+    }
+
     /// Adds the current `entry` of `key`, which must be cacheable.
     pub fn fill(&mut self, key: &[u8], hash: u64, entry: &Entry) {
         let mut slot =

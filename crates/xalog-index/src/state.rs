@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use crate::{
     IndexError, Key,
     key::get_key_space,
-    storage::{Storage, format_file_name},
+    storage::format_file_name,
     table::{FileMetadata, Table, TableFile},
     tree::{Role, Run, Snapshot, Tree},
 };
@@ -35,6 +36,8 @@ struct RunState {
 enum FormatVersion {
     #[default]
     Version1,
+    /// Adds the contents of some table files, by their numbers.
+    Version2 { copies: BTreeMap<u64, ByteBuf> },
 }
 
 /// The list of tables. It has no checksum of its own. The default is an empty index.
@@ -73,17 +76,15 @@ impl IndexState {
     }
 
     /// Validates the state and returns its trees. Run IDs count from 0, and all generations are 0.
-    pub(crate) fn into_trees(self, storage: &Storage) -> Result<BTreeMap<u8, Tree>, IndexError> {
-        let report_damage =
-            |reason: String| IndexError::Damaged { path: storage.directory.clone(), offset: 0, reason };
+    pub(crate) fn into_trees(self) -> Result<BTreeMap<u8, Tree>, IndexError> {
         let mut numbers: Vec<u64> = self.list_files().map(|file| file.number).collect();
         numbers.sort_unstable();
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(report_damage(format!("the index state lists table {} twice", pair[0])));
+            return Err(IndexError::InvalidState(format!("the index state lists table {} twice", pair[0])));
         }
 
         if let Some(file) = self.list_files().find(|file| file.get_size() > MAX_FILE_SIZE) {
-            return Err(report_damage(format!(
+            return Err(IndexError::InvalidState(format!(
                 "the index state gives table {} {} bytes",
                 file.number,
                 file.get_size()
@@ -99,7 +100,7 @@ impl IndexState {
                 && tables.windows(2).all(|pair| pair[0].last_key < pair[1].first_key)
                 && (role != Role::Input || runs.last().is_some_and(|previous| previous.role != Role::Idle));
             if !is_valid {
-                return Err(report_damage(format!("run {id} of the index state is malformed")));
+                return Err(IndexError::InvalidState(format!("run {id} of the index state is malformed")));
             }
             let create_table = |TableState { metadata, first_key, last_key, is_trimmed }| Table {
                 file: TableFile::new(metadata),
@@ -114,8 +115,17 @@ impl IndexState {
                 tables: tables.into_iter().map(create_table).collect(),
             });
         }
+        if let FormatVersion::Version2 { mut copies } = self.format_version {
+            for file in list_table_files(&trees) {
+                copies.remove(&file.metadata.number).map(|bytes| file.copy.get_or_init(|| bytes.into_vec()));
+            }
+        }
         Ok(trees)
     }
+}
+
+fn list_table_files(trees: &BTreeMap<u8, Tree>) -> impl Iterator<Item = &TableFile> {
+    trees.values().flat_map(|tree| &tree.runs).flat_map(|run| run.tables.iter().map(|table| &*table.file))
 }
 
 /// A state whose files are not deleted while this value or a clone of it exists.
@@ -135,6 +145,12 @@ impl PinnedState {
             for run in &tree.runs {
                 state.append_run(*key_space, run.role, &run.tables);
             }
+        }
+        let copies: BTreeMap<u64, ByteBuf> = list_table_files(&self.trees)
+            .filter_map(|file| Some((file.metadata.number, file.copy.get()?.clone().into())))
+            .collect();
+        if !copies.is_empty() {
+            state.format_version = FormatVersion::Version2 { copies };
         }
         state
     }

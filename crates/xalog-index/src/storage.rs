@@ -72,10 +72,6 @@ impl Storage {
         self.directory.join(format_file_name(number))
     }
 
-    pub fn report_damage(&self, number: u64, offset: u64, reason: impl ToString) -> IndexError {
-        IndexError::Damaged { path: self.get_path(number), offset, reason: reason.to_string() }
-    }
-
     pub fn report_io_error(&self, number: u64, source: io::Error) -> IndexError {
         IndexError::Io { path: self.get_path(number), source }
     }
@@ -102,8 +98,12 @@ impl Storage {
         self.file_system.sync_directory(&self.directory).map_err(|error| self.report_directory_error(error))
     }
 
-    pub fn remove_table(&self, number: u64) -> Result<(), IndexError> {
+    pub fn close_table(&self, number: u64) {
         self.open_files.remove(&number);
+    }
+
+    pub fn remove_table(&self, number: u64) -> Result<(), IndexError> {
+        self.close_table(number);
         match self.file_system.remove_file(&self.get_path(number)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(self.report_io_error(number, error)),
             _ => Ok(()),
@@ -120,29 +120,10 @@ impl Storage {
     }
 
     /// Reads without verifying a checksum.
-    pub fn read_bytes(
-        &self,
-        number: u64,
-        offset: u64,
-        length: usize,
-        mode: ReadMode,
-    ) -> Result<Vec<u8>, IndexError> {
-        let result = self.get_file(number, mode).and_then(|file| {
-            let mut bytes = vec![0; length];
-            file.read_at(&mut bytes, offset, mode).map(|()| bytes)
-        });
-        match result {
-            Ok(bytes) => {
-                self.block_read_count.fetch_add(1, Ordering::Relaxed);
-                Ok(bytes)
-            }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(IndexError::WouldBlock),
-            Err(error) if xalog_log::is_resource_exhausted(&error) => {
-                Err(self.report_io_error(number, error))
-            }
-            Err(error) => {
-                Err(self.report_damage(number, offset, format!("reading {length} bytes failed: {error}")))
-            }
-        }
+    pub fn read_bytes(&self, number: u64, offset: u64, length: usize, mode: ReadMode) -> io::Result<Vec<u8>> {
+        let (file, mut bytes) = (self.get_file(number, mode)?, vec![0; length]);
+        file.read_at(&mut bytes, offset, mode)?;
+        self.block_read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(bytes)
     }
 }

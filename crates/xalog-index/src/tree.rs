@@ -44,12 +44,16 @@ impl Run {
         compare_keys(&table.first_key, last_key).is_le().then_some(table)
     }
 
-    /// Returns the tables whose ranges intersect `start..end`. Without `end` there is no upper bound.
     pub fn select_tables(&self, start: &[u8], end: Option<&[u8]>) -> &[Table] {
-        let tables =
-            &self.tables[self.tables.partition_point(|table| compare_keys(&table.last_key, start).is_lt())..];
-        &tables[..tables
-            .partition_point(|table| end.is_none_or(|end| compare_keys(&table.first_key, end).is_lt()))]
+        select_tables(&self.tables, start, end)
+    }
+
+    pub fn find_table_index(&self, number: u64) -> Option<usize> {
+        self.tables.iter().position(|table| table.file.metadata.number == number)
+    }
+
+    pub fn has_damaged_table(&self) -> bool {
+        self.tables.iter().any(|table| table.file.is_damaged())
     }
 
     pub fn count_entries(&self) -> u64 {
@@ -88,6 +92,22 @@ impl Snapshot {
     pub fn list_tables(&self) -> impl Iterator<Item = &Table> {
         self.list_runs().flat_map(|run| run.tables.iter())
     }
+
+    /// Returns the table `number`, and the runs of its tree that are older than its own.
+    pub fn find_table(&self, number: u64) -> Option<(Table, Vec<Run>)> {
+        self.trees.values().find_map(|tree| {
+            let mut runs = tree.runs.iter();
+            let table = runs.find_map(|run| Some(run.tables[run.find_table_index(number)?].clone()))?;
+            Some((table, runs.cloned().collect()))
+        })
+    }
+}
+
+/// Returns those of a run's `tables` whose ranges intersect `start..end`. Without `end` there is no upper bound.
+pub(crate) fn select_tables<'a>(tables: &'a [Table], start: &[u8], end: Option<&[u8]>) -> &'a [Table] {
+    let tables = &tables[tables.partition_point(|table| compare_keys(&table.last_key, start).is_lt())..];
+    &tables
+        [..tables.partition_point(|table| end.is_none_or(|end| compare_keys(&table.first_key, end).is_lt()))]
 }
 
 /// Splits sorted tables into the runs of their key spaces.

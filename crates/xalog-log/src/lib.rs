@@ -21,7 +21,9 @@ mod recycling;
 mod replication;
 mod sealed_writer;
 mod segment;
+mod segment_scan;
 mod statistics;
+mod tuning;
 mod watermark;
 mod writer;
 
@@ -41,6 +43,7 @@ pub use replication::{
 };
 pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};
+pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
 pub use watermark::Watermark;
 pub use writer::compute_segment_size;

@@ -11,6 +11,7 @@ use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
     error::{IoAction, IoContext, LogError},
     record::Record,
+    replication::LogTip,
     segment::{Location, SegmentId},
 };
 
@@ -44,6 +45,26 @@ impl<'a> Batch<'a> {
     /// Whether every byte of every record, payloads included, is as it was written.
     pub fn is_intact(&self) -> bool {
         crc32c::crc32c(self.get_body()) == self.header.body_checksum
+    }
+
+    /// For a batch of a head segment, whose records must count from `first_sequence`. Returns the tip after it.
+    pub(crate) fn visit_records_in_sequence<E: From<LogError>>(
+        &self,
+        first_sequence: u64,
+        mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<LogTip, E> {
+        let mut next_sequence = first_sequence;
+        for record in self.parse_records() {
+            let record = record?;
+            if record.sequence != next_sequence {
+                return Err(record
+                    .to_error(format!("found record {}, expected {next_sequence}", record.sequence))
+                    .into());
+            }
+            next_sequence += 1;
+            visitor(record)?;
+        }
+        Ok(LogTip::new(&self.header, self.location, next_sequence.saturating_sub(1)))
     }
 
     /// Ends after the first error.

@@ -22,6 +22,7 @@ use crate::{
     record::Record,
     replication::LogTip,
     segment::{Location, LogPosition, SegmentId},
+    segment_scan::ScannedHead,
 };
 
 /// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
@@ -57,6 +58,8 @@ pub struct ReplayCursor {
     end: LogEnd,
     /// The end of the last replayed batch in each segment.
     end_offsets: BTreeMap<SegmentId, u32>,
+    /// Their records are not read again.
+    scanned_heads: BTreeMap<SegmentId, ScannedHead>,
 }
 
 impl ReplayCursor {
@@ -74,6 +77,15 @@ impl ReplayCursor {
                 replayed_bytes: 0,
             },
             end_offsets: BTreeMap::new(),
+            scanned_heads: BTreeMap::new(),
+        }
+    }
+
+    /// Replays the listed head segments that are not among `heads`, and checks that all are continuous.
+    pub fn from_scanned_heads(heads: impl Iterator<Item = ScannedHead>) -> Self {
+        Self {
+            scanned_heads: heads.map(|head| (head.tip.last_batch.segment, head)).collect(),
+            ..Self::new(None)
         }
     }
 
@@ -131,6 +143,20 @@ impl RecoveringLog {
 
     pub fn get_directory(&self) -> &Arc<LogDirectory> {
         &self.directory
+    }
+
+    /// Lists the segments that are synced to their ends, with their lengths.
+    pub fn list_complete_segments(&self) -> Result<Vec<(SegmentId, u32)>, LogError> {
+        let (mut segments, mut is_later_head_used) = (Vec::new(), false);
+        for (&segment, &length) in self.directory.get_manifest().segments.iter().rev() {
+            if is_later_head_used || !segment.is_head() {
+                segments.push((segment, length));
+            } else {
+                is_later_head_used = is_segment_used(&self.directory, segment)?;
+            }
+        }
+        segments.reverse();
+        Ok(segments)
     }
 
     /// Starts reading the log after `from` into the page cache, so that the device works while the
@@ -192,7 +218,9 @@ impl RecoveringLog {
         replay.synced_files = std::mem::take(&mut self.synced_files);
         loop {
             let segment = replay.cursor.end.next_batch.segment;
-            if manifest.segments.contains_key(&segment) {
+            if let Some(head) = replay.cursor.scanned_heads.remove(&segment) {
+                replay.skip_head(head)?;
+            } else if manifest.segments.contains_key(&segment) {
                 if is_end_known || !replay.replay_segment(&mut visitor)? {
                     break;
                 }
@@ -396,38 +424,55 @@ impl<'a> Replay<'a> {
         reader: &mut SegmentReader,
         visitor: &mut impl FnMut(Record<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Location { segment, offset } = self.cursor.end.next_batch;
+        let offset = self.cursor.end.next_batch.offset;
         let batch =
             reader.read_batch(offset)?.ok_or_else(|| self.to_error("synced batch is damaged or missing"))?;
-        let first_sequence = batch.header.first_sequence;
-        let mut next_sequence = self.cursor.next_sequence.unwrap_or(first_sequence);
-        if first_sequence != next_sequence {
-            return Err(self
-                .to_error(format!("batch starts at record {first_sequence}, expected {next_sequence}"))
-                .into());
-        }
-        if batch.header.incarnation > self.last_incarnation {
-            self.last_incarnation = batch.header.incarnation;
-            self.directory.add_incarnation(Incarnation { id: self.last_incarnation, first_sequence });
-        }
-        for record in batch.parse_records() {
-            let record = record?;
-            if record.sequence != next_sequence {
-                return Err(record
-                    .to_error(format!("found record {}, expected {next_sequence}", record.sequence))
-                    .into());
+        self.start_batch(Incarnation {
+            id: batch.header.incarnation,
+            first_sequence: batch.header.first_sequence,
+        })?;
+        let tip = batch.visit_records_in_sequence(batch.header.first_sequence, |record| {
+            if Some(record.sequence) <= self.cursor.skipped_sequence {
+                return Ok(());
             }
-            next_sequence += 1;
-            if Some(record.sequence) > self.cursor.skipped_sequence {
-                self.cursor.end.position = LogPosition { sequence: record.sequence, batch: batch.location };
-                visitor(record)?;
-            }
-        }
-        self.cursor.next_sequence = Some(next_sequence);
-        self.cursor.end.tip = Some(LogTip::new(&batch.header, batch.location, next_sequence - 1));
-        self.cursor.end.replayed_bytes += batch.bytes.len() as u64;
-        self.cursor.end.next_batch = batch.location.skip_batch(batch.bytes.len(), batch.header.ends_segment);
-        self.cursor.end_offsets.insert(segment, offset + batch.bytes.len() as u32);
+            self.cursor.end.position = LogPosition { sequence: record.sequence, batch: batch.location };
+            visitor(record)
+        })?;
+        self.advance_cursor(tip, offset + batch.bytes.len() as u32);
         Ok(())
+    }
+
+    fn skip_head(&mut self, head: ScannedHead) -> Result<(), LogError> {
+        // This checks the file's length.
+        self.open_synced_reader(head.tip.last_batch.segment)?;
+        for incarnation in head.incarnations {
+            self.start_batch(incarnation)?;
+            self.cursor.next_sequence = None;
+        }
+        self.cursor.end.position = head.last_record.unwrap_or(self.cursor.end.position);
+        self.advance_cursor(head.tip, head.end_offset);
+        Ok(())
+    }
+
+    /// `batch` has the incarnation and the first sequence number of the next batch.
+    fn start_batch(&mut self, batch: Incarnation) -> Result<(), LogError> {
+        if let Some(expected) = self.cursor.next_sequence.filter(|expected| *expected != batch.first_sequence)
+        {
+            return Err(self
+                .to_error(format!("batch starts at record {}, expected {expected}", batch.first_sequence)));
+        }
+        if batch.id > self.last_incarnation {
+            self.last_incarnation = batch.id;
+            self.directory.add_incarnation(batch);
+        }
+        Ok(())
+    }
+
+    fn advance_cursor(&mut self, tip: LogTip, end_offset: u32) {
+        let end = &mut self.cursor.end;
+        end.replayed_bytes += u64::from(end_offset - end.next_batch.offset);
+        (end.tip, end.next_batch) = (Some(tip), tip.next_batch);
+        self.cursor.next_sequence = Some(tip.sequence + 1);
+        self.cursor.end_offsets.insert(tip.last_batch.segment, end_offset);
     }
 }

@@ -172,6 +172,29 @@ impl Log {
 }
 
 impl LogDirectory {
+    /// The segments that have batches in a log that ends at `tip`, with their lengths.
+    pub fn list_used_segments(&self, tip: LogTip) -> Vec<(SegmentId, u64)> {
+        (self.get_manifest().segments.iter())
+            .filter(|(segment, _)| !segment.is_head() || **segment <= tip.last_batch.segment)
+            .map(|(segment, length)| (*segment, u64::from(*length)))
+            .collect()
+    }
+
+    /// [`crate::SegmentReader::find_damage`] from `offset` on, in a log that ends at `tip`.
+    pub fn find_segment_damage(
+        &self,
+        segment: SegmentId,
+        offset: u32,
+        tip: LogTip,
+    ) -> Result<Option<u32>, LogError> {
+        let end_offset = if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX };
+        match self.open_reader(segment) {
+            Ok(mut reader) => reader.find_damage(offset, end_offset),
+            Err(error) if error.is_resource_exhausted() => Err(error),
+            Err(_) => Ok(Some(offset)),
+        }
+    }
+
     /// Whether the log that ends at `tip` is a prefix of this one, which ends at `own_tip`, and no
     /// batch in between has been cleaned.
     pub fn can_extend(&self, tip: LogTip, own_tip: LogTip) -> bool {

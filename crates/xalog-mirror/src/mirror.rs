@@ -22,11 +22,11 @@ use xalog_platform::Environment;
 
 use crate::{
     error::{MirrorError, Result, fail},
+    exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
     node::MirroredNode,
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
     replica::Replica,
-    scrub::{list_used_segments, retry_while_exhausted, scrub_segments},
     space_guard::SpaceGuard,
     state::{Membership, MembershipVersion, ReplicaState, Role},
 };
@@ -137,9 +137,8 @@ impl Mirror {
         let environment = &self.replica.files.environment;
         let list_segments = || {
             let replica = self.replica.clone();
-            let job = move || {
-                replica.require_log().ok().map(|(directory, tip)| list_used_segments(&directory, tip))
-            };
+            let job =
+                move || replica.require_log().ok().map(|(directory, tip)| directory.list_used_segments(tip));
             async { environment.run_blocking(job).await.flatten().unwrap_or_default() }
         };
         let check_segment = |segment| async move {
@@ -154,7 +153,7 @@ impl Mirror {
         tokio::select! {
             biased;
             failure = self.failure.wait() => failure.clone(),
-            () = scrub_segments(list_segments, check_segment) => unreachable!("scrubbing never ends"),
+            () = xalog_engine::scrub_files(list_segments, check_segment) => unreachable!("scrubbing never ends"),
         }
     }
 

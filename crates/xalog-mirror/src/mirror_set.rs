@@ -286,7 +286,7 @@ impl MirrorSet {
         set.spawn_task(set.clone().report_epoch_rounds());
         set.spawn_task(set.clone().maintain_membership(stored));
         set.spawn_task(set.clone().serve_repairs(repair_receiver));
-        set.spawn_task(set.clone().scrub_log());
+        set.spawn_task(set.clone().supply_table_copies());
         for mirror in set.list_mirrors().into_iter().filter(|mirror| mirror.phase != MirrorPhase::Dropping) {
             set.spawn_task(set.clone().run_sessions(mirror.address));
         }

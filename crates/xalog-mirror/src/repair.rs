@@ -1,8 +1,9 @@
-//! Replaces the damaged batches of a running node's segment with a mirror's.
+//! Replaces the damaged batches and index tables of a running node with a mirror's.
 
 use std::sync::Arc;
 
 use tokio::sync::mpsc::UnboundedReceiver;
+use xalog_engine::TableSummary;
 use xalog_log::{
     Batch, IoAction, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
@@ -11,9 +12,10 @@ use xalog_platform::file_system::ReadMode;
 
 use crate::{
     error::{Result, fail},
+    exhaustion::retry_while_exhausted,
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
-    scrub::{get_end_offset, list_used_segments, retry_while_exhausted, scrub_segments},
+    snapshot::MAX_CHUNK_SIZE,
 };
 
 /// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
@@ -53,11 +55,32 @@ fn overwrite_batch(
 }
 
 impl MirrorSet {
-    pub async fn scrub_log(self: Arc<Self>) {
-        let log = self.engine.get_log();
-        let replicator = log.get_replicator().expect("the set has installed its hook");
-        let list_segments = || std::future::ready(list_used_segments(log, log.get_tip()));
-        scrub_segments(list_segments, |segment| replicator.repair_segment(segment)).await;
+    pub async fn supply_table_copies(self: Arc<Self>) {
+        self.engine.supply_table_copies(|table| self.restore_table(table)).await;
+    }
+
+    /// The engine verifies each copy, so any mirror may supply it.
+    async fn restore_table(&self, table: TableSummary) {
+        let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
+        for address in addresses {
+            match self.copy_table(&address, &table).await {
+                Ok(()) => return tracing::warn!(table.file_name, address, "restored a damaged index table"),
+                Err(error) => {
+                    tracing::warn!(table.file_name, address, %error, "cannot restore an index table")
+                }
+            }
+        }
+    }
+
+    async fn copy_table(&self, address: &str, table: &TableSummary) -> Result<()> {
+        let (link, mut bytes) = (self.connect(address)?, Vec::new());
+        for offset in (0..table.length).step_by(MAX_CHUNK_SIZE as usize) {
+            let length = (table.length - offset).min(MAX_CHUNK_SIZE.into()) as u32;
+            let chunk =
+                link.call(Request::ReadFile { name: table.file_name.clone(), offset, length }).await?;
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(self.engine.restore_table(table.number, bytes).await?)
     }
 
     pub async fn serve_repairs(self: Arc<Self>, mut requests: UnboundedReceiver<RepairRequest>) {
@@ -86,11 +109,10 @@ impl MirrorSet {
         {
             return Ok(0);
         }
-        let end_offset = get_end_offset(segment, tip);
         let (mut offset, mut batch_count) = (0, 0);
         loop {
             let directory = log.get_directory().clone();
-            let job = move || Ok(directory.open_reader(segment)?.find_damage(offset, end_offset)?);
+            let job = move || Ok(directory.find_segment_damage(segment, offset, tip)?);
             match run_blocking(&self.node.environment, job).await? {
                 None => return Ok(batch_count),
                 Some(same) if same == offset && batch_count > 0 => {

@@ -25,7 +25,6 @@ use self::space::{DiscardOffer, SnapshotFiles};
 use crate::{
     error::{Result, fail},
     protocol::{Link, LocalPeer, Reply, Request, Response},
-    scrub::get_end_offset,
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles},
     staging::{Installation, Staging},
 };
@@ -163,11 +162,7 @@ impl Replica {
         if segment.is_head() && segment > tip.last_batch.segment {
             return Ok(());
         }
-        let find_damage = || match directory.open_reader(segment) {
-            Ok(mut reader) => reader.find_damage(0, get_end_offset(segment, tip)),
-            Err(error) if error.is_resource_exhausted() => Err(error),
-            Err(_) => Ok(Some(0)),
-        };
+        let find_damage = || directory.find_segment_damage(segment, 0, tip);
         if find_damage()?.is_none() {
             return Ok(());
         }

@@ -142,6 +142,8 @@ impl StoreFiles {
         match file.read_at(&mut bytes, offset, ReadMode::Blocking).with_path(IoAction::Read, &path) {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.is_resource_exhausted() => Err(error.into()),
+            // A copy must not wait for derived data. Whoever serves it finds the damage, and repairs it.
+            Err(_) if xalog_engine::ownership::is_table_file_name(name) => Ok(bytes.into()),
             Err(_) => Err(MirrorError::DamagedFile(name.into())),
         }
     }

@@ -4,6 +4,7 @@
 mod descriptor_wait;
 pub mod file_system;
 mod page_loader;
+pub mod parallel;
 pub mod prefetch;
 mod random_access_file;
 pub mod scheduler;

@@ -27,6 +27,10 @@ pub trait Scheduler: Send + Sync {
     /// Marks a point at which a real thread could be preempted. A test returns a future to delay
     /// the caller there.
     fn get_delay(&self, point: &'static str) -> Option<BoxFuture<'static, ()>>;
+    /// The number of threads that can usefully compute at once.
+    fn get_parallelism(&self) -> usize {
+        1
+    }
     fn get_unix_time_ms(&self) -> i64;
     fn generate_random(&self) -> u64;
 }
@@ -61,6 +65,10 @@ impl Scheduler for OsScheduler {
 
     fn get_delay(&self, _point: &'static str) -> Option<BoxFuture<'static, ()>> {
         None
+    }
+
+    fn get_parallelism(&self) -> usize {
+        std::thread::available_parallelism().map_or(1, usize::from)
     }
 
     fn get_unix_time_ms(&self) -> i64 {

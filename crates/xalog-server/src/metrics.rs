@@ -92,7 +92,10 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         retained_outcome_bytes = status.retained_outcome_bytes, "Outcomes that the cleaner has copied, and that are neither released nor expired";
         pinned_bytes = status.pinned_bytes, "Tombstones and released decisions that cannot be dropped yet";
         segments = status.segment_count, "Segments in the log";
-        damaged_segments = status.damaged_segment_count, "Segments in which the cleaner found corruption";
+        damaged_segments = status.damaged_segment_count, "Segments in which the cleaner or the scrubber found corruption";
+        damaged_index_tables = status.index.damaged_table_count, "Index tables that await their repair";
+        index_repairs_total = status.index_repair_count, "Repairs of index tables, from a mirror or from the log";
+        scrubbed_bytes_total = status.scrubbed_bytes, "Bytes of the files that the scrubber has checked";
         damaged_reads_total = status.damaged_read_count, "Reads that failed with DATA_CORRUPTED";
         log_written_bytes_total = status.log.written_bytes, "Bytes appended to the log, without the cleaner's";
         volume_available_bytes = status.available_bytes, "Free space on the data directory's volume";

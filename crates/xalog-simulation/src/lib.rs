@@ -6,6 +6,7 @@ pub mod clients;
 mod coordinated;
 pub mod coverage;
 mod group;
+pub mod index_damage;
 pub mod inspection;
 mod mirrored;
 pub mod model;

@@ -15,6 +15,7 @@ use xalog_proto::ErrorCode;
 
 use crate::{
     clients::run_clients,
+    index_damage::TableDamage,
     process::Process,
     workload::choose_one,
     world::{Stop, World, get_file_length, has_file},
@@ -68,15 +69,15 @@ const OTHER_POINTS: [&str; 13] = [
 /// Tasks stall at one point for far longer than the scheduler's usual delays.
 #[derive(Clone, Copy, Debug)]
 pub struct Stall {
-    point: &'static str,
-    skip_count: u64,
-    duration: Duration,
+    pub point: &'static str,
+    pub skip_count: u64,
+    pub duration: Duration,
     /// The process is killed before the stall ends.
-    is_final: bool,
+    pub is_final: bool,
 }
 
 impl Stall {
-    fn choose_randomly(random: &mut SmallRng) -> Self {
+    pub fn choose_randomly(random: &mut SmallRng) -> Self {
         let is_in_writer = random.random();
         Self {
             point: choose_one(random, if is_in_writer { &WRITER_POINTS } else { &OTHER_POINTS }),
@@ -107,6 +108,7 @@ pub struct Plan {
     pub fault: Option<Fault>,
     pub full_disk: Option<FullDisk>,
     pub stall: Option<Stall>,
+    pub table_damage: Option<TableDamage>,
     /// Limits on memory and on prepared branches that the workload reaches.
     pub has_low_limits: bool,
     /// Ends by deciding every branch, after which no lock or memory may be held.
@@ -144,6 +146,7 @@ impl Plan {
                 duration: Duration::from_millis(choose_one(random, &[50, 500, 5_000])),
             }),
             stall: random.random_bool(0.4).then(|| Stall::choose_randomly(random)),
+            table_damage: None,
             has_low_limits: random.random_bool(0.08),
             drains_branches: random.random_bool(0.1),
             closes_engine: random.random_bool(0.08),
@@ -164,6 +167,7 @@ impl Plan {
                 ErrorCode::Unavailable,
                 self.fault.as_ref().is_some_and(|fault| fault.effect == FaultEffect::Error),
             ),
+            (ErrorCode::Overloaded, self.table_damage.is_some() || self.has_read_error()),
             (ErrorCode::DataCorrupted, self.has_read_error()),
         ];
         codes.into_iter().filter_map(|(code, is_tolerated)| is_tolerated.then_some(code)).collect()
@@ -185,6 +189,10 @@ impl World {
             self.options.limits =
                 Limits { max_prepared_count: 3, max_branch_memory_bytes: 40 << 10, ..limits };
         }
+        plan.table_damage
+            .iter()
+            .filter(|damage| damage.delay.is_none())
+            .for_each(|damage| damage.damage_tables(&disk));
         plan.fault.iter().for_each(|fault| disk.schedule_fault(fault.clone()));
         if let Some(full_disk) = plan.full_disk {
             full_disk.start_delay.is_none().then(|| full_disk.fill_disk(&disk));
@@ -220,7 +228,13 @@ impl World {
                 }
                 Ok(())
             };
-            tokio::select! { biased; result = vary_capacity => result, () = stall => Ok(()), result = work => result }
+            tokio::select! {
+                biased;
+                result = vary_capacity => result,
+                result = TableDamage::damage_after_delay(plan.table_damage, &disk) => result,
+                () = stall => Ok(()),
+                result = work => result,
+            }
         })?;
         disk.set_capacity(UNLIMITED_CAPACITY);
         self.model.tolerated_codes.clear();

@@ -4,7 +4,7 @@ use std::{cell::RefCell, fmt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, Reply};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RecoverResponse, Request, Response};
@@ -18,6 +18,7 @@ use crate::{
 
 /// Simulated time after which an operation is considered deadlocked.
 pub(crate) const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(120);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Ends the work in a process that has crashed or failed. It is not a violation by itself.
 #[derive(Debug)]
@@ -152,7 +153,12 @@ impl Process<'_> {
         let branch_indexes = self.model.borrow().list_branches(|_| true);
         for index in branch_indexes {
             let request = build_get_branch(self.model.borrow().get_xid(index));
-            let reply = self.handle_request(request).await?;
+            let mut reply = self.handle_request(request.clone()).await?;
+            while matches!(&reply.response, Response::Error(error) if error.code() == ErrorCode::Overloaded) {
+                ensure!(self.start_time.elapsed() < DEADLOCK_TIMEOUT, "no repair ends {:?}", reply.response);
+                sleep(REPAIR_POLL_INTERVAL).await;
+                reply = self.handle_request(request.clone()).await?;
+            }
             if matches!(&reply.response, Response::Error(error) if error.code() == ErrorCode::Unavailable) {
                 bail!(ProcessStopped);
             }

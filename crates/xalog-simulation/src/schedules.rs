@@ -8,10 +8,12 @@ use xalog_platform::simulated_disk::{Fault, FaultEffect};
 use crate::{inspection::LogContents, plan::Plan, world::World};
 
 const RANDOM_PROCESS_COUNT: usize = 12;
+/// A copy of the disk gets damaged index tables after this many processes.
+const INDEX_DAMAGE_INTERVAL: usize = 4;
 
 impl World {
     /// The process is already dead. This decides whether the page cache is lost with it.
-    fn choose_power_loss(&mut self) {
+    pub(crate) fn choose_power_loss(&mut self) {
         let loses_power = self.random.random_bool(0.6);
         self.coverage.add_count("crash", if loses_power { "power loss" } else { "process only" }, 1);
         if loses_power {
@@ -93,6 +95,13 @@ impl World {
             self.run_random_process()
                 .and_then(|()| self.verify_recovery_and_rebuild())
                 .with_context(|| format!("process {index}"))?;
+            if index % INDEX_DAMAGE_INTERVAL == INDEX_DAMAGE_INTERVAL - 1 {
+                let mut damaged = self.fork(self.random.clone().random());
+                damaged
+                    .verify_index_repair()
+                    .with_context(|| format!("index damage after process {index}"))?;
+                self.coverage.merge_counts(&damaged.coverage);
+            }
         }
         Ok(())
     }

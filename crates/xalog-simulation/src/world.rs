@@ -286,6 +286,7 @@ impl World {
             ("lock waits", status.lock_wait_count),
             ("escrow waits", status.escrow_wait_count),
             ("throttling periods", status.throttle_count),
+            ("index repairs", status.index_repair_count),
             ("rebuilds", status.recovery.was_rebuilt.into()),
         ];
         counts

@@ -301,6 +301,24 @@ async fn a_damaged_value_is_repaired_by_the_read_that_finds_it() {
     assert_eq!(find_value_offset(&path), Some(offset));
 }
 
+#[tokio::test]
+async fn a_damaged_index_table_is_taken_from_the_mirror_whose_copy_is_intact() {
+    let (node, _) = start_cluster(1, 2);
+    let client = node.create_client();
+    try_put(&client, "key", "value").await.unwrap();
+    node.run_command(&["clean"]).assert_success();
+    let get_path = |process: &LocalNode| process.data_directory.join("index/00000001.table");
+    let is_mirrored = async || node.process.mirrors.iter().all(|mirror| get_path(mirror).exists());
+    wait_until("the mirrors have the table", is_mirrored).await;
+    let first_mirror = node.process.mirrors.iter().min_by_key(|mirror| mirror.get_endpoint()).unwrap();
+    [&node.process, first_mirror].into_iter().for_each(|process| damage_file(&get_path(process), 0));
+    assert_refused(try_get(&client, "key").await, xalog_proto::ErrorCode::Overloaded);
+    let read_log = || fs::read_to_string(&node.process.log_path).unwrap();
+    wait_until("the table is restored", async || read_log().contains("restored a damaged index table")).await;
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
+    assert!(read_log().contains("cannot restore an index table") && !read_log().contains("from the log"));
+}
+
 fn find_value_offset(path: &Path) -> Option<usize> {
     fs::read(path).ok()?.windows(12).position(|bytes| bytes == b"recognizable")
 }

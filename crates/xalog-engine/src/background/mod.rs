@@ -1,5 +1,7 @@
 //! Periodic work, and what all background workers share.
 
+pub mod index_repair;
 pub mod monitor;
+pub mod scrub;
 pub mod trigger;
 pub mod warm_up;

@@ -63,15 +63,22 @@ pub struct Cleaner {
     planning_lock: tokio::sync::Mutex<()>,
     /// A large record is in memory twice while it is copied, so only one pass at a time copies one.
     large_batch_lock: tokio::sync::Mutex<()>,
+    /// Each running pass or sweep shares it.
+    pause_lock: tokio::sync::RwLock<()>,
 }
 
 impl Cleaner {
+    /// Waits for the running passes and sweeps. No other starts while the guard exists.
+    pub async fn pause_for_repair(&self) -> tokio::sync::RwLockWriteGuard<'_, ()> {
+        self.pause_lock.write().await
+    }
+
     /// 0 where new branches begin to be slowed, and 1 where they stop. It is 0 unless a pass or a checkpoint
     /// is going to remove files, so throttling always ends.
     pub fn compute_pressure(&self, store: StoreView<'_>) -> f64 {
         let Some(Backlog { max_log_bytes, dead_bytes, has_work }) = *self.backlog.lock() else { return 0.0 };
         let will_remove_files = has_work || !store.state.segments.lock().retired.is_empty();
-        if !(store.options.is_cleaner_enabled && will_remove_files) {
+        if !(store.options.is_cleaner_enabled && will_remove_files) || self.pause_lock.try_read().is_err() {
             return 0.0;
         }
         let log_bytes = store.log.get_manifest().sum_segment_lengths() + store.log.get_recyclable_bytes();
@@ -139,6 +146,8 @@ impl Cleaner {
             store.environment.yield_at("cleaner.before_plan").await;
             let planning_guard = self.planning_lock.lock().await;
             let allocation_guard = store.acquire_cleaning_permit().await;
+            let _pause_guard = (self.pause_lock.try_read())
+                .map_err(|_| StoreError::TableDamaged("cleaning resumes after that".into()))?;
             let volume = allocation_guard.as_ref().map(|_| VolumeState::inspect_volume(store, checkpointer));
             let result = match self.plan_work(store, checkpointer, mode, volume.transpose()?, !has_swept) {
                 None => Ok(has_swept),

@@ -7,14 +7,13 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     path::PathBuf,
-    sync::atomic::{AtomicUsize, Ordering},
-    thread,
 };
 
 use parking_lot::Mutex;
-use xalog_index::{Entry, Index, IndexError, Key, Value};
+use xalog_index::{Entry, Index, IndexError, Key, TableSummary, Value};
 use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
+use xalog_platform::parallel::run_jobs;
 
 use super::{Item, OfflineStore, get_stored_value};
 use crate::{
@@ -109,21 +108,6 @@ struct Verifier<'a> {
     reported_faults: Mutex<HashSet<(PathBuf, u64)>>,
 }
 
-/// Returns the results of `run_job(0..job_count)`, in any order.
-fn run_in_parallel<T: Send>(
-    thread_count: usize,
-    job_count: usize,
-    run_job: impl Fn(usize) -> Result<T, StoreError> + Sync,
-) -> Result<Vec<T>, StoreError> {
-    let next_job = AtomicUsize::new(0);
-    let take_job = || Some(next_job.fetch_add(1, Ordering::Relaxed)).filter(|job| *job < job_count);
-    let run_jobs = || std::iter::from_fn(take_job).map(&run_job).collect::<Vec<_>>();
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(run_jobs)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("a job panicked")).collect()
-    })
-}
-
 /// Visits the entries that point into the log.
 fn visit_locations(index: &Index, mut visit: impl FnMut(&Key, Location, Value)) -> Result<(), StoreError> {
     let mut start = Key::from(&[ROW_SPACE][..]);
@@ -159,7 +143,7 @@ impl Verifier<'_> {
     fn report_error(&self, error: StoreError) -> Result<(), StoreError> {
         let fault = match &error {
             StoreError::Log(cause) => Fault::from_corruption(cause).ok_or_else(|| error.clone())?,
-            StoreError::IndexDamaged(reason) => {
+            StoreError::IndexDamaged(reason) | StoreError::TableDamaged(reason) => {
                 let path = self.store.index_directory.join(CHECKPOINT_FILE_NAME);
                 Fault { impact: Impact::Index, path, offset: 0, key: None, reason: reason.clone() }
             }
@@ -169,8 +153,8 @@ impl Verifier<'_> {
     }
 
     /// Returns whether the table is intact.
-    fn verify_table(&self, index: &Index, table_index: usize) -> Result<bool, StoreError> {
-        match index.verify_table(table_index) {
+    fn verify_table(&self, index: &Index, number: u64) -> Result<bool, StoreError> {
+        match index.verify_table(number) {
             Err(IndexError::Damaged { path, offset, reason }) => {
                 self.report_fault(Fault { impact: Impact::Index, path, offset, key: None, reason });
                 Ok(false)
@@ -341,26 +325,25 @@ impl OfflineStore {
             on_fault,
             reported_faults: Mutex::default(),
         };
-        let mut result = Verification::default();
+        let (mut result, threads) = (Verification::default(), &mut vec![(); thread_count.max(1)]);
         if let Some(state) = &self.state {
             for shard in state.branches.lock_each_shard() {
                 verifier.in_doubt_sequences.extend(shard.prepared.values().map(|branch| branch.sequence));
             }
             result.in_doubt_count = Some(verifier.in_doubt_sequences.len());
             result.table_count = state.index.get_statistics().table_count;
-            let verify_table = |table_index| verifier.verify_table(&state.index, table_index);
-            let is_intact =
-                !run_in_parallel(thread_count, result.table_count, verify_table)?.contains(&false);
+            let verify_table =
+                |(): &mut (), table: TableSummary| verifier.verify_table(&state.index, table.number);
+            let is_intact = !run_jobs(threads, state.index.list_tables(), verify_table)?.contains(&false);
             verifier.index = is_intact.then_some(&state.index);
         }
 
-        let segments = self.list_segments();
-        let counts = BTreeMap::from_iter(run_in_parallel(thread_count, segments.len(), |job| {
-            let (segment, length) = segments[job];
-            let counts = verifier.verify_segment(segment)?;
-            on_progress(length.into());
-            Ok((segment, counts))
-        })?);
+        let counts =
+            BTreeMap::from_iter(run_jobs(threads, self.list_segments(), |(), (segment, length)| {
+                let counts = verifier.verify_segment(segment)?;
+                on_progress(length.into());
+                Ok::<_, StoreError>((segment, counts))
+            })?);
         for counts in counts.values() {
             result.batch_count += counts.batch_count;
             result.record_count += counts.record_count;

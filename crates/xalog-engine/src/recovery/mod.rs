@@ -2,6 +2,7 @@
 
 pub mod counter_recovery;
 mod lock_recovery;
+pub mod log_sort;
 pub mod ownership;
 mod rebuild;
 pub mod replay;
@@ -159,7 +160,7 @@ pub(crate) fn recover_node(
                 node.recovery_report.duration = start_time.elapsed();
                 return Ok(node);
             }
-            Err(StoreError::IndexDamaged(reason)) if !must_rebuild => {
+            Err(StoreError::IndexDamaged(reason) | StoreError::TableDamaged(reason)) if !must_rebuild => {
                 tracing::warn!(reason, "the index is damaged; rebuilding it from the log");
                 must_rebuild = true;
             }
@@ -206,6 +207,8 @@ fn assemble_node(
             None => rebuild_state(environment, &index_directory, options, &mut log, progress),
         })?
     };
+    // Taken before any table is restored, so that it lists the tables of the checkpoint file.
+    let index_pin = state.index.pin_state();
     restore_heuristics(&state, log.get_directory(), options)?;
     let checkpoint_length = environment
         .file_system
@@ -228,7 +231,7 @@ fn assemble_node(
         stalled_count: state.branches.lock_each_shard().map(|shard| shard.prepared.len() as u64).sum(),
         time: Instant::now(),
         released: state.read_released().clone(),
-        index_pin: state.index.pin_state(),
+        index_pin,
     };
     let retention_clock =
         RetentionClock::new(&log.get_manifest(), options.outcome_retention, environment.scheduler.clone());
@@ -247,6 +250,8 @@ fn assemble_node(
         cleaner: Default::default(),
         commit_holds: Default::default(),
         warm_up: Default::default(),
+        index_repair: Default::default(),
+        scrubber: Default::default(),
         retention_clock,
         counters: Default::default(),
         recovery_report: RecoveryReport {
@@ -318,6 +323,7 @@ fn restore_heuristics(
     directory: &LogDirectory,
     options: &EngineOptions,
 ) -> Result<(), StoreError> {
+    state.index.restore_copied_tables()?;
     for (key, entry) in
         state.index.scan(&[HEURISTIC_SPACE], &[HEURISTIC_SPACE + 1], usize::MAX, ReadMode::Blocking)?.entries
     {

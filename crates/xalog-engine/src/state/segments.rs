@@ -208,6 +208,13 @@ impl SegmentTable {
         }
     }
 
+    /// [`Self::record_moved_values`] for every segment.
+    pub fn forget_liveness(&mut self) {
+        Vec::from_iter(self.segments.keys().copied())
+            .into_iter()
+            .for_each(|segment| self.record_moved_values(segment));
+    }
+
     pub fn retire_segment(&mut self, victim: SegmentId, output: Option<SegmentId>) {
         let was_busy =
             self.segments.remove(&victim).is_some_and(|usage| usage.availability == Availability::Busy);

@@ -17,6 +17,7 @@ mod requests;
 mod retention;
 mod reverse_scans;
 mod scan_values;
+mod scrub;
 mod space;
 mod standby;
 mod stress;

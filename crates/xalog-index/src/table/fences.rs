@@ -64,6 +64,11 @@ impl Fences {
         &self.suffixes[start as usize..self.suffix_ends[index] as usize]
     }
 
+    /// The lowest key that child `index` may have.
+    pub fn get_key(&self, index: usize) -> crate::Key {
+        crate::Key::from_parts(&[&self.prefix, self.get_suffix(index)])
+    }
+
     /// Returns the index of the last child whose fence is at most `key`, or 0.
     #[inline]
     pub fn find_child(&self, key: &[u8]) -> usize {

@@ -7,7 +7,10 @@ pub(crate) mod fences;
 mod filter;
 pub(crate) mod writer;
 
-use std::sync::Arc;
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use serde::{Deserialize, Serialize};
 use xalog_platform::file_system::ReadMode;
@@ -130,19 +133,32 @@ impl FileMetadata {
 pub(crate) struct TableFile {
     pub metadata: FileMetadata,
     root: Slots<Root>,
+    /// The error of the first read that found damage.
+    pub damage: OnceLock<String>,
+    /// The whole file; see [`crate::IndexOptions::copied_key_space`].
+    pub copy: OnceLock<Vec<u8>>,
 }
 
 impl TableFile {
     pub fn new(metadata: FileMetadata) -> Arc<Self> {
-        Arc::new(Self { metadata, root: Slots::new(1) })
+        Arc::new(Self { metadata, root: Slots::new(1), damage: OnceLock::new(), copy: OnceLock::new() })
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damage.get().is_some()
+    }
+
+    /// Marks the table, and returns the error for the read that found the damage.
+    #[cold]
+    pub fn report_damage(&self, storage: &Storage, offset: u64, reason: impl ToString) -> IndexError {
+        let path = storage.get_path(self.metadata.number);
+        let error = IndexError::Damaged { path, offset, reason: reason.to_string() };
+        self.damage.get_or_init(|| error.to_string());
+        error
     }
 
     pub fn report_malformed_block(&self, storage: &Storage, extent: Extent) -> IndexError {
-        storage.report_damage(
-            self.metadata.number,
-            extent.offset,
-            "malformed block or unsupported format version",
-        )
+        self.report_damage(storage, extent.offset, "malformed block or unsupported format version")
     }
 
     pub fn read_bytes(
@@ -157,20 +173,22 @@ impl TableFile {
             "a blocking read under a pinned epoch keeps all evicted blocks in memory"
         );
         if length > MAX_READ_LENGTH || offset.saturating_add(length) > self.metadata.get_size() {
-            return Err(storage.report_damage(
-                self.metadata.number,
-                offset,
-                format!("invalid block length {length}"),
-            ));
+            return Err(self.report_damage(storage, offset, format!("invalid block length {length}")));
         }
-        storage.read_bytes(self.metadata.number, offset, length as usize, mode)
+        storage.read_bytes(self.metadata.number, offset, length as usize, mode).map_err(|error| match error {
+            _ if error.kind() == io::ErrorKind::WouldBlock => IndexError::WouldBlock,
+            _ if xalog_log::is_resource_exhausted(&error) => {
+                storage.report_io_error(self.metadata.number, error)
+            }
+            _ => self.report_damage(storage, offset, format!("reading {length} bytes failed: {error}")),
+        })
     }
 
     pub fn verify_checksum(&self, storage: &Storage, extent: Extent, bytes: &[u8]) -> Result<(), IndexError> {
         let checksum = crc32c::crc32c(bytes);
         if checksum != extent.checksum {
             let reason = format!("checksum is {checksum:08x}, expected {:08x}", extent.checksum);
-            return Err(storage.report_damage(self.metadata.number, extent.offset, reason));
+            return Err(self.report_damage(storage, extent.offset, reason));
         }
         Ok(())
     }
@@ -202,7 +220,7 @@ impl TableFile {
         )
     }
 
-    fn read_root(&self, storage: &Storage, mode: ReadMode) -> Result<Root, IndexError> {
+    pub fn read_root(&self, storage: &Storage, mode: ReadMode) -> Result<Root, IndexError> {
         self.read_extent(storage, self.metadata.root, mode, Root::decode)
     }
 
@@ -307,9 +325,13 @@ impl TableFile {
         block.get(key).map_err(|_| self.report_malformed_block(storage, partition.fences.extents[index]))
     }
 
-    /// Returns false only if a cached filter excludes `key`. Reads nothing.
+    /// Returns false only if a cached filter excludes `key`. Reads nothing. The replacement of a damaged
+    /// table may have keys that its filters lack.
     pub fn may_contain(&self, key: &[u8], hash: u64, guard: &Guard) -> bool {
-        self.find_cached_partition(key, guard).is_none_or(|partition| partition.filter.may_contain(hash))
+        self.is_damaged()
+            || self
+                .find_cached_partition(key, guard)
+                .is_none_or(|partition| partition.filter.may_contain(hash))
     }
 
     /// Estimates whether a third of the entries are obsolete outcomes.

@@ -174,7 +174,7 @@ impl TableWriter {
         self.file.sync().map_err(|error| storage.report_io_error(self.number, error))
     }
 
-    fn finish(mut self, storage: &Storage) -> Result<Table, IndexError> {
+    fn finish(mut self, storage: &Storage, is_durable: bool) -> Result<Table, IndexError> {
         if !self.block.is_empty() {
             self.finish_block();
         }
@@ -188,7 +188,9 @@ impl TableWriter {
             samples,
         });
         self.write_buffer(storage)?;
-        self.sync_file(storage)?;
+        if is_durable {
+            self.sync_file(storage)?;
+        }
         let Self { number, entry_count, tombstone_count, outcome_count, .. } = self;
         Ok(Table {
             file: TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count }),
@@ -206,11 +208,40 @@ pub(crate) struct RunWriter<'a> {
     current: Option<TableWriter>,
     tables: Vec<Table>,
     created_numbers: Vec<u64>,
+    is_durable: bool,
 }
 
 impl<'a> RunWriter<'a> {
     pub fn new(storage: &'a Storage) -> Self {
-        Self { storage, current: None, tables: Vec::new(), created_numbers: Vec::new() }
+        Self { storage, current: None, tables: Vec::new(), created_numbers: Vec::new(), is_durable: true }
+    }
+
+    /// For tables that no process reads after a crash, and that are therefore not synced.
+    pub fn new_temporary(storage: &'a Storage) -> Self {
+        let mut writer = Self::new(storage);
+        writer.is_durable = false;
+        writer
+    }
+
+    fn allocate_number(&mut self) -> u64 {
+        let number = self.storage.next_table_number.fetch_add(1, Ordering::Relaxed);
+        self.created_numbers.push(number);
+        number
+    }
+
+    /// Adds a table that is described as `original` is, and whose file has `bytes`. Verifies nothing.
+    pub fn add_copy(&mut self, original: &Table, bytes: &[u8]) -> Result<Table, IndexError> {
+        let (storage, number) = (self.storage, self.allocate_number());
+        let mut writer = TableWriter::create(storage, number, &PaddedKey::default())?;
+        for chunk in bytes.chunks(storage.options.sync_interval.max(1) as usize) {
+            writer.buffer.extend_from_slice(chunk);
+            writer.write_buffer(storage)?;
+            writer.sync_file(storage)?;
+        }
+        let file = TableFile::new(FileMetadata { number, ..original.file.metadata });
+        let table = Table { file, ..original.clone() };
+        self.tables.push(table.clone());
+        Ok(table)
     }
 
     /// Whether the next entry would start another table.
@@ -240,14 +271,13 @@ impl<'a> RunWriter<'a> {
     #[cold]
     fn start_table(&mut self, key: &PaddedKey, entry: EncodedEntry<'_>) -> Result<(), IndexError> {
         self.finish_table()?;
-        let number = self.storage.next_table_number.fetch_add(1, Ordering::Relaxed);
-        self.created_numbers.push(number);
+        let number = self.allocate_number();
         self.current.insert(TableWriter::create(self.storage, number, key)?).add(self.storage, key, entry)
     }
 
     fn finish_table(&mut self) -> Result<(), IndexError> {
         if let Some(table) = self.current.take() {
-            self.tables.push(table.finish(self.storage)?);
+            self.tables.push(table.finish(self.storage, self.is_durable)?);
         }
         Ok(())
     }
@@ -255,7 +285,7 @@ impl<'a> RunWriter<'a> {
     /// Returns the tables once they and their directory entries are durable.
     pub fn finish(mut self) -> Result<Vec<Table>, IndexError> {
         self.finish_table()?;
-        if !self.tables.is_empty() {
+        if self.is_durable && !self.tables.is_empty() {
             self.storage.sync_directory()?;
         }
         self.created_numbers.clear();

@@ -68,7 +68,11 @@ fn missing_short_foreign_or_unreadable_table_is_damage() {
         assert_damaged(read_key());
     }
     disk.delete_file(TABLE_PATH);
-    assert_damaged(try_open_index(&disk, &get_options(), &state));
+    assert_damaged(read_key());
+    assert_eq!(
+        try_open_index(&disk, &get_options(), &state).unwrap().get_statistics().damaged_table_count,
+        1
+    );
 }
 
 #[test]

@@ -6,4 +6,5 @@ mod concurrency;
 mod faults;
 mod model;
 mod reads;
+mod repair;
 mod support;

@@ -7,10 +7,12 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use xalog_engine::{Failure, LOG_DIRECTORY_NAME, StoreError};
+use xalog_engine::{LOG_DIRECTORY_NAME, StoreError};
 use xalog_log::LogError;
 use xalog_proto::{Completion, ErrorCode, Response};
-use xalog_simulation::{DATA_DIRECTORY, Process, Stop, World, requests::*, workload::Workload};
+use xalog_simulation::{
+    DATA_DIRECTORY, Process, Stop, World, index_damage::wait_for_scrubbing, requests::*, workload::Workload,
+};
 
 use crate::script::{Script, create_scripted_world, create_used_world, get_seed_count};
 
@@ -31,6 +33,7 @@ async fn list_damaged_keys(process: &Process<'_>, workload: &Workload) -> Result
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Effect {
     None,
+    TableRepaired,
     IndexRebuilt,
     ReadsFail,
     StartRefused,
@@ -38,43 +41,44 @@ enum Effect {
 
 fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: usize) -> Result<Effect> {
     let is_in_log = path.starts_with(Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME));
-    world.model.tolerated_codes =
-        vec![if is_in_log { ErrorCode::DataCorrupted } else { ErrorCode::Unavailable }];
-    world.is_index_damaged = !is_in_log;
+    let is_table = path.extension().is_some_and(|extension| extension == "table");
+    world.model.tolerated_codes = Vec::from_iter(is_in_log.then_some(ErrorCode::DataCorrupted));
+    world.is_index_damaged = !is_in_log && !is_table;
     if is_in_log {
         // Too small for a value cache, which would answer the reads after cleaning in place of the copies.
         world.options.cache_size = world.options.cache_size.min(16 << 10);
     }
-    for _ in 0..2 {
-        let result = world.try_run_process(async |process, workload| {
-            let damaged_keys = list_damaged_keys(process, workload).await?;
-            ensure!(damaged_keys.len() <= max_damaged_key_count, "{damaged_keys:?} are unreadable");
-            // An error here is a failure of the engine, which ends the process.
-            let _ = process.wait_for("cleaning", process.engine.clean_log()).await?;
-            let later_keys = list_damaged_keys(process, workload).await?;
-            let is_running = process.check_history_point().await.is_ok();
-            ensure!(
-                !is_running || later_keys == damaged_keys,
-                "cleaning changed the unreadable keys to {later_keys:?}"
-            );
-            Ok(match damaged_keys.len() {
-                0 if process.engine.get_status().recovery.was_rebuilt => Effect::IndexRebuilt,
-                0 => Effect::None,
-                _ => Effect::ReadsFail,
-            })
-        })?;
-        match result {
-            Ok(effect) => return Ok(effect),
-            Err(Stop::Failed(Failure::IndexDamaged(_))) if !is_in_log => {}
-            Err(Stop::OpenFailed(StoreError::Log(LogError::Corrupted { path: reported_path, .. })))
-                if is_in_log && reported_path == path =>
-            {
-                return Ok(Effect::StartRefused);
-            }
-            Err(stop) => bail!("{stop:?}"),
+    let result = world.try_run_process(async |process, workload| {
+        if is_table {
+            wait_for_scrubbing().await;
         }
+        let damaged_keys = list_damaged_keys(process, workload).await?;
+        ensure!(damaged_keys.len() <= max_damaged_key_count, "{damaged_keys:?} are unreadable");
+        // An error here is a failure of the engine, which ends the process.
+        let _ = process.wait_for("cleaning", process.engine.clean_log()).await?;
+        let later_keys = list_damaged_keys(process, workload).await?;
+        let is_running = process.check_history_point().await.is_ok();
+        ensure!(
+            !is_running || later_keys == damaged_keys,
+            "cleaning changed the unreadable keys to {later_keys:?}"
+        );
+        let status = process.engine.get_status();
+        Ok(match damaged_keys.len() {
+            0 if status.recovery.was_rebuilt => Effect::IndexRebuilt,
+            0 if status.index_repair_count > 0 => Effect::TableRepaired,
+            0 => Effect::None,
+            _ => Effect::ReadsFail,
+        })
+    })?;
+    match result {
+        Ok(effect) => Ok(effect),
+        Err(Stop::OpenFailed(StoreError::Log(LogError::Corrupted { path: reported_path, .. })))
+            if is_in_log && reported_path == path =>
+        {
+            Ok(Effect::StartRefused)
+        }
+        Err(stop) => bail!("{stop:?}"),
     }
-    bail!("a restart did not repair the index")
 }
 
 #[test]
@@ -117,7 +121,11 @@ fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
             }
         }
     }
-    assert_eq!(effects, [Effect::None, Effect::IndexRebuilt, Effect::ReadsFail, Effect::StartRefused].into());
+    assert_eq!(
+        effects,
+        [Effect::None, Effect::TableRepaired, Effect::IndexRebuilt, Effect::ReadsFail, Effect::StartRefused]
+            .into()
+    );
 }
 
 fn find_bytes(world: &World, path: &Path, pattern: &[u8]) -> Option<u64> {

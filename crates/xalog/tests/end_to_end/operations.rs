@@ -225,7 +225,7 @@ async fn damage_to_the_index_of_a_running_node_is_repaired_in_the_same_process()
         Err(error) => !error.is_retryable() && panic!("{error}"),
     })
     .await;
-    assert!(client.get_history_point().unwrap().incarnation > incarnation);
+    assert_eq!(client.get_history_point().unwrap().incarnation, incarnation);
     assert_eq!(list_in_doubt(&client).await, ["in-doubt"]);
     node.process.check_process().unwrap();
 }

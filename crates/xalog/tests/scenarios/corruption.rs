@@ -163,42 +163,51 @@ async fn damage_to_any_file_gives_right_answers_or_an_error_that_names_it() {
 }
 
 #[tokio::test]
-async fn index_damage_found_while_serving_is_repaired_without_a_wrong_answer() {
+async fn index_damage_is_repaired_while_the_node_serves_everything_else() {
     let mut node = TestNode::start();
-    let rows = create_rows("row", 60_000, 20);
+    let mut rows = create_rows("row", 60_000, 20);
     commit_operations(&node.create_client(), create_puts(&rows)).await.unwrap();
-    prepare_branch(&node.create_client(), "x", vec![put("~x", "1")]).await;
-    for deletes_file in [false, true] {
+    node.clean_log().await;
+    let deleted_keys =
+        Vec::from_iter(rows.extract_if(.., |key, _| key.ends_with("77")).map(|(key, _)| delete(key)));
+    commit_operations(&node.create_client(), deleted_keys).await.unwrap();
+    for deletes_files in [false, true] {
+        let name = format!("~x{deletes_files}");
+        prepare_branch(&node.create_client(), &name, vec![put(&*name, "1")]).await;
         node.clean_log().await;
-        let client = node.crash_and_restart();
-        client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
-        let incarnation = client.get_history_point().unwrap().incarnation;
-        let get_length = |path: &PathBuf| path.metadata().unwrap().len();
-        let table_path = node.list_files("index", "").into_iter().max_by_key(get_length).unwrap();
-        if deletes_file {
-            // Truncated first, because an open file outlives its name.
-            fs::write(&table_path, "").unwrap();
-            fs::remove_file(&table_path).unwrap();
+        node.process.kill().unwrap();
+        let get_length = |path: &PathBuf| path.metadata().unwrap().len() as usize;
+        let table_paths = node.list_files("index", "0");
+        if deletes_files {
+            table_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
         } else {
-            flip_bit(&table_path, get_length(&table_path) as usize / 2);
+            let path = table_paths.into_iter().max_by_key(get_length).unwrap();
+            flip_bit(&path, get_length(&path) / 2);
         }
-        // Commits that are acknowledged while the damage is found must survive the rebuild.
-        let names = create_names(&format!("~{deletes_file}"), 200);
-        let write_rows = join_all(names.iter().map(|name| try_put(&client, name, &**name)));
-        let scan_rows = wait_until("a scan succeeds", async || {
-            let mut scanned = Rows::new();
-            let result = visit_rows(&client, "", "~", |key, value| drop(scanned.insert(key, value))).await;
-            assert!(result.is_err() || scanned == rows);
-            result.map_err(|error| assert!(error.is_retryable(), "{error}")).is_ok()
-        });
-        let (results, ()) = tokio::join!(write_rows, scan_rows);
-        for (name, _) in names.iter().zip(results).filter(|(_, result)| result.is_ok()) {
-            assert_eq!(try_get(&client, name).await.unwrap().as_ref(), Some(name));
+        // No repair can finish before this bit of a record's metadata is flipped back.
+        let (segment_path, key_offset) = find_in_log(&node, DAMAGED_KEY.as_bytes()).remove(0);
+        flip_bit(&segment_path, key_offset);
+        let client = node.crash_and_restart();
+        let error = assert_refused(visit_rows(&client, "", "~", |_, _| ()).await, ErrorCode::Overloaded);
+        assert!(error.retryable && error.retry_after_us > 0 && error.message.contains(".table"), "{error:?}");
+        let incarnation = client.get_history_point().unwrap().incarnation;
+        assert_eq!(list_in_doubt(&client).await, [&*name]);
+        assert_refused(try_get(&client, &name).await, ErrorCode::LockConflict);
+        client.commit(create_commit(&name)).await.unwrap();
+        assert_eq!(try_get(&client, &name).await.unwrap().as_deref(), Some("1"));
+        if !deletes_files {
+            assert!(client.read_value("row000001").await.unwrap().as_ref() == Some(&rows["row000001"]));
+            commit_operations(&client, vec![delete("row000002")]).await.unwrap();
+            rows.remove("row000002");
         }
-        assert!(client.get_history_point().unwrap().incarnation > incarnation);
-        assert_blocked(&client, "~x").await;
-        node.process.check_process().unwrap();
+        assert!(node.get_metric("damaged_index_tables").await > 0);
+
+        flip_bit(&segment_path, key_offset);
+        wait_until("the repair ends", async || node.get_metric("damaged_index_tables").await == 0).await;
+        assert_rows(&client, &rows).await;
+        assert_eq!(client.get_history_point().unwrap().incarnation, incarnation);
     }
+    assert_rows(&node.crash_and_rebuild(), &rows).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,223 @@
+//! Repairs damaged index tables while the node serves: from a mirror, or else from the log.
+//! `journal/index-repair.md` argues why each step is safe.
+
+use std::{
+    io,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
+use xalog_index::{Index, IndexOptions, RepairPlan, TableSummary, is_table_file_name};
+use xalog_log::{IoAction, IoContext, LogError, LogPosition, SegmentId, SegmentScanner};
+use xalog_platform::{file_system::FileSystem, parallel::run_jobs, thread_priority::ThreadPriority};
+use xalog_proto::ErrorCode;
+
+use crate::{
+    background::trigger::Trigger,
+    checkpoint::Checkpointer,
+    cleaner::Cleaner,
+    error::StoreError,
+    recovery::log_sort::{LogSort, LogSortOptions, PAIRING_DIRECTORY_NAME},
+    request_error::RequestError,
+    store_view::StoreView,
+};
+
+/// In the index directory. It holds the entries of the lost keys until they are in new tables.
+const SORT_DIRECTORY_NAME: &str = "repair";
+/// A repair takes half of the processors, up to this many, and leaves the rest to requests.
+const MAX_THREAD_COUNT: usize = 4;
+/// For mirrors that make no progress. It is short beside a pass over a large log.
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
+const READ_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct IndexRepair {
+    pub trigger: Trigger,
+    /// True from a request for the mirrors' copies until all of them have been tried.
+    needs_copies: watch::Sender<bool>,
+    repair_count: AtomicU64,
+}
+
+impl IndexRepair {
+    /// `UNAVAILABLE` would make clients leave a node that serves its other keys.
+    pub fn refuse_read(&self, error: &StoreError) -> RequestError {
+        self.trigger.wake_workers();
+        let mut refusal = RequestError::new(ErrorCode::Overloaded, error.to_string());
+        refusal.error.retry_after_us = READ_RETRY_DELAY.as_micros() as u32;
+        refusal
+    }
+
+    pub async fn supply_copies<F: Future>(&self, index: &Index, restore_table: impl Fn(TableSummary) -> F) {
+        let mut needs_copies = self.needs_copies.subscribe();
+        while needs_copies.wait_for(|is_needed| *is_needed).await.is_ok() {
+            for table in list_damaged_tables(index) {
+                restore_table(table).await;
+            }
+            self.needs_copies.send_replace(false);
+        }
+    }
+
+    pub fn record_repair(&self, checkpointer: &Checkpointer) {
+        self.repair_count.fetch_add(1, Ordering::Relaxed);
+        checkpointer.compaction_trigger.wake_workers();
+    }
+
+    pub fn get_repair_count(&self) -> u64 {
+        self.repair_count.load(Ordering::Relaxed)
+    }
+
+    /// Runs until the node stops.
+    pub async fn run_repairs(
+        &self,
+        store: StoreView<'_>,
+        checkpointer: &Checkpointer,
+        cleaner: &Cleaner,
+        report_error: impl Fn(StoreError),
+    ) {
+        store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
+        let (index, mut retry_delay) = (&store.state.index, None);
+        loop {
+            if let Err(error) =
+                remove_temporary_tables(&*store.environment.file_system, &checkpointer.index_directory)
+            {
+                tracing::warn!(%error, "temporary files of an index repair remain");
+            }
+            if let Some(delay) = retry_delay.take() {
+                sleep(delay).await;
+            }
+            while index.get_statistics().damaged_table_count == 0 {
+                self.trigger.wait_for_wake_or_timeout().await;
+            }
+            for table in list_damaged_tables(index) {
+                tracing::warn!(reason = table.damage, "repairing an index table");
+            }
+            if store.may_have_mirrors() {
+                self.wait_for_mirror_copies().await;
+                if index.get_statistics().damaged_table_count == 0 {
+                    continue;
+                }
+            }
+            let start_time = Instant::now();
+            let result = repair_from_log(store, checkpointer, cleaner).await;
+            if store.check_running().is_err() {
+                return;
+            }
+            let Err(error) = result else {
+                tracing::info!(duration = ?start_time.elapsed(), "repaired the index from the log");
+                self.record_repair(checkpointer);
+                continue;
+            };
+            tracing::error!(%error, "the repair of the index has failed");
+            // The cleaner gets at least half of the time.
+            retry_delay = Some(start_time.elapsed().max(MIN_RETRY_DELAY));
+            match &error {
+                StoreError::Log(cause) if store.repair_from_mirror(cause).await => retry_delay = None,
+                // The repair only reads the log, and a failed read need not stop the node.
+                StoreError::Log(cause @ LogError::Io { path, .. })
+                    if !cause.is_resource_exhausted() && !path.starts_with(store.log.get_path()) =>
+                {
+                    report_error(error)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn wait_for_mirror_copies(&self) {
+        self.needs_copies.send_replace(true);
+        let (mut needs_copies, mut previous_count) = (self.needs_copies.subscribe(), None);
+        while previous_count.replace(self.get_repair_count()) != previous_count
+            && timeout(MIRROR_TIMEOUT, needs_copies.wait_for(|is_needed| !is_needed)).await.is_err()
+        {}
+    }
+}
+
+fn list_damaged_tables(index: &Index) -> Vec<TableSummary> {
+    index.list_tables().into_iter().filter(|table| table.damage.is_some()).collect()
+}
+
+fn remove_temporary_tables(file_system: &dyn FileSystem, index_directory: &Path) -> Result<(), LogError> {
+    for directory in [SORT_DIRECTORY_NAME, PAIRING_DIRECTORY_NAME].map(|name| index_directory.join(name)) {
+        let mut names = match file_system.list_directory(&directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result.with_path(IoAction::List, &directory)?,
+        };
+        names.sort_unstable();
+        for path in names.iter().filter(|name| is_table_file_name(name)).map(|name| directory.join(name)) {
+            file_system.remove_file(&path).with_path(IoAction::Delete, &path)?;
+        }
+    }
+    Ok(())
+}
+
+async fn repair_from_log(
+    store: StoreView<'_>,
+    checkpointer: &Checkpointer,
+    cleaner: &Cleaner,
+) -> Result<(), StoreError> {
+    let index = &store.state.index;
+    let plan = index.plan_repair()?;
+    store.environment.yield_at("repair.after_plan").await;
+    // A pass could remove a segment that the repair has read, or drop a tombstone that it has not.
+    let _pause_guard = cleaner.pause_for_repair().await;
+    // It removes the retired segments. Every later checkpoint then knows each segment that the new
+    // tables can point at, and no crash takes back a record that they reflect.
+    checkpointer.trigger.request_run().await?;
+    let end = checkpointer.get_published().position.expect("a checkpoint was just published");
+    store.environment.yield_at("repair.after_checkpoint").await;
+    let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end)?;
+    store.environment.yield_at("repair.after_sort").await;
+    // The new tables may point at another copy of a value than the lost entries did.
+    store.state.segments.lock().forget_liveness();
+    Ok(index.repair_tables(&plan, &source, end.sequence)?)
+}
+
+/// Returns a temporary index of the lost keys of `plan`, as of the record at `end`.
+fn read_lost_entries(
+    store: StoreView<'_>,
+    index_directory: &Path,
+    plan: &RepairPlan,
+    end: LogPosition,
+) -> Result<Index, StoreError> {
+    let file_system = &store.environment.file_system;
+    let output_directory = index_directory.join(SORT_DIRECTORY_NAME);
+    let index_options = IndexOptions { cache_size: 0, ..store.options.to_index_options() };
+    let thread_count = (store.environment.scheduler.get_parallelism() / 2).clamp(1, MAX_THREAD_COUNT);
+    let sort = LogSort::new(
+        file_system,
+        store.log.get_directory(),
+        LogSortOptions {
+            index_directory,
+            output_directory: &output_directory,
+            index_options: index_options.clone(),
+            memory_limit: store.options.rebuild_memory_bytes,
+            thread_count,
+            repair_plan: Some(plan),
+        },
+    )?;
+    assert!(
+        store.state.segments.lock().retired.is_empty(),
+        "a repaired table could point at a retired segment"
+    );
+    let is_needed =
+        |segment: &SegmentId| plan.has_lost_keys() && (!segment.is_head() || *segment <= end.batch.segment);
+    let check_cancelled = || Ok(store.check_running()?);
+    let (scanner, mut collectors) = (SegmentScanner::new(store.log), sort.create_collectors());
+    run_jobs(
+        &mut collectors,
+        store.log.list_segments().into_iter().filter(is_needed),
+        |collector, segment| {
+            check_cancelled()?;
+            scanner.scan_segment(segment, Some(end), |record| collector.add_record(&record)).map(drop)
+        },
+    )?;
+    sort.pair_records(collectors, store.log, check_cancelled)?;
+    let state = sort.entries.finish(&mut vec![(); thread_count], check_cancelled, |(), _, _| Ok(true))?;
+    Ok(Index::open(file_system.clone(), &output_directory, index_options, state)?)
+}

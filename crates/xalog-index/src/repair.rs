@@ -1,0 +1,226 @@
+//! Replaces damaged tables while the index serves reads and inserts. See `journal/index-repair.md`.
+//!
+//! The first read that finds damage marks its table. The table's other blocks stay readable, but no merge
+//! reads it, and no merge of newer runs drops a tombstone in its key range.
+
+use std::{mem, ops::Range, sync::Arc, thread};
+
+use xalog_platform::file_system::ReadMode;
+
+use crate::{
+    Direction, Entry, Index, IndexError, Key, Value,
+    cursor::MergeCursor,
+    key::{compare_keys, get_key_space},
+    storage::Storage,
+    table::{Table, writer::RunWriter},
+    tree::{Role, Run},
+    tuning::{MAX_COPIED_TABLE_SIZE, MERGE_POLL_INTERVAL},
+    verify::TableItem,
+};
+
+/// The damaged tables, and the keys whose entries they have lost.
+#[derive(Default)]
+pub struct RepairPlan {
+    /// Newest run first.
+    table_numbers: Vec<u64>,
+    /// Disjoint, and in key order.
+    lost_ranges: Vec<Range<Key>>,
+}
+
+impl RepairPlan {
+    /// Returns the first lost range that ends after `key`.
+    fn find_range(&self, key: &[u8]) -> Option<&Range<Key>> {
+        self.lost_ranges.get(self.lost_ranges.partition_point(|range| compare_keys(&range.end, key).is_le()))
+    }
+
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        self.find_range(key).is_some_and(|range| compare_keys(&range.start, key).is_le())
+    }
+
+    /// False if every read succeeded when it was repeated.
+    pub fn has_lost_keys(&self) -> bool {
+        !self.lost_ranges.is_empty()
+    }
+
+    fn add_table(&mut self, number: u64, mut lost_ranges: Vec<Range<Key>>) {
+        self.table_numbers.push(number);
+        self.lost_ranges.append(&mut lost_ranges);
+        self.lost_ranges.sort_by(|left, right| left.start.cmp(&right.start));
+        self.lost_ranges.dedup_by(|next, previous| {
+            let is_adjacent = next.start <= previous.end;
+            if is_adjacent && next.end > previous.end {
+                previous.end = mem::take(&mut next.end);
+            }
+            is_adjacent
+        });
+    }
+}
+
+fn seek_range<'a>(
+    storage: &'a Storage,
+    runs: impl IntoIterator<Item = &'a Run>,
+    range: &'a Range<Key>,
+) -> Result<MergeCursor<'a>, IndexError> {
+    let runs = runs.into_iter().map(|run| run.select_tables(&range.start, Some(&range.end)));
+    MergeCursor::seek(storage, runs, &range.start, Direction::Ascending, ReadMode::Blocking)
+}
+
+/// Writes the entries below `end_key` that, above those of `older`, give those of `expected`.
+fn write_differences(
+    mut expected: MergeCursor<'_>,
+    mut older: MergeCursor<'_>,
+    end_key: &[u8],
+    tombstone: Entry,
+    writer: &mut RunWriter<'_>,
+) -> Result<(), IndexError> {
+    loop {
+        let next_key = [expected.peek_key(), older.peek_key()].into_iter().flatten().min();
+        let Some(key) = next_key.filter(|key| *key < end_key).map(Key::from) else { return Ok(()) };
+        let take_entry = |cursor: &mut MergeCursor<'_>| {
+            let next = if cursor.peek_key() == Some(&key) { cursor.read_next()? } else { None };
+            Ok(next.map(|(_, entry)| entry).filter(|entry| !entry.is_tombstone()))
+        };
+        let expected_entry = take_entry(&mut expected)?;
+        if expected_entry != take_entry(&mut older)? {
+            writer.add(&key[..].into(), &expected_entry.unwrap_or(tombstone))?;
+        }
+    }
+}
+
+impl Index {
+    /// Finds all damage in the marked tables, and in the older tables that their repair needs.
+    pub fn plan_repair(&self) -> Result<RepairPlan, IndexError> {
+        let mut plan = RepairPlan::default();
+        let tables: Vec<Table> = self.snapshot.load().list_tables().cloned().collect();
+        for table in tables {
+            let is_needed =
+                plan.find_range(&table.first_key).is_some_and(|range| range.start <= table.last_key);
+            if self.is_stopped() || !(is_needed || table.file.is_damaged()) {
+                continue;
+            }
+            let mut lost_ranges = Vec::new();
+            table.visit_items(&self.storage, |item| {
+                if let TableItem::Damage(range, _) = item
+                    && !range.is_empty()
+                {
+                    lost_ranges.push(range);
+                }
+                Ok(())
+            })?;
+            if table.file.is_damaged() {
+                plan.add_table(table.file.metadata.number, lost_ranges);
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Rewrites the tables of `plan`. For the lost keys, `source` must have the entries that were current
+    /// at one moment after [`Self::plan_repair`] returned. Absent keys get tombstones of `version`.
+    pub fn repair_tables(&self, plan: &RepairPlan, source: &Self, version: u64) -> Result<(), IndexError> {
+        let source_snapshot = source.snapshot.load_full();
+        let tombstone = Entry { version, value: Value::Tombstone };
+        // Oldest first, because each rewrite reads the older runs.
+        for &number in plan.table_numbers.iter().rev().take_while(|_| !self.is_stopped()) {
+            let Some((table, older_runs)) = self.wait_for_unclaimed_table(number) else { continue };
+            let mut writer = RunWriter::new(&self.storage);
+            table.visit_items(&self.storage, |item| match item {
+                TableItem::Entry(key, entry) => writer.add(&key.into(), &entry),
+                TableItem::Damage(range, _) if range.is_empty() => Ok(()),
+                TableItem::Damage(range, error) => {
+                    let covers_range =
+                        |lost: &&Range<Key>| lost.start <= range.start && range.end <= lost.end;
+                    plan.find_range(&range.start).filter(covers_range).ok_or(error)?;
+                    let expected = seek_range(&source.storage, source_snapshot.list_runs(), &range)?;
+                    let older = seek_range(&self.storage, &older_runs, &range)?;
+                    write_differences(expected, older, &range.end, tombstone, &mut writer)
+                }
+            })?;
+            self.replace_table(number, &writer.finish()?);
+        }
+        Ok(())
+    }
+
+    /// Replaces the marked table `number` with a file of `bytes`, or fails with [`IndexError::Damaged`]
+    /// unless they are an intact copy.
+    pub fn restore_table(&self, number: u64, bytes: &[u8]) -> Result<(), IndexError> {
+        let Some((table, _)) = self.wait_for_unclaimed_table(number) else { return Ok(()) };
+        let mut writer = RunWriter::new(&self.storage);
+        writer.add_copy(&table, bytes)?.verify_blocks(&self.storage)?;
+        self.replace_table(number, &writer.finish()?);
+        Ok(())
+    }
+
+    fn is_copied(&self, table: &Table) -> bool {
+        Some(get_key_space(&table.first_key)) == self.storage.options.copied_key_space
+            && table.file.metadata.get_size() <= MAX_COPIED_TABLE_SIZE
+    }
+
+    /// The file of `table` must have just been written or verified.
+    pub(crate) fn load_copy(&self, table: &Table) -> Result<(), IndexError> {
+        if self.is_copied(table) {
+            let bytes = table.file.read_bytes(
+                &self.storage,
+                0,
+                table.file.metadata.get_size(),
+                ReadMode::Blocking,
+            )?;
+            table.file.copy.get_or_init(|| bytes);
+        }
+        Ok(())
+    }
+
+    /// Verifies the small tables of [`crate::IndexOptions::copied_key_space`], and restores damaged ones.
+    pub fn restore_copied_tables(&self) -> Result<(), IndexError> {
+        for table in self.snapshot.load_full().list_tables().filter(|table| self.is_copied(table)) {
+            match (table.verify_blocks(&self.storage), table.file.copy.get()) {
+                (Err(IndexError::Damaged { .. }), Some(bytes)) => {
+                    self.restore_table(table.file.metadata.number, bytes)?
+                }
+                (result, _) => result.and_then(|()| self.load_copy(table))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for a merge step that began before the table `number` was marked. That step may trim or
+    /// consume the table, and would undo a replacement when it publishes its inputs.
+    fn wait_for_unclaimed_table(&self, number: u64) -> Option<(Table, Vec<Run>)> {
+        loop {
+            let catalog = self.catalog.lock();
+            let snapshot = self.snapshot.load();
+            let mut is_claimed = false;
+            let is_in_use = snapshot.list_runs().any(|run| {
+                if run.role != Role::Input {
+                    is_claimed = catalog.claimed_merges.contains(&run.id);
+                }
+                is_claimed && run.role == Role::Input && run.find_table_index(number).is_some()
+            });
+            if !is_in_use {
+                let found = snapshot.find_table(number)?;
+                assert!(found.0.file.is_damaged(), "table {number} is not marked, so a merge may claim it");
+                return Some(found);
+            }
+            drop((catalog, snapshot));
+            thread::sleep(MERGE_POLL_INTERVAL);
+        }
+    }
+
+    fn replace_table(&self, number: u64, new_tables: &[Table]) {
+        self.warm_tables(new_tables);
+        self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
+            catalog.register_tables(new_tables);
+            for tree in snapshot.trees.values_mut() {
+                for run in &mut tree.runs {
+                    if let Some(index) = run.find_table_index(number) {
+                        run.tables =
+                            [&run.tables[..index], new_tables, &run.tables[index + 1..]].concat().into();
+                        tree.empty_ranges = Arc::default();
+                    }
+                }
+                tree.runs.retain(|run| run.role != Role::Idle || !run.tables.is_empty());
+            }
+        });
+        // If the log has two copies of a value, `new_tables` may point at the one that is not cached.
+        self.shards.iter().for_each(|shard| shard.lock().caches.rows.remove_all());
+    }
+}

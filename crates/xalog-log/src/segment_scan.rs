@@ -1,0 +1,74 @@
+//! Reads the records of whole segments, independently of each other, so that threads can share a log.
+
+use parking_lot::Mutex;
+
+use crate::{
+    directory::LogDirectory,
+    error::LogError,
+    manifest::Incarnation,
+    record::Record,
+    replication::LogTip,
+    segment::{LogPosition, SegmentId},
+    tuning::MAX_SMALL_BATCH_LENGTH,
+};
+
+/// What a replay needs to know of a head segment in order to skip it.
+pub struct ScannedHead {
+    /// The first batch of each incarnation within the segment.
+    pub(crate) incarnations: Vec<Incarnation>,
+    pub(crate) last_record: Option<LogPosition>,
+    pub(crate) tip: LogTip,
+    pub(crate) end_offset: u32,
+}
+
+pub struct SegmentScanner<'a> {
+    directory: &'a LogDirectory,
+    /// Only one thread at a time buffers a batch above [`MAX_SMALL_BATCH_LENGTH`].
+    large_batch_lock: Mutex<()>,
+}
+
+impl<'a> SegmentScanner<'a> {
+    pub fn new(directory: &'a LogDirectory) -> Self {
+        Self { directory, large_batch_lock: Mutex::default() }
+    }
+
+    /// Calls `visitor` on each record of `segment`, up to `end` if that lies in it. All of those must be
+    /// synced, so a missing batch is corruption. Returns `None` for a sealed segment.
+    pub fn scan_segment<E: From<LogError>>(
+        &self,
+        segment: SegmentId,
+        end: Option<LogPosition>,
+        mut visitor: impl FnMut(Record<'_>) -> Result<(), E>,
+    ) -> Result<Option<ScannedHead>, E> {
+        // Declared before the reader, whose buffer keeps its size to the end of the segment.
+        let mut large_batch_guard = None;
+        let mut reader = self.directory.open_reader(segment)?;
+        let mut head: Option<ScannedHead> = None;
+        loop {
+            if reader.peek_batch_length()? > MAX_SMALL_BATCH_LENGTH {
+                large_batch_guard.get_or_insert_with(|| self.large_batch_lock.lock());
+            }
+            let Some(batch) = reader.read_next_batch()? else { return Ok(head) };
+            if !segment.is_head() {
+                batch.parse_records().try_for_each(|record| visitor(record?))?;
+                continue;
+            }
+            let (first_sequence, mut incarnations, mut last_record) = match head {
+                Some(head) => (head.tip.sequence + 1, head.incarnations, head.last_record),
+                None => (batch.header.first_sequence, Vec::new(), None),
+            };
+            if incarnations.last().is_none_or(|last| last.id < batch.header.incarnation) {
+                incarnations.push(Incarnation { id: batch.header.incarnation, first_sequence });
+            }
+            let tip = batch.visit_records_in_sequence(first_sequence, |record| {
+                last_record = Some(LogPosition { sequence: record.sequence, batch: batch.location });
+                if end.is_none_or(|end| record.sequence <= end.sequence) { visitor(record) } else { Ok(()) }
+            })?;
+            let end_offset = batch.location.offset + batch.bytes.len() as u32;
+            head = Some(ScannedHead { incarnations, last_record, tip, end_offset });
+            if end.is_some_and(|end| end.batch == batch.location) {
+                return Ok(head);
+            }
+        }
+    }
+}

@@ -98,6 +98,8 @@ pub struct LogDirectory {
     pub(crate) free_space_floor: AtomicU64,
     pub(crate) is_busy: AtomicBool,
     path: PathBuf,
+    /// The manifest had an earlier format version when the directory was opened.
+    had_older_format: bool,
     lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
     /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
@@ -137,8 +139,9 @@ impl LogDirectory {
             None => return Err(missing(IDENTITY_FILE_NAME)),
         };
         let manifest_path = path.join(MANIFEST_FILE_NAME);
-        let manifest: Manifest =
-            metadata_file::read(file_system, &manifest_path)?.ok_or_else(|| missing(MANIFEST_FILE_NAME))?;
+        let manifest_bytes = metadata_file::read_bytes(file_system, &manifest_path)?
+            .ok_or_else(|| missing(MANIFEST_FILE_NAME))?;
+        let manifest: Manifest = metadata_file::decode(&manifest_bytes, &manifest_path)?;
         if manifest.store_id != identity.store_id {
             let reason = format!("manifest of store {} in store {}", manifest.store_id, identity.store_id);
             return Err(LogError::from_corruption(&manifest_path, 0u64, reason));
@@ -148,15 +151,18 @@ impl LogDirectory {
         }
         let unlisted_files =
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
-        let directory = Self::new(environment, path, identity, manifest);
+        let mut directory = Self::new(environment, path, identity, manifest);
+        directory.had_older_format =
+            metadata_file::peek_version(&manifest_bytes) < Some(metadata_file::FORMAT_VERSION);
         (*directory.lock.lock(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
         Ok(directory)
     }
 
     /// Moves the lock and the files to a directory that uses `environment`. Nothing may change this one any more.
     pub(crate) fn transfer_ownership(&self, environment: &Environment) -> Self {
-        let successor =
+        let mut successor =
             Self::new(environment, &self.path, self.identity, Manifest::clone(&self.get_manifest()));
+        successor.had_older_format = self.had_older_format;
         *successor.lock.lock() = self.lock.lock().take();
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
@@ -172,6 +178,7 @@ impl LogDirectory {
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),
+            had_older_format: false,
             lock: Mutex::default(),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
@@ -205,6 +212,12 @@ impl LogDirectory {
 
     pub fn get_manifest(&self) -> Arc<Manifest> {
         self.manifest.read().clone()
+    }
+
+    /// Records have no format version, so only the manifest keeps an earlier release from misreading
+    /// this one's. It must therefore be rewritten before the first of them.
+    pub(crate) fn upgrade_format_version(&self) -> Result<(), LogError> {
+        if self.had_older_format { self.update_manifest(|_| {}) } else { Ok(()) }
     }
 
     /// Readers see the change only once it is durable.

@@ -288,6 +288,7 @@ impl RecoveringLog {
         if let Some(torn_tail) = end.torn_tail {
             self.directory.cut_torn_tail(torn_tail)?;
         }
+        self.directory.upgrade_format_version()?;
         Log::start(self.directory, self.options, end, incarnation)
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use xalog_log::{
     Appended, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog,
-    SegmentId, create_log,
+    SegmentId, create_log, metadata_file,
 };
 use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk, Writeback},
@@ -82,6 +82,28 @@ async fn every_durable_record_survives_a_crash_at_any_step() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_of_an_earlier_format_has_the_current_version_before_its_first_new_record() {
+    let disk = create_disk(1);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    append_durably(&log, 0).await;
+    // Afterwards the spare segments exist, so a start has no other reason to write the manifest.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    log.close().await;
+    let file_system = SimulatedScheduler::new(1).create_environment(&disk).file_system;
+    let path = Path::new(DIRECTORY).join("manifest");
+    let read_manifest = || metadata_file::read_bytes(&*file_system, &path).unwrap().unwrap();
+    let mut bytes = read_manifest();
+    bytes[8..12].copy_from_slice(&1u32.to_le_bytes());
+    let (content, checksum) = bytes.split_last_chunk_mut::<4>().unwrap();
+    *checksum = crc32c::crc32c(content).to_le_bytes();
+    metadata_file::replace(&*file_system, &path, &bytes).unwrap();
+
+    let (_log, numbers, _) = open_log(&disk, None).unwrap();
+    assert_eq!(numbers, [0]);
+    assert_eq!(metadata_file::peek_version(&read_manifest()), Some(metadata_file::FORMAT_VERSION));
 }
 
 #[tokio::test(start_paused = true)]

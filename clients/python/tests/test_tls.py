@@ -41,8 +41,12 @@ def test_trusted_client_commits(node, connect, files):
 
 def test_both_sides_must_present_a_trusted_certificate(node, connect, files, tmp_path):
     other_files = write_tls_files(tmp_path / "other", trustme.CA())
-    for tls in (None, replace(other_files, ca=files.ca), replace(files, ca=other_files.ca)):
-        with pytest.raises(xalog.UnavailableError):
+    for tls, expected_cause in (
+        (None, "does it require TLS"),
+        (replace(other_files, ca=files.ca), "rejected tls.certificate"),
+        (replace(files, ca=other_files.ca), "CERTIFICATE_VERIFY_FAILED"),
+    ):
+        with pytest.raises(xalog.UnavailableError, match=expected_cause):
             connect(node.endpoint, tls=tls).get(b"a")
 
 

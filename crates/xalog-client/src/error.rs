@@ -85,7 +85,12 @@ pub(crate) fn decode_refusal(status: &tonic::Status) -> Option<ClientError> {
 
 /// The innermost cause, because the outer layers of a transport error say only "transport error".
 pub fn describe_status(status: &tonic::Status) -> String {
-    std::iter::successors(status.source(), |&error| error.source())
+    let cause = std::iter::successors(status.source(), |&error| error.source())
         .last()
-        .map_or_else(|| format!("{:?}: {}", status.code(), status.message()), ToString::to_string)
+        .map_or_else(|| format!("{:?}: {}", status.code(), status.message()), ToString::to_string);
+    // HTTP/2 reads the alert of a TLS server as the header of a frame.
+    cause.replace(
+        "connection error detected: frame with invalid size",
+        "the server answered in TLS, or in another protocol than HTTP/2",
+    )
 }

@@ -74,6 +74,11 @@ fn describe_failure(error: &io::Error, local: &str, remote: &str) -> String {
         }
         Some(NoCertificatesPresented) => format!("the {remote} sent no certificate"),
         Some(InvalidMessage(_)) => format!("the {remote} does not use TLS, which the {local} requires"),
+        None if error.kind() == io::ErrorKind::UnexpectedEof => {
+            format!(
+                "the {remote} closed the connection during the TLS handshake, and may have rejected the {local}'s certificate"
+            )
+        }
         _ => format!("the TLS handshake failed: {error}"),
     }
 }
@@ -120,6 +125,12 @@ pub async fn accept_handshake(
                 io::Error::other(error)
             })?;
             Ok((Box::new(stream), caller.into()))
+        }
+        // A client abandons its probes of the other members once it has found a leader.
+        Err((error, _))
+            if matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe) =>
+        {
+            Err(error)
         }
         Err((error, socket)) => {
             warn_of_rejection(address, &describe_failure(&error, "server", "client"));

@@ -113,7 +113,13 @@ def extract_error(failure: grpc.RpcError) -> proto.Error:
     for name, value in failure.trailing_metadata() or ():  # type: ignore[misc]
         if name == "xalog-error-bin":  # type: ignore[has-type]
             return proto.Error.FromString(value)  # type: ignore[has-type]
-    return create_unavailable(failure.details() or "")
+    details = failure.details() or ""
+    # gRPC reports the alert with which a TLS 1.3 server rejects a certificate as corruption.
+    if "TSI_DATA_CORRUPTED" in details:
+        details += "; the node probably rejected tls.certificate as expired or untrusted, and has logged why"
+    elif "failed to connect" in details and details.endswith("Socket closed"):
+        details += "; does it require TLS?"
+    return create_unavailable(details)
 
 
 def decode_error(error: proto.Error, endpoint: str) -> XalogError:

@@ -25,6 +25,11 @@ async fn both_sides_name_the_cause_of_a_rejected_handshake() {
     }
     let node = start_node(&valid);
     node.run_command(&["get", "key"]).assert_failure(6, "does it require TLS?");
+    // HTTP/2 discards the cause if it reads the alert before it has sent the call.
+    wait_until("status names the cause", async || {
+        node.run_command(&["status"]).stdout.contains("answered in TLS")
+    })
+    .await;
     wait_for_log_event(&node.process, "rejected a connection", "the client does not use TLS").await;
     let node = TestNode::start_with(&METRICS_ARGUMENTS);
     run_with_tls(&node, &valid, &["get", "key"]).assert_failure(6, "the server does not use TLS");

@@ -80,3 +80,40 @@ async fn only_a_peer_reaches_a_mirrors_log() {
     }
     wait_for_log_event(&node.process.mirrors[0], "permission denied", "a connection for appends").await;
 }
+
+#[tokio::test]
+async fn a_group_of_peers_serves_applications_and_obeys_only_operators() {
+    let authority = Authority::generate();
+    let (_directory, flags) = write_files(&authority.issue_with_unit("127.0.0.1", "xalog-peer"));
+    let mut group = crate::support::group::TestGroup::create(3);
+    for member in &mut group.members {
+        member.serve_arguments.extend(flags.clone());
+        member.start().unwrap();
+    }
+    let endpoint = group.get_endpoint();
+    let run_command = |tls: &TlsOptions, arguments: &[&str]| {
+        let (_directory, flags) = write_files(tls);
+        run_xalog(&[arguments, &[&endpoint], &flags.each_ref().map(String::as_str)].concat())
+    };
+    let application = authority.issue_certificate("application");
+    let operator = authority.issue_with_unit("alice", "xalog-operator");
+    wait_until("both followers count", async || {
+        run_command(&application, &["status", "--endpoint"]).stdout.matches("following").count() == 2
+            && run_command(&operator, &["mirrors", "--endpoint"]).stdout.matches("counting").count() == 2
+    })
+    .await;
+    run_command(&application, &["put", "key", "value", "--endpoint"]).assert_success();
+    let backup_directory = group.directory.path().join("backup");
+    let backup = [
+        "backup",
+        "--backup-directory",
+        backup_directory.to_str().unwrap(),
+        "--hold-timeout=5s",
+        "--endpoints",
+    ];
+    for arguments in [&backup[..], &["transfer-leadership", "--endpoint"]] {
+        run_command(&application, arguments).assert_failure(4, "OU=xalog-operator");
+        run_command(&operator, arguments).assert_success();
+    }
+    assert_eq!(run_command(&application, &["get", "key", "--endpoint"]).assert_success(), "value\n");
+}

@@ -33,7 +33,17 @@ public sealed class XalogException extends RuntimeException permits ConditionFai
     static String describeFailure(Throwable failure) {
         Status status = Status.fromThrowable(failure);
         String reason = status.getDescription() == null ? status.getCode().name() : status.getDescription();
-        return status.getCause() == null ? reason : reason + ": " + status.getCause().getMessage();
+        // Netty appends a line with its pipeline, and wraps the cause of a failed TLS handshake.
+        reason = reason.split("\n", 2)[0];
+        Throwable cause = status.getCause();
+        if (cause == null) {
+            return reason;
+        }
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        reason += ": " + cause.getMessage();
+        return reason.contains("First received frame was not SETTINGS") ? reason + "; does it require TLS?" : reason;
     }
 
     static XalogException createUnavailable(String message, boolean wasSent, Throwable cause) {

@@ -58,15 +58,17 @@ class TlsTest extends NodeFixture {
         createCertificate("other-ca", null);
         createCertificate("other-client", "other-ca");
         String endpoint = secureNode.getEndpoint();
-        for (XalogClient.Builder builder : List.of(
-                configureClient(endpoint),
-                configureTls(endpoint, "other-client", "ca"),
-                configureTls(endpoint, "client", "other-ca"),
-                configureTls(endpoint.replace("127.0.0.1", "localhost"), "client", "ca"),
-                configureTls(node.getEndpoint(), "client", "ca"))) {
-            useClient(builder);
-            assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> client.get(KEY));
-        }
+        assertRejected(configureClient(endpoint), "does it require TLS?");
+        assertRejected(configureTls(endpoint, "other-client", "ca"), "CERTIFICATE_REQUIRED");
+        assertRejected(configureTls(endpoint, "client", "other-ca"), "valid certification path");
+        assertRejected(configureTls(endpoint.replace("127.0.0.1", "localhost"), "client", "ca"), "matching localhost");
+        assertRejected(configureTls(node.getEndpoint(), "client", "ca"), "not an SSL/TLS record");
+    }
+
+    private void assertRejected(XalogClient.Builder builder, String expectedCause) throws Exception {
+        useClient(builder);
+        String message = assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, () -> client.get(KEY)).getMessage();
+        assertTrue(message.contains(expectedCause) && !message.contains("\n"), message);
     }
 
     @Test

@@ -5,6 +5,7 @@ mod load;
 
 use std::{
     fs,
+    path::PathBuf,
     process::Command,
     sync::{Arc, atomic::Ordering},
     thread,
@@ -29,6 +30,17 @@ pub struct BackupReport {
     pub in_doubt_transaction_count: u64,
     pub copied_bytes: u64,
     pub total_bytes: u64,
+}
+
+/// What `xalog restore --json` prints.
+#[derive(Deserialize)]
+struct RestoreReport {
+    stores: Vec<RestoredStore>,
+}
+
+#[derive(Deserialize)]
+struct RestoredStore {
+    data_directory: PathBuf,
 }
 
 #[derive(Debug, Serialize)]
@@ -136,14 +148,12 @@ impl BackupBench {
             Ok((report, min_counts, self.load.get_booking_counts()))
         })?;
         let directory = self.options.log_directory.join("restored");
-        run_command(
-            self.build_command("restore").args(["--accept-data-loss", "--data-directory"]).arg(&directory),
-        )?;
-        let store_ids: Option<Vec<_>> = self.cluster.nodes.iter().map(|node| node.read_store_id()).collect();
-        let store_ids = store_ids.context("a node has no readable store ID")?;
+        let mut command = self.build_command("restore");
+        command.args(["--accept-data-loss", "--data-directory"]).arg(&directory);
+        let RestoreReport { stores } = serde_json::from_str(&run_command(&mut command)?)?;
         let restored_cluster = LocalCluster::start(&ClusterOptions {
-            data_directories: store_ids.iter().map(|store_id| directory.join(store_id.to_string())).collect(),
-            ..ClusterOptions::new(&self.options.executable, &directory, store_ids.len())
+            data_directories: stores.into_iter().map(|store| store.data_directory).collect(),
+            ..ClusterOptions::new(&self.options.executable, &directory, 0)
         })?;
         report.audited_booking_count =
             audit_fleet(&restored_cluster.get_endpoints(), &min_counts, &max_counts)

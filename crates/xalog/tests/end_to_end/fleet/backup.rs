@@ -11,11 +11,11 @@ impl Fleet {
         format!("--backup-directory={}", self.get_path("backup").display())
     }
 
-    fn back_up(&self) -> CommandResult {
+    pub fn back_up(&self) -> CommandResult {
         self.run_command(&["backup", "--json", &self.get_backup_flag(), LONG_HOLD_FLAG])
     }
 
-    fn restore_backup(&self, destination: &str, flags: &[&str]) -> CommandResult {
+    pub fn restore_backup(&self, destination: &str, flags: &[&str]) -> CommandResult {
         let destination_flag = format!("--data-directory={}", self.get_path(destination).display());
         run_xalog(
             &[&["restore", &self.get_backup_flag(), &destination_flag, "--accept-data-loss"], flags].concat(),
@@ -43,13 +43,17 @@ impl Fleet {
 /// that theirs lack.
 #[test]
 fn a_fleet_that_is_backed_up_under_load_restores_to_whole_bookings() {
-    for mirror_count in [0, 1] {
+    for (mirror_count, has_failover) in [(0, false), (1, false), (0, true)] {
         let directory = create_directory();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 4);
         (options.mirror_count, options.serve_arguments) = (mirror_count, vec!["--segment-size=1MiB".into()]);
+        options.has_failover = has_failover;
         let mut bench = BackupBench::start_fleet(options, 2000.0, 64).unwrap();
-        bench.backup_endpoints[0] =
-            start_delaying_proxy(bench.backup_endpoints[0].clone(), Duration::from_millis(50));
+        // The proxy forwards to one address, and a group has three.
+        if !has_failover {
+            bench.backup_endpoints[0] =
+                start_delaying_proxy(bench.backup_endpoints[0].clone(), Duration::from_millis(50));
+        }
         bench.backup_arguments.push(LONG_HOLD_FLAG.into());
         let mut in_doubt_count = 0;
         for _ in 0..3 {

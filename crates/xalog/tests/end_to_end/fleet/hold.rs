@@ -111,3 +111,41 @@ async fn a_node_that_is_replaced_during_its_hold_yields_no_cut() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_yields_no_cut_across_a_failover_and_restores_from_its_next_leader() {
+    let directory = create_directory();
+    let options =
+        ClusterOptions { has_failover: true, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    let mut fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
+    let create_client = |endpoint: String| Client::new(&endpoint, build_client_options()).unwrap();
+    fleet.back_up().assert_success();
+    let group = &mut fleet.cluster.groups[0];
+    let leader_index = group.wait_for_redundancy().unwrap();
+    let (leader, follower) = (&group.members[leader_index], &group.members[(leader_index + 1) % 3]);
+    run_under_hold(leader.get_endpoint(), LONG_HOLD_TIMEOUT, async |backup| {
+        run_xalog(&[
+            "transfer-leadership",
+            "--endpoint",
+            &leader.get_endpoint(),
+            "--to",
+            &follower.get_endpoint(),
+        ])
+        .assert_success();
+        try_put(&create_client(group.get_endpoint()), "key", "value").await.unwrap();
+        backup.take_cut().await.unwrap_err();
+    })
+    .await;
+
+    fleet.back_up().assert_success();
+    let store_id = fleet.cluster.groups[0].members[0].read_store_id().unwrap().to_string();
+    fleet.cluster.list_processes().for_each(|member| member.kill().unwrap());
+    fleet
+        .cluster
+        .list_processes()
+        .for_each(|member| std::fs::remove_dir_all(&member.data_directory).unwrap());
+    fleet.restore_backup("node-0-member-0", &["--store-id", &store_id]).assert_success();
+    fleet.cluster = LocalCluster::start(&options).unwrap();
+    let client = create_client(fleet.cluster.groups[0].get_endpoint());
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("value"));
+}

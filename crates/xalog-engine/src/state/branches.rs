@@ -28,10 +28,7 @@ use crate::{
         records::{HeuristicDetails, Outcome, PrepareRecord},
     },
     locks::escrow::SharedCounter,
-    state::{
-        lazy_order_map::LazyOrderMap, segments::UsageChanges, stream_presence::StreamPresence,
-        workspace::Workspace,
-    },
+    state::{segments::UsageChanges, stream_presence::StreamPresence, workspace::Workspace},
     xa::update::HeldIncrement,
 };
 
@@ -179,7 +176,7 @@ impl BranchLookup {
 #[derive(Default)]
 pub struct BranchShard {
     pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
-    pub prepared: LazyOrderMap<BranchId, PreparedBranch>,
+    pub prepared: BTreeMap<BranchId, PreparedBranch>,
     pub heuristics: BTreeMap<BranchId, Heuristic>,
     /// The prepared branches that have a fence row; see [`crate::xa::vote_fence`].
     pub fenced_ids: BTreeSet<BranchId>,
@@ -222,7 +219,7 @@ impl BranchTable {
     pub fn from_prepared(branches: Vec<PreparedBranch>) -> Self {
         let table = Self::default();
         for branch in branches {
-            table.lock_shard(&branch.vote.id).prepared.get_or_insert_with(branch.vote.id.clone(), || branch);
+            table.lock_shard(&branch.vote.id).prepared.entry(branch.vote.id.clone()).or_insert(branch);
         }
         table
     }
@@ -253,9 +250,8 @@ impl BranchTable {
         let compare_ids = |left: &ListedBranch, right: &ListedBranch| left.get_id().cmp(right.get_id());
         let (mut branches, mut end) = (Vec::new(), Bound::Unbounded);
         for shard in &self.0 {
-            let (mut shard, bounds) = (shard.lock(), (start, end.as_ref()));
-            shard.prepared.sort_keys();
-            let prepared = (shard.prepared.get_range(bounds))
+            let (shard, bounds) = (shard.lock(), (start, end.as_ref()));
+            let prepared = (shard.prepared.range(bounds))
                 .take_while(|(id, _)| filter.is_none_or(|filter| id.get_format_id() == filter.format_id))
                 .filter(|(_, branch)| {
                     filter.is_none_or(|filter| branch.vote.matches_filter(filter, unix_time_ms))
@@ -277,15 +273,6 @@ impl BranchTable {
         branches.sort_by(compare_ids);
         branches.truncate(count);
         branches
-    }
-
-    /// [`Self::lock_all_shards`], with the prepared branches ready to be read in order.
-    pub fn lock_sorted_shards(&self) -> AllShards<'_> {
-        // Sorting one shard at a time first leaves little to do while every append is held off.
-        self.lock_each_shard().for_each(|mut shard| shard.prepared.sort_keys());
-        let mut shards = self.lock_all_shards();
-        shards.iter_mut().for_each(|shard| shard.prepared.sort_keys());
-        shards
     }
 
     /// Holds off every append.

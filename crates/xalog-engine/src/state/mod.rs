@@ -2,7 +2,6 @@
 //! replay apply records through the same functions.
 
 pub mod branches;
-mod lazy_order_map;
 pub mod liveness;
 pub mod released;
 pub mod retention;
@@ -62,7 +61,7 @@ impl State {
 
     pub fn apply_prepare(&self, shard: &mut BranchShard, branch: PreparedBranch) {
         shard.usage_changes.add_live_bytes(branch.location.segment, branch.record_length.into());
-        shard.prepared.get_or_insert_with(branch.vote.id.clone(), || branch);
+        shard.prepared.entry(branch.vote.id.clone()).or_insert(branch);
     }
 
     /// Returns the prepared branch that it decides, whose locks the caller releases.

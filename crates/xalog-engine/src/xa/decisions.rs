@@ -202,11 +202,11 @@ impl Node {
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
         self.space.check_write(&self.log, false)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[]);
-        let mut shards = self.state.branches.lock_sorted_shards();
+        let mut shards = self.state.branches.lock_all_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);
         for shard in &shards {
             let prepared =
-                take_in_range(shard.prepared.get_range(bounds), &range).map(|(id, _)| (id, "is prepared"));
+                take_in_range(shard.prepared.range(bounds), &range).map(|(id, _)| (id, "is prepared"));
             let heuristic = take_in_range(shard.heuristics.range(bounds), &range)
                 .map(|(id, _)| (id, "has a heuristic decision that is not forgotten"));
             if let Some((id, reason)) = prepared.chain(heuristic).next() {

@@ -83,8 +83,6 @@ pub struct EngineOptions {
     pub syncs_inline: bool,
     /// See [`xalog_log::LogOptions::sync_interval`].
     pub sync_interval: Duration,
-    /// See [`xalog_log::LogOptions::sync_poll_interval`].
-    pub sync_poll_interval: Duration,
     /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
     pub incarnation: Option<u64>,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
@@ -107,7 +105,6 @@ impl Default for EngineOptions {
             is_cleaner_enabled: true,
             syncs_inline: false,
             sync_interval: Duration::ZERO,
-            sync_poll_interval: Duration::ZERO,
             incarnation: None,
             has_mirrors: false,
         }

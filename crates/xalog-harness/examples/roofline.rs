@@ -64,9 +64,6 @@ struct Arguments {
     /// The least time from the start of a node's sync to the start of its next
     #[arg(long, default_value_t = 0)]
     sync_interval_us: u64,
-    /// While its syncs take four times this long, a node polls for its write this often
-    #[arg(long, default_value_t = 0)]
-    sync_poll_interval_us: u64,
     /// Each node also zero-fills this many MB a second, as one whose data grows does
     #[arg(long)]
     fill_rate: Option<f64>,
@@ -138,14 +135,12 @@ fn spin_for(duration: Duration) {
 struct LogFile {
     file: File,
     offset: usize,
-    poll_interval: Duration,
-    last_sync_latency: Duration,
     /// Empty files that take the inodes after that of `file`.
     _padding_files: Vec<File>,
 }
 
 impl LogFile {
-    fn create(arguments: &Arguments, poll_interval: Duration) -> Result<Self> {
+    fn create(arguments: &Arguments) -> Result<Self> {
         let create_file = || tempfile::tempfile_in(&arguments.directory);
         let mut file = create_file()?;
         let padding_count = if arguments.separate_inodes { INODES_PER_BLOCK - 1 } else { 0 };
@@ -154,13 +149,7 @@ impl LogFile {
         let chunk = &BATCH[..4 * BLOCK_SIZE];
         (0..FILE_SIZE / chunk.len()).try_for_each(|_| file.write_all(chunk))?;
         file.sync_all()?;
-        Ok(Self {
-            file,
-            offset: 0,
-            poll_interval,
-            last_sync_latency: Duration::ZERO,
-            _padding_files: padding_files,
-        })
+        Ok(Self { file, offset: 0, _padding_files: padding_files })
     }
 
     fn write_and_sync(&mut self, record_length: usize) -> Result<()> {
@@ -168,13 +157,7 @@ impl LogFile {
         let offset = if self.offset + length > FILE_SIZE { 0 } else { self.offset };
         self.offset = offset + length;
         self.file.write_all_at(&BATCH[..length], offset as u64)?;
-        let start_time = Instant::now();
-        if !self.poll_interval.is_zero() && self.last_sync_latency >= 4 * self.poll_interval {
-            let range = offset as u64..self.offset as u64;
-            xalog_platform::file_system::File::write_back_range(&self.file, range, self.poll_interval)?;
-        }
         self.file.sync_data()?;
-        self.last_sync_latency = start_time.elapsed();
         Ok(())
     }
 }
@@ -319,15 +302,15 @@ fn start_logs(arguments: &Arguments, node_count: usize) -> Result<Vec<Connection
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let coordinator_count = if arguments.rate.is_some() { arguments.coordinators } else { 1 };
     let mut coordinator_sockets: Vec<_> = (0..coordinator_count).map(|_| Vec::new()).collect();
-    let microseconds = [arguments.sync_interval_us, arguments.node_cpu_us, arguments.sync_poll_interval_us];
+    let microseconds = [arguments.sync_interval_us, arguments.node_cpu_us];
     for _ in 0..node_count {
         let mut sockets = Vec::new();
         for client_sockets in &mut coordinator_sockets {
             client_sockets.push(TcpStream::connect(listener.local_addr()?)?);
             sockets.push(listener.accept()?.0);
         }
-        let [sync_interval, request_cpu_time, poll_interval] = microseconds.map(Duration::from_micros);
-        let (log, connections) = (LogFile::create(arguments, poll_interval)?, Connections::new(sockets)?);
+        let [sync_interval, request_cpu_time] = microseconds.map(Duration::from_micros);
+        let (log, connections) = (LogFile::create(arguments)?, Connections::new(sockets)?);
         thread::spawn(move || run_log(log, connections, sync_interval, request_cpu_time));
     }
     coordinator_sockets.into_iter().map(Connections::new).collect()

@@ -26,9 +26,6 @@ use crate::{
     process::{CpuList, run_command, spawn_dependent_child, spawn_from_permanent_thread, stop_child},
 };
 
-/// Fewer nodes do not saturate the CPU that takes the disk's interrupts.
-const MIN_POLLING_NODE_COUNT: usize = 16;
-const SYNC_POLL_INTERVAL: &str = "150us";
 const REPORTED_LOG_LINE_COUNT: usize = 10;
 
 #[derive(Clone, Debug)]
@@ -183,7 +180,6 @@ pub struct LocalNode {
     cpu_list: Option<CpuList>,
     /// Where nodes share the machine: this one's share of the request threads.
     thread_count: Option<usize>,
-    polls_syncs: bool,
     memory_limit: Option<MemoryLimit>,
     child: Option<Child>,
     /// Bound but never listening: it keeps the kernel from assigning the port while the node is down.
@@ -237,7 +233,6 @@ impl LocalNode {
             cpu_list: options.cpu_list,
             thread_count: (node_count > 1)
                 .then(|| (core_count / (options.cores_per_thread * node_count)).max(1)),
-            polls_syncs: node_count >= MIN_POLLING_NODE_COUNT,
             memory_limit: options.memory_limit_bytes.map(MemoryLimit::create).transpose()?,
             should_avoid_fork: false,
             child: None,
@@ -273,7 +268,6 @@ impl LocalNode {
         command.args(["--listen", &self.get_endpoint()]).args(&self.serve_arguments);
         // Variables, so that a flag among the arguments overrides them.
         command.envs(self.thread_count.map(|count| ("XALOG_THREADS", count.to_string())));
-        command.envs(self.polls_syncs.then_some(("XALOG_SYNC_POLL_INTERVAL", SYNC_POLL_INTERVAL)));
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
         // Ctrl-C then reaches only this process, which can still use its nodes while it shuts down.
         command.process_group(0);

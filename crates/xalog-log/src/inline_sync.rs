@@ -18,7 +18,6 @@ use crate::{
 const MAX_BODY_LENGTH: usize = 32 << 10;
 /// The longest that reads on the syncing thread should normally have to wait.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
-const MIN_POLL_INTERVALS_PER_SYNC: u32 = 4;
 
 /// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,
 /// and two for a lock waiter that it wakes or a response that needs no sync.
@@ -55,12 +54,6 @@ impl Shared {
             && !self.is_closing()
             // The thread would neither submit nor finish its cold reads during the sync.
             && self.directory.environment.file_system.count_pending_reads() == 0
-    }
-
-    /// A fast sync shows that the disk has no queue, so a poll would only delay the next.
-    pub fn should_poll_sync(&self) -> bool {
-        !self.sync_poll_interval.is_zero()
-            && self.state.lock().last_sync_latency >= MIN_POLL_INTERVALS_PER_SYNC * self.sync_poll_interval
     }
 
     /// Has whoever is responsible write what is queued. The caller has just stopped writing.

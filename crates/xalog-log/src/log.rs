@@ -53,21 +53,11 @@ pub struct LogOptions {
     /// and commit 10% sooner; see `journal/log-writes.md`. Zero by default, because on a disk of its own
     /// a log only waits longer. Set it where dozens of logs saturate one disk with small syncs.
     pub sync_interval: Duration,
-    /// While syncs are slow, an inline one polls for its write this often instead of waiting to be woken.
-    /// With 150 µs, 40 logs on one virtual disk sync a quarter more often; see `journal/shared-disk.md`.
-    /// Zero by default, because on a disk of its own a log only waits longer and uses more CPU. Set it
-    /// where dozens of logs saturate the CPU that takes a disk's interrupts.
-    pub sync_poll_interval: Duration,
 }
 
 impl Default for LogOptions {
     fn default() -> Self {
-        Self {
-            segment_size: 64 << 20,
-            syncs_inline: false,
-            sync_interval: Duration::ZERO,
-            sync_poll_interval: Duration::ZERO,
-        }
+        Self { segment_size: 64 << 20, syncs_inline: false, sync_interval: Duration::ZERO }
     }
 }
 
@@ -120,7 +110,6 @@ pub(crate) struct Shared {
     pub is_out_of_space: AtomicBool,
     pub is_closing: AtomicBool,
     pub syncs_inline: bool,
-    pub sync_poll_interval: Duration,
     pub sync_interval: Duration,
     pub writer_signal: Notify,
     /// A batch is left for a waiter to write.
@@ -220,7 +209,6 @@ impl Log {
             is_closing: AtomicBool::new(false),
             syncs_inline: options.syncs_inline,
             sync_interval: options.sync_interval,
-            sync_poll_interval: options.sync_poll_interval,
             writer_signal: Notify::new(),
             waiter_signal: Notify::new(),
             allocator_signal: Notify::new(),

@@ -204,10 +204,6 @@ pub(crate) async fn write_batch(
     yield_at("log.before_write").await;
     let start_time = Instant::now();
     head.file.write_at(&bytes, offset.into()).with_path(IoAction::Write, &head.path)?;
-    if is_inline && shared.should_poll_sync() {
-        let range = offset.into()..end_offset;
-        head.file.write_back_range(range, shared.sync_poll_interval).with_path(IoAction::Sync, &head.path)?;
-    }
     yield_at("log.before_sync").await;
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();

@@ -5,7 +5,10 @@ use std::{
     fs::{self, OpenOptions},
     io::{self, IoSliceMut},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::Path,
     sync::Arc,
     time::Duration,
@@ -22,7 +25,6 @@ use crate::{
     descriptor_wait::open_with_retries,
     page_loader,
     random_access_file::{self, RandomAccessFile},
-    writeback,
 };
 
 /// The page cache makes a folio as large as the write that creates it, and every later sync of one
@@ -56,10 +58,6 @@ pub trait File: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// `fdatasync`. After a failure, cached pages may differ from the device.
     fn sync(&self) -> io::Result<()>;
-    /// Starts to write `range` to the device and polls for the end, which shortens the next [`File::sync`].
-    fn write_back_range(&self, _range: Range<u64>, _poll_interval: Duration) -> io::Result<()> {
-        Ok(())
-    }
     /// Hints that the bytes up to `range.end` are final, and may go to the device now. Does not wait, and
     /// leaves any error to the next [`File::sync`].
     fn start_write_back(&self, _range: Range<u64>) {}
@@ -172,15 +170,20 @@ impl File for fs::File {
         self.sync_data()
     }
 
-    fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
-        writeback::write_back_range(self, range, poll_interval)
-    }
-
     fn start_write_back(&self, range: Range<u64>) {
         // The last folio waits for the next call, because a later write may change it.
         let [start, end] = [range.start, range.end].map(|offset| offset - offset % MAX_WRITE_SIZE as u64);
         if start < end {
-            let _ = writeback::start_write_back(self, &(start..end));
+            // Without a `WAIT` flag, the call leaves the device's errors to the next sync.
+            // SAFETY: the call takes no pointer.
+            unsafe {
+                libc::sync_file_range(
+                    self.as_raw_fd(),
+                    start as _,
+                    (end - start) as _,
+                    libc::SYNC_FILE_RANGE_WRITE,
+                )
+            };
         }
     }
 

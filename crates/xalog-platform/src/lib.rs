@@ -14,6 +14,5 @@ pub mod simulated_disk;
 pub mod simulated_scheduler;
 pub mod spinning;
 pub mod thread_priority;
-mod writeback;
 
 pub use scheduler::Environment;

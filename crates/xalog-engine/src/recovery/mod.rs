@@ -140,7 +140,6 @@ pub(crate) fn recover_node(
             segment_size: options.segment_size,
             syncs_inline: options.syncs_inline,
             sync_interval: options.sync_interval,
-            sync_poll_interval: options.sync_poll_interval,
         };
         let (log, replays) = match promotion.take() {
             Some(Promotion { log, replays, .. }) => {

@@ -132,10 +132,6 @@ impl File for ReservedFile {
         self.file.sync()
     }
 
-    fn write_back_range(&self, range: Range<u64>, poll_interval: Duration) -> io::Result<()> {
-        self.file.write_back_range(range, poll_interval)
-    }
-
     fn start_write_back(&self, range: Range<u64>) {
         self.file.start_write_back(range);
     }

@@ -64,15 +64,10 @@ fn sync_interval_spaces_syncs_but_lets_two_start_at_once_after_a_pause() {
 }
 
 #[tokio::test]
-async fn records_of_polled_syncs_are_replayed() {
+async fn records_of_inline_syncs_are_replayed() {
     let (directory, environment) = (tempfile::tempdir().unwrap(), Environment::from_os());
     create_log(&environment, directory.path()).unwrap();
-    // Every sync takes more than four of these intervals, so every inline one polls.
-    let options = LogOptions {
-        syncs_inline: true,
-        sync_poll_interval: Duration::from_nanos(1),
-        ..LogOptions::default()
-    };
+    let options = LogOptions { syncs_inline: true, ..LogOptions::default() };
     for expected_count in [0, 20, 40] {
         let mut log = RecoveringLog::open(&environment, directory.path(), options.clone()).unwrap();
         let mut record_count = 0;

@@ -86,10 +86,6 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_SYNC_INTERVAL", value_name = "DURATION", default_value = "0ms")]
     #[arg(value_parser = parse_sync_interval)]
     sync_interval: Duration,
-    /// While small log syncs are slow, poll for their writes this often; for many nodes on one disk
-    #[arg(long, env = "XALOG_SYNC_POLL_INTERVAL", value_name = "DURATION", default_value = "0ms")]
-    #[arg(value_parser = parse_sync_interval)]
-    sync_poll_interval: Duration,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
@@ -143,7 +139,6 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
     let mut engine = EngineOptions {
         syncs_inline: true,
         sync_interval: arguments.sync_interval,
-        sync_poll_interval: arguments.sync_poll_interval,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,
         #[cfg(feature = "harness")]

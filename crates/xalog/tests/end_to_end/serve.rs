@@ -63,7 +63,6 @@ fn invalid_flags_are_refused_with_their_name() {
         ("--segment-size", "4"),
         ("--threads", "0"),
         ("--sync-interval", "2s"),
-        ("--sync-poll-interval", "2s"),
     ] {
         run_serve(directory.path(), &[flag, value]).assert_failure(2, flag);
     }

@@ -9,7 +9,6 @@ use std::{
 };
 
 use parking_lot::{RwLock, RwLockWriteGuard};
-use xalog_platform::spinning::spin_to_lock;
 
 use crate::{
     Direction, Key,
@@ -121,9 +120,9 @@ impl KeyOrder {
     ) -> Option<Vec<Key>> {
         let mut selection = Selection { first_bound, last_bound, direction, limit, keys: Vec::new() };
         let sorted = if self.unsorted_shards.list_shard_indexes().next().is_none() {
-            spin_to_lock(|| self.sorted.try_read()).unwrap_or_else(|| self.sorted.read())
+            self.sorted.read()
         } else {
-            let mut sorted = spin_to_lock(|| self.sorted.try_write()).unwrap_or_else(|| self.sorted.write());
+            let mut sorted = self.sorted.write();
             for shard_index in self.unsorted_shards.list_shard_indexes() {
                 self.sort_new_keys(&mut sorted, get_shard(shard_index)?, shard_index, &mut selection);
             }

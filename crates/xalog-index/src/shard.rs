@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
-use xalog_platform::{prefetch::prefetch_for_write, spinning::lock_after_spinning};
+use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
     Index, IndexOptions, Value,
@@ -76,7 +76,7 @@ impl Index {
 
     #[inline]
     pub(crate) fn lock_shard_at(&self, index: usize) -> MutexGuard<'_, ActiveShard> {
-        lock_after_spinning(&self.shards[index])
+        self.shards[index].lock()
     }
 
     /// Runs `fill`, and counts the memory that it allocates against the cache size.

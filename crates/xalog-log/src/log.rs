@@ -227,7 +227,7 @@ impl Log {
         let shared = &*self.0;
         // The mutex and the queue span several lines, which the last appender has in its cache.
         prefetch_for_write(&*shared.state);
-        let mut state = xalog_platform::spinning::lock_after_spinning(&shared.state);
+        let mut state = shared.state.lock();
         let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
         let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;
         state.pending_bytes += record.get_length() as u64;

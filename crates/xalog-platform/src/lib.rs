@@ -12,7 +12,6 @@ pub mod scheduler;
 pub mod simulated_disk;
 #[cfg(feature = "simulation")]
 pub mod simulated_scheduler;
-pub mod spinning;
 pub mod thread_priority;
 
 pub use scheduler::Environment;

@@ -18,7 +18,6 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_index::Key;
 use xalog_log::Location;
-use xalog_platform::spinning::lock_after_spinning;
 use xalog_proto::{BranchFilter, BranchState, HeuristicBranch, InDoubtBranch};
 
 use crate::{
@@ -229,12 +228,12 @@ impl BranchTable {
     pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
         let (transaction_key, qualifier) = id.as_key().split_at(id.get_transaction_key().len());
         let hash = FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier));
-        lock_after_spinning(&self.0[hash as usize % SHARD_COUNT])
+        self.0[hash as usize % SHARD_COUNT].lock()
     }
 
     /// Locks each shard as the iterator reaches it.
     pub fn lock_each_shard(&self) -> impl Iterator<Item = MutexGuard<'_, BranchShard>> {
-        self.0.iter().map(|shard| lock_after_spinning(shard))
+        self.0.iter().map(|shard| shard.lock())
     }
 
     /// The first `count` prepared or heuristic branches after `start`, in XID order. It locks one shard

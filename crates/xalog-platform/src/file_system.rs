@@ -11,7 +11,6 @@ use std::{
     },
     path::Path,
     sync::Arc,
-    time::Duration,
 };
 
 use futures::future::BoxFuture;

@@ -10,9 +10,8 @@ use crate::{
     metrics::Snapshot,
     node::{Phase, ServerState, check_store_id},
     status_code::{convert_to_status, create_error, create_stopping_error},
+    tuning::DEFAULT_BRANCH_LIMIT,
 };
-
-const DEFAULT_BRANCH_LIMIT: usize = 1000;
 
 pub(crate) struct AdminService(pub Arc<ServerState>);
 

@@ -29,19 +29,13 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use xalog_proto::{ErrorCode, MAX_REQUEST_SIZE};
 
-use crate::status_code::{convert_to_status, create_error, create_stopping_error};
+use crate::{
+    status_code::{convert_to_status, create_error, create_stopping_error},
+    tuning::{INITIAL_SEND_CAPACITY, MIN_LARGE_REQUEST_SIZE, RECEIVE_LIMIT, SEND_BATCH_SIZE, STALL_TIMEOUT},
+};
 
 /// A compression flag and a big-endian length.
 const PREFIX_LENGTH: usize = 5;
-/// The bytes of large requests that all connections together may be receiving.
-pub(crate) const RECEIVE_LIMIT: usize = 2 * MAX_REQUEST_SIZE;
-/// Smaller requests, and so all decisions, need no share of [`RECEIVE_LIMIT`].
-const MIN_LARGE_REQUEST_SIZE: usize = 64 << 10;
-/// A client that sends nothing of a large request for this long loses its share, and its call.
-const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Responses that are ready together are sent in pieces of about this size.
-const SEND_BATCH_SIZE: usize = 32 << 10;
-const INITIAL_SEND_CAPACITY: usize = 1 << 10;
 
 struct BodyReader {
     chunks: BodyDataStream,

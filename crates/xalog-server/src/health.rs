@@ -11,9 +11,7 @@ use tonic_health::pb::{
 };
 use xalog_proto::{NodeState, resource_manager_server::SERVICE_NAME};
 
-use crate::node::ServerState;
-
-const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+use crate::{node::ServerState, tuning::HEALTH_WATCH_INTERVAL};
 
 pub(crate) struct HealthService(pub Arc<ServerState>);
 
@@ -53,7 +51,7 @@ impl Health for HealthService {
                         (node, service, Some(status)),
                     ));
                 }
-                sleep(WATCH_INTERVAL).await;
+                sleep(HEALTH_WATCH_INTERVAL).await;
             }
         });
         Ok(changes.boxed().into())

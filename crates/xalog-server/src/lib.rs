@@ -25,6 +25,7 @@ mod server;
 mod sessions;
 mod status_code;
 mod transport;
+mod tuning;
 mod unconfirmed_replies;
 
 pub use mirror::{MirrorOptions, run_mirror};

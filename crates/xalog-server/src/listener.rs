@@ -11,10 +11,10 @@ use tokio::{
 };
 use xalog_tls::HANDSHAKE_TIMEOUT;
 
-use crate::connection::{Connection, ConnectionGuard, PrefaceTimer};
-
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+use crate::{
+    connection::{Connection, ConnectionGuard, PrefaceTimer},
+    tuning::{ACCEPT_RETRY_DELAY, ACCEPT_WARNING_INTERVAL},
+};
 
 pub(crate) struct BoundedListener {
     listener: TcpListener,
@@ -38,7 +38,7 @@ impl BoundedListener {
             match (self.listener.accept().await, self.permits.clone().try_acquire_owned()) {
                 (Ok((socket, address)), Ok(permit)) => return (socket, address, permit),
                 (Ok((_, address)), Err(_)) if Instant::now() >= self.next_warning_time => {
-                    self.next_warning_time = Instant::now() + WARNING_INTERVAL;
+                    self.next_warning_time = Instant::now() + ACCEPT_WARNING_INTERVAL;
                     tracing::warn!(
                         %address,
                         self.max_connection_count,

@@ -15,12 +15,8 @@ use crate::{
     prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
     transport::start_transport,
+    tuning::{MIRROR_THREAD_COUNT, MIRROR_WINDOW_SIZE},
 };
-
-/// One for each connection of a node: its session's, and those of a transfer.
-const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-/// Each holds a whole chunk of a file, or the largest usual batch.
-const WINDOW_SIZE: u32 = 16 << 20;
 
 pub struct MirrorOptions {
     pub data_directory: PathBuf,
@@ -45,15 +41,16 @@ pub async fn run_mirror(
         tokio::spawn(serve_router(listener, router.with_state((mirror.clone(), options.tls.clone()))));
     }
     let router = configure_server()
-        .initial_stream_window_size(WINDOW_SIZE)
-        .initial_connection_window_size(WINDOW_SIZE)
+        .initial_stream_window_size(MIRROR_WINDOW_SIZE)
+        .initial_connection_window_size(MIRROR_WINDOW_SIZE)
         .add_service(create_service(mirror.connect()));
     let acceptor = Acceptor {
         tls: options.tls,
         append_server: Some(AppendServer(mirror.connect())),
         reply_pool: Pools::default().replies,
     };
-    let transport = start_transport(&router, listener, acceptor, THREAD_COUNT, CancellationToken::new());
+    let transport =
+        start_transport(&router, listener, acceptor, MIRROR_THREAD_COUNT, CancellationToken::new());
     tokio::spawn(transport.map_err(|error| ServerError::Listen(address, error))?);
     on_listening(address);
     tokio::select! {

@@ -38,11 +38,9 @@ use crate::{
     request_metrics::{Call, RequestRecorder},
     sessions::{SessionGate, SessionRegistry},
     status_code::{convert_to_status, create_error, create_stopping_error},
+    tuning::MAX_HELD_REPLY_COUNT,
     unconfirmed_replies::UnconfirmedReplies,
 };
-
-/// Replies of one stream that may wait for the log's sync.
-const MAX_HELD_REPLY_COUNT: usize = 16_384;
 
 /// What the stream shares with its tasks.
 struct Session {

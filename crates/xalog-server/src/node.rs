@@ -20,10 +20,8 @@ use crate::{
     request_metrics::RequestMetrics,
     sessions::SessionRegistry,
     status_code::{convert_to_status, create_error, create_stopping_error},
+    tuning::RECOVERY_WAIT,
 };
-
-/// How long a call waits for recovery before it gets `UNAVAILABLE`.
-const RECOVERY_WAIT: Duration = Duration::from_secs(5);
 
 /// One incarnation of the store. A process has several if it has to rebuild its index.
 pub(crate) struct OpenEngine {

@@ -12,12 +12,10 @@ use xalog_proto::Request;
 
 use crate::{
     budget::{Budget, Pool, Reservation},
-    framing::RECEIVE_LIMIT,
+    tuning::{RECEIVE_LIMIT, REQUEST_OVERHEAD},
 };
 
 const MIB: usize = 1 << 20;
-/// Approximate memory of a waiting request beyond its message: its task, future and timer.
-const REQUEST_OVERHEAD: usize = 4096;
 
 pub(crate) struct Pools {
     /// Responses that are not yet handed to the transport.

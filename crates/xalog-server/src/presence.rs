@@ -15,10 +15,7 @@ use std::{
 use tokio::task::AbortHandle;
 use xalog_engine::StreamPresence;
 
-pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(500);
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
-const MAX_SILENT_CHECK_COUNT: u32 = 25;
+use crate::tuning::{MAX_SILENT_CHECK_COUNT, PING_INTERVAL, PRESENCE_CHECK_INTERVAL};
 
 /// Reports the client as absent when dropped.
 pub(crate) struct PresenceMonitor {
@@ -53,7 +50,7 @@ async fn check_silence(presence: StreamPresence, socket_read_count: Arc<AtomicU6
     let mut silent_check_count = 0;
     loop {
         let previous_read_count = socket_read_count.load(Relaxed);
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        tokio::time::sleep(PRESENCE_CHECK_INTERVAL).await;
         let is_silent = socket_read_count.load(Relaxed) == previous_read_count;
         silent_check_count = if is_silent { silent_check_count + 1 } else { 0 };
         presence.set_absent(silent_check_count >= MAX_SILENT_CHECK_COUNT);

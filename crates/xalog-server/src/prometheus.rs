@@ -24,9 +24,9 @@ use crate::{
     metrics::{Metric, Snapshot},
     node::ServerState,
     request_metrics::{Call, LATENCY_BOUNDS_US},
+    tuning::METRICS_DESCRIPTOR_DIVISOR,
 };
 
-const FILE_DESCRIPTOR_DIVISOR: u64 = 32;
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) -> std::io::Result<()> {
@@ -35,7 +35,7 @@ pub(crate) async fn serve_http(listener: TcpListener, node: Arc<ServerState>) ->
 }
 
 pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::io::Result<()> {
-    axum::serve(BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR), router).await
+    axum::serve(BoundedListener::new(listener, METRICS_DESCRIPTOR_DIVISOR), router).await
 }
 
 async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {

@@ -11,10 +11,8 @@ use xalog_proto::{ErrorCode, ReadRequest, Request, Response};
 use crate::{
     budget::{Budget, Reservation},
     status_code::create_error,
+    tuning::MIN_RESERVED_REPLY_SIZE,
 };
-
-/// Smaller replies are bounded by their count alone, which keeps shared counters off the fast path.
-const MIN_RESERVED_REPLY_SIZE: usize = 256;
 
 pub(crate) fn reserve_reply(budget: &Arc<Budget>, reply: &Reply) -> Option<Reservation> {
     let size = reply.response.encoded_len();

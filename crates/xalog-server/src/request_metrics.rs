@@ -10,7 +10,8 @@ use std::{
 
 use xalog_proto::{ErrorCode, Request, Response};
 
-const SHARD_COUNT: usize = 16;
+use crate::tuning::METRICS_SHARD_COUNT;
+
 /// Upper bounds of the latency buckets. One more bucket counts everything slower.
 pub(crate) const LATENCY_BOUNDS_US: [u64; 14] = [
     100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 2_500_000,
@@ -67,13 +68,15 @@ struct Shard {
 
 #[derive(Default)]
 pub(crate) struct RequestMetrics {
-    shards: [Arc<Shard>; SHARD_COUNT],
+    shards: [Arc<Shard>; METRICS_SHARD_COUNT],
     next_shard_index: AtomicUsize,
 }
 
 impl RequestMetrics {
     pub fn create_recorder(&self) -> RequestRecorder {
-        RequestRecorder(self.shards[self.next_shard_index.fetch_add(1, Relaxed) % SHARD_COUNT].clone())
+        RequestRecorder(
+            self.shards[self.next_shard_index.fetch_add(1, Relaxed) % METRICS_SHARD_COUNT].clone(),
+        )
     }
 
     /// The count in each bucket, not cumulative, and the sum of the latencies.

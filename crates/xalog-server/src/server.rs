@@ -34,28 +34,16 @@ use crate::{
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
-    presence::PING_INTERVAL,
     prometheus,
     replies::attach_reservation,
     resource_manager::ResourceManagerService,
     transport::{Router, ServerBuilder, start_transport},
+    tuning::{
+        CLOSE_TIMEOUT, CONNECTION_WINDOW_SIZE, DRAIN_TIMEOUT, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
+        LISTEN_BACKLOG, MAX_CONTROL_SIZE, MAX_FRAME_SIZE, PING_INTERVAL, PROGRESS_INTERVAL,
+        STREAM_WINDOW_SIZE,
+    },
 };
-
-/// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
-/// stream does not stall the others on its connection.
-const STREAM_WINDOW_SIZE: u32 = 2 << 20;
-const CONNECTION_WINDOW_SIZE: u32 = 4 * STREAM_WINDOW_SIZE;
-const MAX_FRAME_SIZE: u32 = 256 << 10;
-/// A connection that stays silent for both, as that of a vanished client does, is closed.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
-/// Replication requests to a node carry no data.
-const MAX_CONTROL_SIZE: usize = 64 << 10;
-const LISTEN_BACKLOG: u32 = 4096;
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// At shutdown, the time for sending finished responses, and then for closing the engine.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct ServerOptions {
     pub data_directory: PathBuf,

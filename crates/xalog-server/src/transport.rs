@@ -21,10 +21,8 @@ use xalog_platform::thread_priority::{ThreadPriority, set_thread_priority};
 
 use crate::{
     acceptor::Acceptor, authorization::AuthorizationLayer, connection::ConnectionGuard,
-    listener::BoundedListener,
+    listener::BoundedListener, tuning::GRPC_DESCRIPTOR_DIVISOR,
 };
-
-const FILE_DESCRIPTOR_DIVISOR: u64 = 2;
 
 pub(crate) type ServerBuilder = tonic::transport::Server<Stack<AuthorizationLayer, Identity>>;
 /// The only router that can be served, so every service is behind the check of roles.
@@ -105,7 +103,7 @@ pub(crate) fn start_transport(
         servers.push(has_ended.map(drop).boxed());
     }
     let accept = async move {
-        let mut listener = BoundedListener::new(listener, FILE_DESCRIPTOR_DIVISOR);
+        let mut listener = BoundedListener::new(listener, GRPC_DESCRIPTOR_DIVISOR);
         let mut balancer = ThreadBalancer::new(thread_count);
         loop {
             let (socket, _, permit) = listener.accept_socket().await;

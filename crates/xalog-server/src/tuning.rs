@@ -1,0 +1,79 @@
+//! The server's tuning constants. [`crate::pools`] has the memory budgets.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use xalog_proto::MAX_REQUEST_SIZE;
+
+// Connections
+
+/// After a restart, every client connects at once.
+pub const LISTEN_BACKLOG: u32 = 4096;
+/// A failed `accept`, as without a free descriptor, would fail again at once.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Keeps connections that cannot be accepted from flooding the log.
+pub const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// Connections take at most the descriptor limit divided by this, so that the store can still open its files.
+pub const GRPC_DESCRIPTOR_DIVISOR: u64 = 2;
+/// The same for the metrics port, which has few clients.
+pub const METRICS_DESCRIPTOR_DIVISOR: u64 = 32;
+/// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
+/// stream does not stall the others on its connection.
+pub const STREAM_WINDOW_SIZE: u32 = 2 << 20;
+pub const CONNECTION_WINDOW_SIZE: u32 = 4 * STREAM_WINDOW_SIZE;
+/// HTTP/2's default of 16 KiB would split a large request into many frames.
+pub const MAX_FRAME_SIZE: u32 = 256 << 10;
+/// A connection that stays silent for both, as that of a vanished client does, is closed.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
+/// A live client answers several pings before [`MAX_SILENT_CHECK_COUNT`] is reached.
+pub const PING_INTERVAL: Duration = Duration::from_millis(500);
+pub const PRESENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
+pub const MAX_SILENT_CHECK_COUNT: u32 = 25;
+
+// Requests
+
+/// The bytes of large requests that all connections together may be receiving.
+pub const RECEIVE_LIMIT: usize = 2 * MAX_REQUEST_SIZE;
+/// Smaller requests, and so all decisions, need no share of [`RECEIVE_LIMIT`].
+pub const MIN_LARGE_REQUEST_SIZE: usize = 64 << 10;
+/// A client that sends nothing of a large request for this long loses its share, and its call.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Approximate memory of a waiting request beyond its message: its task, future and timer.
+pub const REQUEST_OVERHEAD: usize = 4096;
+/// How long a call waits for recovery before it gets `UNAVAILABLE`.
+pub const RECOVERY_WAIT: Duration = Duration::from_secs(5);
+
+// Responses
+
+/// Responses that are ready together are sent in pieces of about this size.
+pub const SEND_BATCH_SIZE: usize = 32 << 10;
+/// Holds a few small responses, so that a quiet stream allocates little.
+pub const INITIAL_SEND_CAPACITY: usize = 1 << 10;
+/// Replies of one stream that may wait for the log's sync.
+pub const MAX_HELD_REPLY_COUNT: usize = 16_384;
+/// Smaller replies are bounded by their count alone, which keeps shared counters off the fast path.
+pub const MIN_RESERVED_REPLY_SIZE: usize = 256;
+
+// Replication
+
+/// One for each connection of a node: its session's, and those of a transfer.
+pub const MIRROR_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// Each holds a whole chunk of a file, or the largest usual batch.
+pub const MIRROR_WINDOW_SIZE: u32 = 16 << 20;
+/// Replication requests to a node carry no data.
+pub const MAX_CONTROL_SIZE: usize = 64 << 10;
+
+// Monitoring and shutdown
+
+/// Bounds a listing of branches whose request sets no limit.
+pub const DEFAULT_BRANCH_LIMIT: usize = 1000;
+/// Request threads that share a shard of the counters contend for its cache lines.
+pub const METRICS_SHARD_COUNT: usize = 16;
+/// The longest delay with which a health `Watch` reports a change.
+pub const HEALTH_WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Between the log lines of a long recovery.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// At shutdown, the time for sending finished responses, and then for closing the engine.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -87,12 +87,11 @@ pub(crate) fn find_transaction(
     let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
     let bounds = (Bound::Included(first_id), Bound::Unbounded);
     let mut branches = BTreeMap::new();
-    for mut shard in state.branches.lock_each_shard() {
-        shard.prepared.sort_keys();
+    for shard in state.branches.lock_each_shard() {
         for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             branches.insert(id.clone(), create_branch(id, BranchState::Active));
         }
-        for (id, prepared) in shard.prepared.get_range(bounds).take_while(|(id, _)| is_sibling(id)) {
+        for (id, prepared) in shard.prepared.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             let in_doubt = Some(prepared.vote.to_message());
             branches.insert(
                 id.clone(),

@@ -1,7 +1,7 @@
 //! `grpc.health.v1.Health`. A node is `SERVING` when it has recovered and its store is not stale.
 //! An admitted follower is too, except for the service `ResourceManager`.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;

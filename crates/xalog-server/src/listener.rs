@@ -1,7 +1,7 @@
 //! Accepts a bounded number of connections. A store that cannot open a file has to stop, so clients
 //! must never be able to take the last file descriptors.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc};
 
 use rustix::process::{Resource, getrlimit};
 use tokio::{

@@ -1,6 +1,6 @@
 //! A mirror's process, and the figures of a node's mirrors.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
 use tokio_util::sync::CancellationToken;

@@ -1,6 +1,6 @@
 //! The state that all services share.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{ops::Deref, sync::Arc};
 
 use futures::future::OptionFuture;
 use tokio::{sync::watch, time::timeout};

@@ -4,18 +4,15 @@
 //! its streams. So a live client needs no heartbeat of its own. Silence closes nothing, because a paused
 //! client would lose the responses to its prepares and commits.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use tokio::task::AbortHandle;
 use xalog_engine::StreamPresence;
 
-use crate::tuning::{MAX_SILENT_CHECK_COUNT, PING_INTERVAL, PRESENCE_CHECK_INTERVAL};
+use crate::tuning::{MAX_SILENT_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
 
 /// Reports the client as absent when dropped.
 pub(crate) struct PresenceMonitor {

@@ -1,8 +1,6 @@
 //! The listeners, and the life cycle of the engine within the process.
 
-use std::{
-    convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration,
-};
+use std::{convert::Infallible, io, net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use axum::{middleware, routing::any};
 use futures::{FutureExt, future::OptionFuture};

@@ -1,6 +1,6 @@
 //! The volume as the node sees it: the reserve counts as available, and any write may use it.
 
-use std::{any::Any, io, ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{any::Any, io, ops::Range, path::Path, sync::Arc};
 
 use futures::future::BoxFuture;
 use xalog_log::is_storage_full;

@@ -1,241 +1,59 @@
-//! The public interface, the shared state behind it, and the life cycle of its workers.
+//! The public interface of an open store, which starts and stops its workers.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
-};
+use std::{path::Path, sync::Arc};
 
-use futures::future::BoxFuture;
-use tokio::sync::watch;
-use xalog_log::{Log, LogError, StoreId};
+use xalog_log::{LogError, StoreId};
 use xalog_platform::Environment;
-use xalog_proto::{ErrorCode, Request, Response};
+use xalog_proto::{Request, Response};
 
 use crate::{
-    admission::{Admission, AdmissionQueue},
-    background::index_repair::IndexRepair,
-    background::scrub::Scrubber,
-    background::warm_up::WarmUp,
-    checkpoint::{self, Checkpointer},
-    cleaner::{self, Cleaner},
+    background::monitor::start_monitor,
+    checkpoint::{self},
+    cleaner::{self},
     error::{Failure, StoreError},
-    locks::{LockTable, contention::ContentionPolicy},
-    mirroring::ReadBarrier,
+    node::Node,
     options::EngineOptions,
     recovery::{RecoveryProgress, recover_node, standby::Promotion},
-    request_error::RequestError,
-    space::DiskSpace,
-    state::{State, retention::RetentionClock, stream_presence::StreamPresence},
-    status::{BranchSummary, Counters, EngineStatus, RecoveryReport},
-    store_view::StoreView,
-    xa::commit_hold::CommitHolds,
+    reply::Reply,
+    state::stream_presence::StreamPresence,
+    status::{
+        EngineStatus,
+        branch_list::{BranchSummary, list_branches},
+        collect_status,
+    },
+    xa::read_barrier::ReadBarrier,
 };
 
-/// A response, which must not be sent before the log is durable up to `durable_at`, and
-/// `epoch_round` is confirmed.
-#[derive(Debug)]
-pub struct Reply {
-    pub response: Response,
-    pub durable_at: u64,
-    /// For [`Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
-    pub epoch_round: u64,
-}
-
-impl Reply {
-    pub fn new(response: Response, durable_at: u64) -> Self {
-        Self { response, durable_at, epoch_round: 0 }
-    }
-}
-
-pub(crate) struct Node {
-    pub environment: Environment,
-    pub options: EngineOptions,
-    pub index_directory: PathBuf,
-    pub log: Log,
-    pub state: State,
-    pub locks: LockTable,
-    pub contention: ContentionPolicy,
-    pub admission: Admission,
-    pub admission_queue: AdmissionQueue,
-    pub space: DiskSpace,
-    pub checkpointer: Checkpointer,
-    pub cleaner: Cleaner,
-    pub commit_holds: CommitHolds,
-    pub warm_up: WarmUp,
-    pub index_repair: IndexRepair,
-    pub scrubber: Scrubber,
-    pub retention_clock: RetentionClock,
-    pub counters: Counters,
-    pub recovery_report: RecoveryReport,
-    pub stale_reason: OnceLock<String>,
-    pub last_forget_sequence: AtomicU64,
-    pub read_count: AtomicU64,
-    pub lifetime: Lifetime,
-}
-
-pub(crate) struct Lifetime {
-    is_stopped: AtomicBool,
-    failure: watch::Sender<Option<Failure>>,
-    /// Each task that may write files holds a receiver, so `closed` reports that all have ended.
-    running_tasks: watch::Sender<()>,
-}
-
-impl Default for Lifetime {
-    fn default() -> Self {
-        Self {
-            is_stopped: AtomicBool::new(false),
-            failure: watch::Sender::new(None),
-            running_tasks: watch::Sender::new(()),
-        }
-    }
-}
-
-impl Node {
-    pub fn is_stopped(&self) -> bool {
-        self.lifetime.is_stopped.load(Ordering::Acquire)
-    }
-
-    /// Stops the workers and refuses every later request. The first failure is kept.
-    pub fn stop_with(&self, failure: Failure) {
-        self.lifetime
-            .failure
-            .send_if_modified(|current| current.is_none().then(|| *current = Some(failure)).is_some());
-        self.lifetime.is_stopped.store(true, Ordering::Release);
-        self.state.index.stop();
-    }
-
-    pub async fn wait_until_stopped(&self) -> Failure {
-        let mut receiver = self.lifetime.failure.subscribe();
-        let failure = receiver.wait_for(Option::is_some).await.expect("the node owns the sender");
-        failure.clone().expect("the value was just checked")
-    }
-
-    pub fn refuse_stopped(&self) -> RequestError {
-        let failure = self.lifetime.failure.borrow().clone().unwrap_or(Failure::Closed);
-        RequestError::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
-    }
-
-    /// Work that found no space even in the reserve, or a damaged table, is tried again later. Any other
-    /// failed write or sync stops the node.
-    pub fn report_background_error(&self, error: StoreError) {
-        if error.is_storage_full() {
-            tracing::debug!(%error, "background work waits for free space");
-        } else if let StoreError::TableDamaged(_) = error {
-            self.index_repair.trigger.wake_workers();
-        } else {
-            self.stop_with(error.into());
-        }
-    }
-
-    /// Runs `task` on its own thread until the node stops. It is dropped at its next await.
-    pub fn spawn_worker(
-        self: &Arc<Self>,
-        name: &'static str,
-        task: for<'a> fn(&'a Arc<Self>) -> BoxFuture<'a, ()>,
-    ) {
-        let (node, guard) = (self.clone(), self.lifetime.running_tasks.subscribe());
-        let worker = async move {
-            tokio::select! {
-                biased;
-                _ = node.wait_until_stopped() => {}
-                () = task(&node) => {}
-            }
-            drop((node, guard));
-        };
-        self.environment.scheduler.spawn_worker(name, Box::pin(worker));
-    }
-
-    /// Runs a job that writes files off the calling thread. Returns `None` once the node has stopped.
-    pub async fn run_disk_job<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
-        let guard = self.lifetime.running_tasks.subscribe();
-        if self.is_stopped() {
-            return None;
-        }
-        self.environment.run_blocking(move || (job(), drop(guard)).0).await
-    }
-
-    /// Outcomes from before this time, in Unix seconds, count as unknown.
-    pub fn get_outcome_expiry(&self) -> u32 {
-        self.retention_clock.get_expiry_timestamp()
-    }
-
-    pub fn get_store_view(&self) -> StoreView<'_> {
-        let Self { environment, options, log, state, space, retention_clock, counters, .. } = self;
-        let is_stopped = &self.lifetime.is_stopped;
-        StoreView { environment, options, log, state, space, retention_clock, counters, is_stopped }
-    }
-
-    fn start_storage_workers(self: &Arc<Self>) {
-        self.spawn_worker("checkpoint", |node| {
+fn start_storage_workers(node: &Arc<Node>) {
+    node.spawn_worker("checkpoint", |node| {
+        let report_error = |error| node.report_background_error(error);
+        Box::pin(node.checkpointer.run_checkpoints(
+            node.get_store_view(),
+            &node.cleaner.trigger,
+            report_error,
+        ))
+    });
+    for _ in 0..checkpoint::COMPACTION_THREAD_COUNT {
+        node.spawn_worker("compaction", |node| {
             let report_error = |error| node.report_background_error(error);
-            Box::pin(node.checkpointer.run_checkpoints(
-                node.get_store_view(),
-                &node.cleaner.trigger,
-                report_error,
-            ))
-        });
-        for _ in 0..checkpoint::COMPACTION_THREAD_COUNT {
-            self.spawn_worker("compaction", |node| {
-                let report_error = |error| node.report_background_error(error);
-                Box::pin(node.checkpointer.run_compaction(node.get_store_view(), report_error))
-            });
-        }
-        for _ in 0..cleaner::THREAD_COUNT {
-            self.spawn_worker("cleaner", |node| {
-                let report_error = |error| node.report_background_error(error);
-                Box::pin(node.cleaner.run_cleaning(node.get_store_view(), &node.checkpointer, report_error))
-            });
-        }
-        self.spawn_worker("index-repair", |node| {
-            let report_error = |error| node.report_background_error(error);
-            let Self { index_repair, checkpointer, cleaner, .. } = &**node;
-            Box::pin(index_repair.run_repairs(node.get_store_view(), checkpointer, cleaner, report_error))
-        });
-        self.spawn_worker("scrub", |node| {
-            let report_error = |error| node.report_background_error(error);
-            Box::pin(node.scrubber.scrub_store(node.get_store_view(), &node.checkpointer, report_error))
+            Box::pin(node.checkpointer.run_compaction(node.get_store_view(), report_error))
         });
     }
-
-    pub fn reply_at_log_end(&self, response: Response) -> Reply {
-        Reply::new(response, self.log.get_end_position().sequence)
+    for _ in 0..cleaner::THREAD_COUNT {
+        node.spawn_worker("cleaner", |node| {
+            let report_error = |error| node.report_background_error(error);
+            Box::pin(node.cleaner.run_cleaning(node.get_store_view(), &node.checkpointer, report_error))
+        });
     }
-
-    async fn dispatch(
-        self: &Arc<Self>,
-        request: Request,
-        client: &Arc<str>,
-        presence: Option<&StreamPresence>,
-    ) -> Result<Reply, RequestError> {
-        if self.commit_holds.may_hold_request(&request) {
-            Box::pin(self.commit_holds.wait_for_release()).await;
-        }
-        if self.is_stopped() {
-            return Err(self.refuse_stopped());
-        }
-        self.check_not_stale()?;
-        if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
-            Box::pin(self.space.wait_for_spare_segment(&self.log)).await;
-        }
-        match request {
-            Request::Execute(request) => self.execute(request, client, presence).await,
-            Request::Prepare(request) => self.prepare(request).await,
-            Request::Commit(request) => self.commit(request).await,
-            Request::Rollback(request) => self.roll_back(request).await,
-            Request::Recover(request) => self.recover(request),
-            Request::Read(request) => self.read(request, client).await,
-            Request::ReleaseOutcomes(request) => self.release_outcomes(request),
-            Request::GetStoreInfo(request) => self.get_store_info(request).await,
-            Request::GetBranch(request) => self.get_branch(request).await,
-            Request::Forget(request) => self.forget(request),
-        }
-    }
+    node.spawn_worker("index-repair", |node| {
+        let report_error = |error| node.report_background_error(error);
+        let Node { index_repair, checkpointer, cleaner, .. } = &**node;
+        Box::pin(index_repair.run_repairs(node.get_store_view(), checkpointer, cleaner, report_error))
+    });
+    node.spawn_worker("scrub", |node| {
+        let report_error = |error| node.report_background_error(error);
+        Box::pin(node.scrubber.scrub_store(node.get_store_view(), &node.checkpointer, report_error))
+    });
 }
 
 /// Stops the workers when the last [`Engine`] is dropped.
@@ -273,14 +91,16 @@ impl Engine {
     ) -> Result<Self, StoreError> {
         let node = Arc::new(recover_node(environment, data_directory, options, progress, promotion)?);
         let engine = Self(Arc::new(Handle(node.clone())));
-        node.start_monitor()?;
+        start_monitor(&node)?;
         node.start_admission();
-        node.start_storage_workers();
-        node.start_warm_up();
+        start_storage_workers(&node);
+        node.spawn_worker("warm-up", |node| {
+            Box::pin(node.warm_up.load_log_when_needed(&node.log, &node.lifetime))
+        });
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = node.wait_until_stopped() => {}
+                _ = node.lifetime.wait_until_stopped() => {}
                 error = node.log.wait_for_failure() => node.stop_with(StoreError::from(error).into()),
             }
         });
@@ -306,7 +126,7 @@ impl Engine {
     ) -> Reply {
         let node = self.get_node();
         let read_barrier = ReadBarrier::for_request(&node.log, &request);
-        let mut reply = node.dispatch(request, client, presence).await.unwrap_or_else(|refusal| {
+        let mut reply = node.dispatch_request(request, client, presence).await.unwrap_or_else(|refusal| {
             let response = Response::Error(*refusal.error);
             if refusal.reveals_state { node.reply_at_log_end(response) } else { Reply::new(response, 0) }
         });
@@ -340,13 +160,14 @@ impl Engine {
     }
 
     pub fn get_status(&self) -> EngineStatus {
-        self.get_node().get_status()
+        collect_status(self.get_node())
     }
 
     /// Lists up to `limit` active, in-doubt and heuristically decided branches, oldest first, each
     /// with up to `lock_limit` of its locks.
     pub fn list_branches(&self, limit: usize, lock_limit: usize) -> Vec<BranchSummary> {
-        self.get_node().list_branches(limit, lock_limit)
+        let node = self.get_node();
+        list_branches(&node.state.branches, &node.locks, &*node.environment.scheduler, limit, lock_limit)
     }
 
     async fn run_until_stopped(
@@ -356,7 +177,7 @@ impl Engine {
         tokio::select! {
             biased;
             result = work => result,
-            _ = self.get_node().wait_until_stopped() => Err(LogError::Closed.into()),
+            _ = self.get_node().lifetime.wait_until_stopped() => Err(LogError::Closed.into()),
         }
     }
 
@@ -388,7 +209,7 @@ impl Engine {
 
     /// Returns [`Failure::Closed`] after [`Self::close`].
     pub async fn wait_for_failure(&self) -> Failure {
-        self.get_node().wait_until_stopped().await
+        self.get_node().lifetime.wait_until_stopped().await
     }
 
     /// Stops the workers and unlocks the directory. Decides nothing.
@@ -397,7 +218,7 @@ impl Engine {
         node.stop_with(Failure::Closed);
         node.lifetime.running_tasks.closed().await;
         // Without its checkpoint, the next open rebuilds the index.
-        if let Failure::IndexDamaged(_) = node.wait_until_stopped().await
+        if let Failure::IndexDamaged(_) = node.lifetime.wait_until_stopped().await
             && let Err(error) =
                 checkpoint::remove_checkpoint(&*node.environment.file_system, &node.index_directory)
         {

@@ -1,6 +1,6 @@
 //! The xalog node without its network: an ordered key-value store that is an XA participant.
 //!
-//! `docs/architecture.md` explains how the parts fit together.
+//! `docs/architecture.md` explains how the parts fit together. The XA state machine is in `xa`.
 //!
 //! Mutexes are taken in this order: the segment table, branch shards (ascending), a branch's
 //! workspace, escrow counters (by key), the lock table's sweep, one of its buckets, its range table, its partitions
@@ -14,23 +14,27 @@ mod cleaner;
 mod engine;
 mod error;
 mod format;
+mod lifetime;
 mod live_list;
 mod locks;
 pub mod mirroring;
+mod node;
 pub mod offline;
 mod operations;
 mod options;
 mod reads;
 mod recovery;
+mod reply;
 mod request_error;
 mod space;
 mod state;
 mod status;
 mod store_view;
+mod tuning;
 mod xa;
 
 pub use background::scrub::scrub_files;
-pub use engine::{Engine, Reply};
+pub use engine::Engine;
 pub use error::{Failure, StoreError};
 pub use format::{branch_id::BranchId, records};
 pub use options::{EngineOptions, Limits};
@@ -38,8 +42,13 @@ pub use recovery::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, RecoveryProgress, create_store, ownership,
     standby::{Promotion, Standby},
 };
+pub use reply::Reply;
 pub use state::stream_presence::StreamPresence;
-pub use status::{BranchSummary, EngineStatus, LockSummary, LockTarget, RecoveryReport};
+pub use status::{
+    EngineStatus,
+    branch_list::{BranchSummary, LockSummary, LockTarget},
+    counters::RecoveryReport,
+};
 pub use xa::commit_hold::CommitHold;
 pub use xalog_index::TableSummary;
 pub use xalog_log::StoreId;

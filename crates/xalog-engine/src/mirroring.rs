@@ -1,49 +1,28 @@
 //! What mirrors and backups need from the engine. `docs/mirror.md` describes them.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
-use xalog_log::{
-    IoAction, IoContext, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId,
-    metadata_file,
-};
-use xalog_platform::Environment;
-use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
+use xalog_log::{Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file};
 
-pub use crate::{checkpoint::CHECKPOINT_FILE_NAME, xa::queries::STALE_PROPERTY};
+pub use crate::{
+    checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, xa::queries::STALE_PROPERTY,
+};
 use crate::{
     checkpoint::PublishedCheckpoint,
-    engine::{Engine, Reply},
+    engine::Engine,
     error::{Failure, StoreError},
     format::records::LogRecord,
-    options::EngineOptions,
     store_view::StoreView,
     xa::commit_hold::CommitHold,
 };
 
-/// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
-pub const REPLICA_FILE_NAME: &str = "replica";
 /// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations
 /// below 2^63 until 2094.
 pub const ACCEPTED_LOSS_ORIGIN_UNIX_S: i64 = 1_767_225_600;
 const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
-pub(crate) fn check_standalone(
-    environment: &Environment,
-    log_directory: &Path,
-    options: &EngineOptions,
-) -> Result<(), LogError> {
-    let names =
-        environment.file_system.list_directory(log_directory).with_path(IoAction::List, log_directory)?;
-    if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
-        let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
-        return Err(LogError::Superseded(message));
-    }
-    Ok(())
-}
 
 /// The leading fields of a checkpoint file.
 #[derive(Deserialize)]
@@ -62,45 +41,6 @@ pub struct StorePin {
     /// Set while a fleet backup chooses the tip up to which it copies these files.
     pub commit_hold: Option<CommitHold>,
     _tables: Arc<PublishedCheckpoint>,
-}
-
-/// Keeps a replaced node from answering: the reply waits until a mirror has confirmed a message that
-/// was sent after the request arrived. The fields are as of that arrival.
-pub(crate) struct ReadBarrier {
-    sent_sequence: u64,
-    next_round: u64,
-}
-
-impl ReadBarrier {
-    /// Returns `None` without mirrors, and if no reply to `request` can be stale.
-    pub fn for_request(log: &Log, request: &Request) -> Option<Self> {
-        let sent_sequence = log.get_sent_sequence()?;
-        let is_exempt = match request {
-            // Buffering a write in an active branch reveals nothing and promises nothing.
-            Request::Execute(request) => {
-                let mut kinds = request.operations.iter().map(|operation| &operation.kind);
-                request.completion() == Completion::Unspecified
-                    && kinds.all(|kind| matches!(kind, Some(Kind::Put(_) | Kind::Delete(_))))
-            }
-            // The liveness probe. Its point is in every successor's history. A node that is known to
-            // have lost its mirrors stays silent, so that a coordinator stops waiting for its votes.
-            Request::GetStoreInfo(request) => {
-                request.session.is_none() && log.get_replicator()?.is_connected()
-            }
-            _ => false,
-        };
-        (!is_exempt).then(|| Self { sent_sequence, next_round: log.get_epoch_rounds().get_next_round() })
-    }
-
-    pub fn apply_to_reply(self, log: &Log, reply: &mut Reply) {
-        let is_refusal = matches!(&reply.response, Response::Error(error)
-            if error.retryable || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
-        // Otherwise the batch that makes the reply durable is such a message.
-        if reply.durable_at <= self.sent_sequence && !is_refusal {
-            reply.epoch_round = self.next_round;
-            log.request_epoch_round(self.next_round);
-        }
-    }
 }
 
 impl StoreView<'_> {
@@ -154,6 +94,11 @@ impl Engine {
         let mut shard = node.state.branches.lock_each_shard().next().expect("there are shards");
         node.append_record(&mut shard, &record);
         node.log.get_end_position().sequence
+    }
+
+    /// Delays the votes, commits and outcome releases that arrive after this call.
+    pub fn hold_commits(&self, timeout: Duration) -> CommitHold {
+        self.get_node().commit_holds.start_hold(timeout)
     }
 
     pub fn is_epoch_confirmed(&self, round: u64) -> bool {

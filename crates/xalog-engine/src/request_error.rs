@@ -2,8 +2,6 @@
 
 use xalog_proto::{BranchState, Error, ErrorCode};
 
-use crate::{format::branch_id::BranchId, state::branches::BranchLookup};
-
 pub struct RequestError {
     pub error: Box<Error>,
     /// The error reports state, so it may be sent only once the log is durable up to its present end.
@@ -39,29 +37,6 @@ impl RequestError {
             )));
         }
         Ok(())
-    }
-
-    /// The refusal of `action` because the branch is in the state `known`.
-    pub fn from_state(action: &str, id: &BranchId, known: &BranchLookup) -> Self {
-        let (code, reason) = match known {
-            BranchLookup::Unknown => {
-                (ErrorCode::UnknownXid, "it never started here, or was active when the node restarted".into())
-            }
-            BranchLookup::Released => (
-                ErrorCode::OutcomeReleased,
-                "its transaction is finished and its outcome was released".into(),
-            ),
-            BranchLookup::Active(_) => (ErrorCode::InvalidState, "it is active".into()),
-            BranchLookup::Prepared { .. } => (ErrorCode::InvalidState, "it is prepared".into()),
-            BranchLookup::Decided { outcome, is_heuristic, .. } => {
-                let origin = if *is_heuristic { " by an operator's heuristic decision" } else { "" };
-                (ErrorCode::AlreadyDecided, format!("it {}{origin}", outcome.describe()))
-            }
-        };
-        let mut refusal =
-            Self::new(code, format!("cannot {action} branch {id}: {reason}")).with_state(known.get_state());
-        refusal.error.heuristic = matches!(known, BranchLookup::Decided { is_heuristic: true, .. });
-        refusal
     }
 
     pub fn with_state(mut self, state: BranchState) -> Self {

@@ -1,14 +1,12 @@
 //! The parts of an open store that checkpoints and cleaning use. They see no lock, workspace or request.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
 use xalog_log::{Log, LogError};
 use xalog_platform::Environment;
 
 use crate::{
+    lifetime::Lifetime,
     options::EngineOptions,
     space::DiskSpace,
     state::{
@@ -16,7 +14,7 @@ use crate::{
         released::{OutcomeFilter, ReleasedRanges},
         retention::RetentionClock,
     },
-    status::Counters,
+    status::counters::Counters,
 };
 
 #[derive(Clone, Copy)]
@@ -28,13 +26,13 @@ pub struct StoreView<'a> {
     pub space: &'a DiskSpace,
     pub retention_clock: &'a RetentionClock,
     pub counters: &'a Counters,
-    pub is_stopped: &'a AtomicBool,
+    pub lifetime: &'a Lifetime,
 }
 
 impl StoreView<'_> {
     /// A worker is dropped only at an await that is pending, so its long loops call this.
     pub fn check_running(&self) -> Result<(), LogError> {
-        if self.is_stopped.load(Ordering::Acquire) { Err(LogError::Closed) } else { Ok(()) }
+        if self.lifetime.is_stopped() { Err(LogError::Closed) } else { Ok(()) }
     }
 
     pub fn create_outcome_filter(&self, released: Arc<ReleasedRanges>) -> OutcomeFilter {

@@ -8,16 +8,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crossbeam_utils::CachePadded;
 use xalog_proto::ErrorCode;
 
-use crate::{format::records::PrepareRecord, options::Limits, request_error::RequestError};
-
-/// Estimated bytes of table entries and futures for one branch or read, and for one lock.
-pub const BRANCH_OVERHEAD: usize = 512;
-pub const LOCK_OVERHEAD: usize = 256;
-/// The shared counters are updated in steps of at least this size.
-const RESERVATION_STEP: usize = 4096;
-/// A read takes this much without a reservation, so reads that wait for a lock cannot exclude small
-/// reads of other keys. The server bounds the number of waiting requests.
-const UNRESERVED_READ_BYTES: usize = 4096;
+use crate::{
+    format::records::PrepareRecord,
+    options::Limits,
+    request_error::RequestError,
+    tuning::{
+        BRANCH_OVERHEAD, COUNTER_OVERHEAD, LOCK_OVERHEAD, MEMORY_RESERVATION_STEP, UNRESERVED_READ_BYTES,
+    },
+};
 
 /// A prepare writes all of these, so they share one cache line.
 #[derive(Default)]
@@ -61,7 +59,7 @@ impl MemoryCharge {
         let usable_bytes = self.reserved_bytes + if self.is_read { UNRESERVED_READ_BYTES } else { 0 };
         let missing_bytes = (self.used_bytes + byte_count).saturating_sub(usable_bytes);
         if missing_bytes > 0 {
-            self.reserve_bytes(missing_bytes + RESERVATION_STEP, admission, limits)?;
+            self.reserve_bytes(missing_bytes + MEMORY_RESERVATION_STEP, admission, limits)?;
         }
         self.used_bytes += byte_count;
         Ok(())
@@ -71,7 +69,7 @@ impl MemoryCharge {
     pub fn subtract_bytes(&mut self, byte_count: usize, admission: &Admission) {
         self.used_bytes = self.used_bytes.saturating_sub(byte_count);
         self.release_bytes(
-            self.reserved_bytes.saturating_sub(self.used_bytes + 2 * RESERVATION_STEP),
+            self.reserved_bytes.saturating_sub(self.used_bytes + 2 * MEMORY_RESERVATION_STEP),
             admission,
         );
     }
@@ -120,7 +118,7 @@ fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     BRANCH_OVERHEAD
         + vote.coordinator_context.len()
         + lock_bytes
-        + vote.list_increments().count() * crate::operations::increment::COUNTER_OVERHEAD
+        + vote.list_increments().count() * COUNTER_OVERHEAD
 }
 
 impl Admission {

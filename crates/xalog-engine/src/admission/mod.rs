@@ -2,56 +2,13 @@
 //! work is behind. Nothing here refuses the decision of a prepared branch.
 
 mod fair_queue;
+mod large_record;
 mod memory;
 mod queue;
 mod requests;
 mod write_rate;
 
-use std::sync::Arc;
-
-use self::write_rate::MAX_UNSYNCED_BYTES;
 pub use self::{
-    memory::{Admission, BRANCH_OVERHEAD, LOCK_OVERHEAD, MemoryCharge},
+    memory::{Admission, MemoryCharge},
     queue::{AdmissionQueue, AdmissionTicket},
 };
-use crate::{engine::Node, request_error::RequestError, state::branches::ActiveBranch};
-
-impl Node {
-    /// Returns when the reserve can take the branch's record. The log is written in order, so a record
-    /// that found no space after its admission would block every later decision.
-    pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), RequestError> {
-        let (record_bytes, stores_values) = {
-            let workspace = branch.workspace.lock();
-            (workspace.byte_count as u64, workspace.has_puts())
-        };
-        let mut admitted_bytes = 0;
-        loop {
-            self.space.check_write(&self.log, stores_values)?;
-            let pending_bytes = self.log.get_pending_bytes();
-            let is_covered = self.space.covers_write(pending_bytes + record_bytes);
-            if pending_bytes > MAX_UNSYNCED_BYTES {
-                let sequence = self.log.get_end_position().sequence;
-                self.log.wait_until_durable(sequence).await.map_err(|_| self.refuse_stopped())?;
-            } else if is_covered || admitted_bytes >= pending_bytes + record_bytes {
-                return Ok(());
-            } else {
-                // Rounded up, so that the reserve is extended only a few times.
-                admitted_bytes = record_bytes + pending_bytes.next_power_of_two();
-                let node = self.clone();
-                let job = move || {
-                    let needs = node.compute_space_needs();
-                    node.space.extend_reserve(&node.log, needs, record_bytes, admitted_bytes, stores_values)
-                };
-                match self.environment.run_blocking(job).await {
-                    Some(Ok(true)) => {}
-                    Some(Ok(false)) => return Err(self.space.refuse_write(record_bytes)),
-                    Some(Err(error)) => {
-                        self.report_background_error(error.into());
-                        return Err(self.refuse_stopped());
-                    }
-                    None => return Err(self.refuse_stopped()),
-                }
-            }
-        }
-    }
-}

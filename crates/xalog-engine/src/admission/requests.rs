@@ -6,7 +6,7 @@ use xalog_proto::ExecuteRequest;
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
-    engine::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
+    node::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
 };
 
 /// Compaction reports only whether it is behind, so its pressure rises by this much at each update. The
@@ -54,7 +54,7 @@ impl Node {
         tokio::select! {
             biased;
             result = self.admission_queue.admit_write(ticket, request_bytes, self.log.get_pending_bytes()) => result,
-            _ = self.wait_until_stopped() => Err(self.refuse_stopped()),
+            _ = self.lifetime.wait_until_stopped() => Err(self.lifetime.refuse_stopped()),
         }
     }
 

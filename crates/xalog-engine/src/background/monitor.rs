@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use xalog_log::LogError;
 
-use crate::{engine::Node, space::SpaceNeeds};
+use crate::{node::Node, space::SpaceNeeds};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Used while a checkpoint interval would pass in a few idle intervals.
@@ -13,57 +13,53 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 /// Usage changes take up to as many bytes as their records, so they are collected after this many.
 pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
-impl Node {
-    /// The first check of free space precedes the first request.
-    pub fn start_monitor(self: &Arc<Self>) -> Result<(), LogError> {
-        self.update_space(self.compute_space_needs())?;
-        self.spawn_worker("monitor", |node| Box::pin(node.run_monitor()));
-        Ok(())
-    }
+/// The first check of free space precedes the first request.
+pub fn start_monitor(node: &Arc<Node>) -> Result<(), LogError> {
+    update_space(node, node.compute_space_needs())?;
+    node.spawn_worker("monitor", |node| Box::pin(run_monitor(node)));
+    Ok(())
+}
 
-    async fn run_monitor(self: &Arc<Self>) {
-        let store = self.get_store_view();
-        let (mut needs, mut is_busy) = (self.compute_space_needs(), false);
-        let (mut previous_time, mut previous_log_bytes) =
-            (Instant::now(), self.checkpointer.get_log_bytes(store));
-        let mut collected_log_bytes = 0;
-        loop {
-            let is_throttled = self.update_throttle();
-            sleep(if is_busy || is_throttled { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
-            if previous_time.elapsed() >= IDLE_INTERVAL {
-                let log_bytes = self.checkpointer.get_log_bytes(store);
-                is_busy = log_bytes - previous_log_bytes > self.options.get_checkpoint_log_bytes() / 16;
-                if log_bytes != previous_log_bytes || self.space.is_full() {
-                    needs = self.compute_space_needs();
-                }
-                (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
-                if log_bytes - collected_log_bytes > MAX_UNCOLLECTED_LOG_BYTES {
-                    let (mut segments, shards) = self.state.lock_segments_and_shards();
-                    segments.collect_changes(shards);
-                    collected_log_bytes = log_bytes;
-                }
-                self.roll_back_expired_branches();
-                self.persist_stale_mark().await;
-                self.advance_retention_clock().await;
+async fn run_monitor(node: &Arc<Node>) {
+    let store = node.get_store_view();
+    let (mut needs, mut is_busy) = (node.compute_space_needs(), false);
+    let (mut previous_time, mut previous_log_bytes) =
+        (Instant::now(), node.checkpointer.get_log_bytes(store));
+    let mut collected_log_bytes = 0;
+    loop {
+        let is_throttled = node.update_throttle();
+        sleep(if is_busy || is_throttled { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
+        if previous_time.elapsed() >= IDLE_INTERVAL {
+            let log_bytes = node.checkpointer.get_log_bytes(store);
+            is_busy = log_bytes - previous_log_bytes > node.options.get_checkpoint_log_bytes() / 16;
+            if log_bytes != previous_log_bytes || node.space.is_full() {
+                needs = node.compute_space_needs();
             }
-            if let Err(error) = self.update_space(needs) {
-                self.report_background_error(error.into());
+            (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
+            if log_bytes - collected_log_bytes > MAX_UNCOLLECTED_LOG_BYTES {
+                let (mut segments, shards) = node.state.lock_segments_and_shards();
+                segments.collect_changes(shards);
+                collected_log_bytes = log_bytes;
             }
-            if self.checkpointer.is_checkpoint_due(store) {
-                self.checkpointer.trigger.wake_workers();
-            }
+            node.roll_back_expired_branches();
+            node.persist_stale_mark().await;
+            node.retention_clock
+                .advance_clock(&node.log.get_manifest(), |name, value| node.save_property(name, value))
+                .await;
+        }
+        if let Err(error) = update_space(node, needs) {
+            node.report_background_error(error.into());
+        }
+        if node.checkpointer.is_checkpoint_due(store) {
+            node.checkpointer.trigger.wake_workers();
         }
     }
+}
 
-    pub fn compute_space_needs(&self) -> SpaceNeeds {
-        self.checkpointer.compute_space_needs(self.get_store_view())
+fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
+    node.space.update_state(&node.log, needs, node.cleaner.needs_deletes())?;
+    if node.space.is_full() || node.log.is_out_of_space() {
+        node.cleaner.trigger.wake_workers();
     }
-
-    fn update_space(&self, needs: SpaceNeeds) -> Result<(), LogError> {
-        self.space.update_state(&self.log, needs, self.cleaner.needs_deletes())?;
-        if self.space.is_full() || self.log.is_out_of_space() {
-            self.cleaner.trigger.wake_workers();
-        }
-        Ok(())
-    }
+    Ok(())
 }

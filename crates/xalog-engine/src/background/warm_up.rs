@@ -2,10 +2,7 @@
 //! times faster than the misses would; see `journal/restart.md` and `journal/storm.md`.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
 
@@ -14,9 +11,9 @@ use tokio::{
     sync::Notify,
     time::{Instant, sleep},
 };
-use xalog_log::{LogError, SegmentId};
+use xalog_log::{Log, LogError, SegmentId};
 
-use crate::engine::Node;
+use crate::lifetime::Lifetime;
 
 /// The mean number of cold reads in flight is evaluated after each this many.
 const WINDOW_READ_COUNT: u64 = 1000;
@@ -43,6 +40,23 @@ impl WarmUp {
         }
     }
 
+    /// Runs once in a process.
+    pub async fn load_log_when_needed(&self, log: &Log, lifetime: &Lifetime) {
+        let manifest = log.get_manifest();
+        if manifest.sum_segment_lengths() > MAX_LOG_BYTES {
+            return;
+        }
+        sleep(START_DELAY).await;
+        self.wait_for_deep_queue().await;
+        tracing::info!("requests are waiting for the disk; reading the log into the page cache");
+        for segment in manifest.segments.keys().take_while(|_| !lifetime.is_stopped()) {
+            // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
+            if let Err(error) = load_segment(log, *segment) {
+                tracing::debug!(%error, "the warm-up skips a segment");
+            }
+        }
+    }
+
     async fn wait_for_deep_queue(&self) {
         // Starts the first window here, and discards the signal of an earlier one.
         self.cold_read_count.store(0, Ordering::Relaxed);
@@ -59,29 +73,6 @@ impl WarmUp {
     }
 }
 
-impl Node {
-    pub fn start_warm_up(self: &Arc<Self>) {
-        self.spawn_worker("warm-up", |node| Box::pin(node.run_warm_up()));
-    }
-
-    /// Runs once in a process.
-    async fn run_warm_up(&self) {
-        let manifest = self.log.get_manifest();
-        if manifest.sum_segment_lengths() > MAX_LOG_BYTES {
-            return;
-        }
-        sleep(START_DELAY).await;
-        self.warm_up.wait_for_deep_queue().await;
-        tracing::info!("requests are waiting for the disk; reading the log into the page cache");
-        for segment in manifest.segments.keys().take_while(|_| !self.is_stopped()) {
-            // The segment may have been cleaned. Damage is reported by the read that needs the bytes.
-            if let Err(error) = self.load_segment(*segment) {
-                tracing::debug!(%error, "the warm-up skips a segment");
-            }
-        }
-    }
-
-    fn load_segment(&self, segment: SegmentId) -> Result<(), LogError> {
-        self.log.open_reader(segment)?.load_into_page_cache()
-    }
+fn load_segment(log: &Log, segment: SegmentId) -> Result<(), LogError> {
+    log.open_reader(segment)?.load_into_page_cache()
 }

@@ -11,10 +11,7 @@ use xalog_index::{Entry, Key, Value};
 use xalog_log::{Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::BranchState;
 
-use crate::{
-    format::branch_id::BranchId,
-    locks::{LockMode, escrow::COUNTER_LENGTH},
-};
+use crate::{format::branch_id::BranchId, locks::escrow::COUNTER_LENGTH};
 pub use crate::{
     format::keys::{KeyRange, ROW_SPACE},
     locks::escrow::{CommittedValue, Reservation},
@@ -98,14 +95,6 @@ impl Access {
             Self::Put { .. } | Self::Counter { .. } => "put",
             Self::Delete { .. } => "delete",
             Self::Increment(_) => "increment",
-        }
-    }
-
-    pub(crate) fn get_lock_mode(&self) -> LockMode {
-        match self {
-            Self::Shared => LockMode::Shared,
-            Self::Exclusive | Self::Put { .. } | Self::Delete { .. } => LockMode::Exclusive,
-            Self::Increment(_) | Self::Counter { .. } => LockMode::Escrow,
         }
     }
 

@@ -26,7 +26,7 @@ use crate::{
             verify_value,
         },
     },
-    reads::read_stored_value,
+    state::values::read_stored_value,
 };
 
 const SCAN_PAGE_SIZE: usize = 10_000;

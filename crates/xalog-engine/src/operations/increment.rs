@@ -14,19 +14,9 @@ use crate::{
     },
     operations::OperationExecutor,
     request_error::RequestError,
-    state::workspace::EscrowHold,
+    state::{values::parse_counter, workspace::EscrowHold},
+    tuning::{COUNTER_OVERHEAD, MAX_COUNTER_WRITE_BYTES},
 };
-
-/// Estimated bytes of a counter that one branch holds alone.
-pub const COUNTER_OVERHEAD: usize = 768;
-/// Keeps a commit record small enough for the spare segments of a full volume.
-const MAX_COUNTER_WRITE_BYTES: usize = 512 << 10;
-
-pub fn parse_counter(key: &[u8], value: Option<Vec<u8>>) -> Result<i64, String> {
-    value.map_or(Ok(0), |value| value.try_into().map(i64::from_be_bytes)).map_err(|value| {
-        format!("key {} has a value of {} bytes, but a counter has 8", describe_key(key), value.len())
-    })
-}
 
 fn refuse_increment(key: &Key, increment: Reservation) -> RequestError {
     let message = format!(

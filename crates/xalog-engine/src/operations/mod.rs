@@ -1,6 +1,6 @@
 //! Runs the operations of one request under strict two-phase locking.
 
-pub mod increment;
+mod increment;
 mod lock_wait;
 mod scan;
 mod scan_locks;
@@ -15,21 +15,18 @@ use xalog_index::{Entry, Generation, Key, MAX_PREFETCHED_KEY_COUNT};
 use xalog_proto::{Add, Check, ErrorCode, Get, Operation, OperationResult, operation::Kind};
 
 use crate::{
-    admission::{BRANCH_OVERHEAD, LOCK_OVERHEAD},
-    engine::Node,
     format::{
         branch_id::BranchId,
         keys::{describe_key, to_row_key},
         records::ReplacedValue,
     },
     locks::{LockMode, contention::WaitTerms},
+    node::Node,
     reads::ReadPriority,
     request_error::RequestError,
     state::workspace::Workspace,
+    tuning::{BRANCH_OVERHEAD, LOCK_OVERHEAD, YIELD_INTERVAL},
 };
-
-/// A long request lets other tasks run after this many operations.
-const YIELD_INTERVAL: usize = 256;
 
 pub fn stores_values(operations: &[Operation]) -> bool {
     operations
@@ -300,7 +297,9 @@ impl<'a> OperationExecutor<'a> {
         let owned_key = key.clone();
         let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
             match node.state.index.get(&owned_key, mode)? {
-                Some(entry) if needs_value => Ok((Some(entry), node.read_value(&owned_key, entry, mode)?)),
+                Some(entry) if needs_value => {
+                    Ok((Some(entry), node.get_value_reader().read_value(&owned_key, entry, mode)?))
+                }
                 entry => Ok((entry, None)),
             }
         });

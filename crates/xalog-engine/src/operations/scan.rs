@@ -16,10 +16,8 @@ use crate::{
         scan_values::PlannedRow,
     },
     request_error::RequestError,
+    tuning::READ_ROW_COUNT,
 };
-
-/// Values that miss the cache are read this many to one hand-off to a blocking thread.
-const READ_ROW_COUNT: usize = 128;
 
 impl OperationExecutor<'_> {
     pub async fn run_scan(&mut self, scan: Scan) -> Result<OperationResult, RequestError> {
@@ -94,7 +92,7 @@ impl OperationExecutor<'_> {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
             let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
-                node.read_rows(&shared_rows[indexes.clone()], mode)
+                node.get_value_reader().read_rows(&shared_rows[indexes.clone()], mode)
             });
             for ((key, entry), mut row) in planned_rows[start..].iter().zip(read.await?) {
                 if entry.is_none() {

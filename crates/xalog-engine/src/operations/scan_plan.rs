@@ -9,16 +9,11 @@ use crate::{
     operations::{OperationExecutor, scan_values::PlannedRow},
     request_error::RequestError,
     state::{
-        scan_gaps::{MIN_GAP_KEY_COUNT, ScanGaps},
+        scan_gaps::ScanGaps,
         workspace::{KeyState, Workspace},
     },
+    tuning::{MAX_PAGE_ROW_COUNT, MIN_GAP_KEY_COUNT, PAGE_GROWTH_FACTOR, ROW_OVERHEAD},
 };
-
-const MAX_PAGE_ROW_COUNT: usize = 1024;
-/// A page has this many spare rows for each key that the scan has skipped, so pages grow geometrically.
-const PAGE_GROWTH_FACTOR: usize = 2;
-/// Framing bytes of one row in a response.
-const ROW_OVERHEAD: usize = 16;
 
 pub struct ScanQuery {
     /// Not empty.

@@ -11,20 +11,13 @@ use xalog_platform::file_system::ReadMode;
 use xalog_proto::{Bytes, KeyValue};
 
 use crate::{
-    engine::Node,
     format::{
         keys::to_user_key,
         records::{VALUE_CHECKSUM_SIZE, verify_value},
     },
-    reads::ReadFailure,
+    state::values::{ReadFailure, ValueReader},
+    tuning::{MAX_ADJACENT_READ_BYTES, MAX_VALUE_GAP_BYTES, MIN_ADJACENT_COUNT},
 };
-
-/// Copying this many unused bytes costs less than another system call.
-const MAX_GAP_BYTES: usize = 2 << 10;
-/// Keeps the buffer of one read in the processor's cache.
-const MAX_READ_BYTES: usize = 32 << 10;
-/// Fewer adjacent values are read one by one, through the value cache.
-const MIN_ADJACENT_COUNT: usize = 4;
 
 /// The entry is `None` for a row that the branch itself wrote.
 pub type PlannedRow = (Key, Option<Entry>);
@@ -70,13 +63,14 @@ impl RowBuffer {
 fn count_adjacent_values(values: &[StoredValue]) -> usize {
     let is_adjacent = |pair: &&[StoredValue]| {
         pair[1].segment == pair[0].segment
-            && (pair[0].offsets.end..=pair[0].offsets.end + MAX_GAP_BYTES).contains(&pair[1].offsets.start)
-            && pair[1].offsets.end - values[0].offsets.start <= MAX_READ_BYTES
+            && (pair[0].offsets.end..=pair[0].offsets.end + MAX_VALUE_GAP_BYTES)
+                .contains(&pair[1].offsets.start)
+            && pair[1].offsets.end - values[0].offsets.start <= MAX_ADJACENT_READ_BYTES
     };
     1 + values.windows(2).take_while(is_adjacent).count()
 }
 
-impl Node {
+impl ValueReader<'_> {
     /// Returns one element for each of `rows`: `None` if it has no entry. The caller holds their locks.
     pub fn read_rows(
         &self,
@@ -158,10 +152,9 @@ impl Node {
         let unread_rows: Vec<_> =
             unread_rows.filter_map(|(index, (key, entry))| Some((index, key, (*entry)?))).collect();
         for group in unread_rows.chunks(MAX_PREFETCHED_KEY_COUNT) {
-            self.state.index.prefetch_keys(group.iter().map(|(_, key, _)| (key, KeyUse::GetCachedValue)));
+            self.index.prefetch_keys(group.iter().map(|(_, key, _)| (key, KeyUse::GetCachedValue)));
             for &(index, key, entry) in group {
-                let append_value =
-                    |bytes: &mut _| self.state.index.append_cached_value(key, entry.value, bytes);
+                let append_value = |bytes: &mut _| self.index.append_cached_value(key, entry.value, bytes);
                 if !output.add_row(index, key, append_value)
                     && let Some(value) = self.read_value(key, entry, mode)?
                 {

@@ -17,9 +17,10 @@ use crate::{
         records::{Access, LockedKey, PrepareRecord, ReplacedValue, list_writes},
     },
     locks::escrow::CommittedValue,
-    operations::increment::parse_counter,
-    reads::{ReadFailure, read_stored_value},
-    state::branches::PreparedBranch,
+    state::{
+        branches::PreparedBranch,
+        values::{ReadFailure, parse_counter, read_stored_value},
+    },
 };
 
 #[derive(Default, Serialize, Deserialize)]

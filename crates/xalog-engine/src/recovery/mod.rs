@@ -27,26 +27,29 @@ use xalog_platform::{Environment, file_system::ReadMode};
 use crate::{
     admission::AdmissionQueue,
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
-    engine::Node,
     error::StoreError,
     format::{
         keys::HEURISTIC_SPACE,
         records::{HeuristicDetails, PrepareRecord},
     },
-    mirroring::check_standalone,
+    node::Node,
     options::EngineOptions,
-    reads::{ReadFailure, read_stored_value},
     recovery::{
         counter_recovery::HeldCounters,
         lock_recovery::{RestoredLocks, recover_with_locks, restore_locks},
-        ownership::{check_store_names_unused, find_entry},
+        ownership::{check_standalone, check_store_names_unused, find_entry},
         rebuild::rebuild_state,
         replay::replay_tail,
         standby::{Promotion, StandbyReplays},
     },
     space::{DiskSpace, Reserve, ReservedFileSystem, SpaceNeeds},
-    state::{State, branches::Heuristic, retention::RetentionClock},
-    status::RecoveryReport,
+    state::{
+        State,
+        branches::Heuristic,
+        retention::RetentionClock,
+        values::{ReadFailure, read_stored_value},
+    },
+    status::counters::RecoveryReport,
     xa::{queries::STALE_PROPERTY, vote_fence::parse_fence_key},
 };
 

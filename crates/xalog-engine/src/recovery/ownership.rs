@@ -1,4 +1,5 @@
-//! Refuses a directory in which a new store would delete or overwrite files that it did not create.
+//! Refuses a directory in which a new store would delete or overwrite files that it did not create,
+//! or that belongs to a mirror, a backup or a mirrored store.
 
 use std::{
     io,
@@ -7,10 +8,15 @@ use std::{
 
 pub use xalog_index::is_table_file_name;
 use xalog_log::{IoAction, IoContext, LogError};
-use xalog_platform::file_system::FileSystem;
+use xalog_platform::{Environment, file_system::FileSystem};
 
-use crate::{checkpoint::CHECKPOINT_FILE_NAME, recovery::INDEX_DIRECTORY_NAME, space::RESERVE_FILE_NAME};
+use crate::{
+    checkpoint::CHECKPOINT_FILE_NAME, options::EngineOptions, recovery::INDEX_DIRECTORY_NAME,
+    space::RESERVE_FILE_NAME,
+};
 
+/// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
+pub const REPLICA_FILE_NAME: &str = "replica";
 /// In the root of an empty ext4 volume.
 pub const LOST_AND_FOUND_NAME: &str = "lost+found";
 
@@ -43,4 +49,19 @@ pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &P
     check_entries(file_system, &data_directory.join(INDEX_DIRECTORY_NAME), |name| {
         [CHECKPOINT_FILE_NAME, RESERVE_FILE_NAME].contains(&name) || is_table_file_name(name)
     })
+}
+
+/// Refuses a directory that may serve only after `xalog-mirror` has found it complete.
+pub(crate) fn check_standalone(
+    environment: &Environment,
+    log_directory: &Path,
+    options: &EngineOptions,
+) -> Result<(), LogError> {
+    let names =
+        environment.file_system.list_directory(log_directory).with_path(IoAction::List, log_directory)?;
+    if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
+        let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
+        return Err(LogError::Superseded(message));
+    }
+    Ok(())
 }

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 use xalog_index::Key;
 use xalog_log::Location;
-use xalog_proto::{BranchFilter, BranchState, HeuristicBranch, InDoubtBranch};
+use xalog_proto::{BranchFilter, BranchState, ErrorCode, HeuristicBranch, InDoubtBranch};
 
 use crate::{
     format::{
@@ -27,11 +27,14 @@ use crate::{
         records::{HeuristicDetails, Outcome, PrepareRecord},
     },
     locks::escrow::SharedCounter,
-    state::{segments::UsageChanges, stream_presence::StreamPresence, workspace::Workspace},
-    xa::update::HeldIncrement,
+    request_error::RequestError,
+    state::{
+        segments::UsageChanges,
+        stream_presence::StreamPresence,
+        workspace::{HeldIncrement, Workspace},
+    },
+    tuning::BRANCH_SHARD_COUNT,
 };
-
-const SHARD_COUNT: usize = 256;
 
 pub struct ActiveBranch {
     pub id: BranchId,
@@ -172,6 +175,31 @@ impl BranchLookup {
     }
 }
 
+impl RequestError {
+    /// The refusal of `action` because the branch is in the state `lookup`.
+    pub fn from_state(action: &str, id: &BranchId, lookup: &BranchLookup) -> Self {
+        let (code, reason) = match lookup {
+            BranchLookup::Unknown => {
+                (ErrorCode::UnknownXid, "it never started here, or was active when the node restarted".into())
+            }
+            BranchLookup::Released => (
+                ErrorCode::OutcomeReleased,
+                "its transaction is finished and its outcome was released".into(),
+            ),
+            BranchLookup::Active(_) => (ErrorCode::InvalidState, "it is active".into()),
+            BranchLookup::Prepared { .. } => (ErrorCode::InvalidState, "it is prepared".into()),
+            BranchLookup::Decided { outcome, is_heuristic, .. } => {
+                let origin = if *is_heuristic { " by an operator's heuristic decision" } else { "" };
+                (ErrorCode::AlreadyDecided, format!("it {}{origin}", outcome.describe()))
+            }
+        };
+        let mut refusal =
+            Self::new(code, format!("cannot {action} branch {id}: {reason}")).with_state(lookup.get_state());
+        refusal.error.heuristic = matches!(lookup, BranchLookup::Decided { is_heuristic: true, .. });
+        refusal
+    }
+}
+
 #[derive(Default)]
 pub struct BranchShard {
     pub active: BTreeMap<BranchId, Arc<ActiveBranch>>,
@@ -210,7 +238,7 @@ pub struct BranchTable(Vec<CachePadded<Mutex<BranchShard>>>);
 
 impl Default for BranchTable {
     fn default() -> Self {
-        Self((0..SHARD_COUNT).map(|_| Default::default()).collect())
+        Self((0..BRANCH_SHARD_COUNT).map(|_| Default::default()).collect())
     }
 }
 
@@ -228,7 +256,7 @@ impl BranchTable {
     pub fn lock_shard(&self, id: &BranchId) -> MutexGuard<'_, BranchShard> {
         let (transaction_key, qualifier) = id.as_key().split_at(id.get_transaction_key().len());
         let hash = FixedState::default().hash_one((&transaction_key[..transaction_key.len() - 1], qualifier));
-        self.0[hash as usize % SHARD_COUNT].lock()
+        self.0[hash as usize % BRANCH_SHARD_COUNT].lock()
     }
 
     /// Locks each shard as the iterator reaches it.

@@ -8,6 +8,7 @@ pub mod retention;
 pub mod scan_gaps;
 pub mod segments;
 pub mod stream_presence;
+pub mod values;
 pub mod workspace;
 
 use std::sync::Arc;

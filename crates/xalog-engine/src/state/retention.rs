@@ -20,8 +20,6 @@ use tokio::time::Instant;
 use xalog_log::Manifest;
 use xalog_platform::scheduler::Scheduler;
 
-use crate::engine::Node;
-
 /// The manifest property with a [`ClockState`]. Mirrors and backups get it with the manifest. An old or
 /// missing value only delays expiry.
 const CLOCK_PROPERTY: &str = "retention-clock";
@@ -123,6 +121,22 @@ impl RetentionClock {
         self.expiry_timestamp.store(to_timestamp(expiry_ms), Ordering::Relaxed);
     }
 
+    /// `save_property` stores a name and a value in `manifest`'s file.
+    pub async fn advance_clock<F: Future<Output = ()>>(
+        &self,
+        manifest: &Manifest,
+        save_property: impl Fn(&'static str, String) -> F,
+    ) {
+        let horizon = self.get_outcome_horizon();
+        let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(manifest))) * 1000;
+        if lag_ms >= self.get_save_interval_ms() {
+            save_property(HORIZON_PROPERTY, horizon.to_string()).await;
+        }
+        if let Some(state) = self.advance_state() {
+            save_property(CLOCK_PROPERTY, state.format_property()).await;
+        }
+    }
+
     /// Returns the state if a save is due.
     fn advance_state(&self) -> Option<ClockState> {
         let mut saved_state = self.state.lock();
@@ -154,25 +168,4 @@ fn get_wall_time_ms(scheduler: &dyn Scheduler) -> u64 {
 /// Saturates, so that an outcome from a clock beyond the year 2106 does not look old.
 fn to_timestamp(time_ms: u64) -> u32 {
     (time_ms / 1000).try_into().unwrap_or(u32::MAX)
-}
-
-impl Node {
-    pub async fn advance_retention_clock(self: &Arc<Self>) {
-        let horizon = self.retention_clock.get_outcome_horizon();
-        let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(&self.log.get_manifest()))) * 1000;
-        if lag_ms >= self.retention_clock.get_save_interval_ms() {
-            self.save_property(HORIZON_PROPERTY, horizon.to_string()).await;
-        }
-        if let Some(state) = self.retention_clock.advance_state() {
-            self.save_property(CLOCK_PROPERTY, state.format_property()).await;
-        }
-    }
-
-    async fn save_property(self: &Arc<Self>, name: &'static str, value: String) {
-        let node = self.clone();
-        let job = move || node.log.set_property(name, Some(&value));
-        if let Some(Err(error)) = self.run_disk_job(job).await {
-            self.report_background_error(error.into());
-        }
-    }
 }

@@ -13,11 +13,8 @@ use crate::{
         range_set::RangeSet,
     },
     state::workspace::KeyState,
+    tuning::MIN_GAP_KEY_COUNT,
 };
-
-/// Each gap contains at least this many keys of the workspace. Fewer are cheaper to skip than another
-/// index seek is, and the memory that is charged for their locks covers the gap's.
-pub const MIN_GAP_KEY_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct ScanGaps(RangeSet);

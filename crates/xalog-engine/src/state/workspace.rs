@@ -17,7 +17,6 @@ use crate::{
         escrow::{CommittedValue, Reservation, SharedCounter},
     },
     state::scan_gaps::ScanGaps,
-    xa::update::HeldIncrement,
 };
 
 #[derive(Default)]
@@ -29,6 +28,19 @@ pub struct KeyState {
     /// `Some(None)` deletes the key.
     pub write: Option<Option<Vec<u8>>>,
 }
+
+impl Access {
+    pub(crate) fn get_lock_mode(&self) -> LockMode {
+        match self {
+            Self::Shared => LockMode::Shared,
+            Self::Exclusive | Self::Put { .. } | Self::Delete { .. } => LockMode::Exclusive,
+            Self::Increment(_) | Self::Counter { .. } => LockMode::Escrow,
+        }
+    }
+}
+
+/// A granted reservation, with its key and its counter.
+pub type HeldIncrement<'a> = (&'a Key, Reservation, &'a SharedCounter);
 
 pub struct EscrowHold {
     pub counter: SharedCounter,

@@ -21,8 +21,6 @@ use tokio::{
 };
 use xalog_proto::{Completion, Request};
 
-use crate::engine::Engine;
-
 #[derive(Clone)]
 struct HoldSignal {
     deadline: Instant,
@@ -63,6 +61,13 @@ pub(crate) struct CommitHolds {
 }
 
 impl CommitHolds {
+    pub fn start_hold(&self, timeout: Duration) -> CommitHold {
+        let start_time = Instant::now();
+        let signal = HoldSignal { deadline: start_time + timeout, semaphore: Arc::new(Semaphore::new(0)) };
+        self.update_signals(Some(signal.clone()));
+        CommitHold { start_time, signal }
+    }
+
     /// A rollback is never held: in the cut or not, it leaves no branch committed.
     pub fn may_hold_request(&self, request: &Request) -> bool {
         self.has_signals.load(Ordering::SeqCst)
@@ -92,15 +97,5 @@ impl CommitHolds {
         for signal in self.update_signals(None) {
             let _ = timeout_at(signal.deadline, signal.semaphore.acquire()).await;
         }
-    }
-}
-
-impl Engine {
-    /// Delays the votes, commits and outcome releases that arrive after this call.
-    pub fn hold_commits(&self, timeout: Duration) -> CommitHold {
-        let start_time = Instant::now();
-        let signal = HoldSignal { deadline: start_time + timeout, semaphore: Arc::new(Semaphore::new(0)) };
-        self.get_node().commit_holds.update_signals(Some(signal.clone()));
-        CommitHold { start_time, signal }
     }
 }

@@ -9,22 +9,23 @@ use xalog_proto::{
 };
 
 use crate::{
-    engine::{Node, Reply},
     format::{
         branch_id::BranchId,
         keys::KeyRange,
         records::{Access, Decision, HeuristicDetails, LockedKey, LogRecord, Outcome, encode_record},
     },
+    node::Node,
     reads::ReadPriority,
+    reply::Reply,
     request_error::RequestError,
     state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
+    tuning::MAX_REASON_LENGTH,
     xa::{
         update::Update,
         vote_fence::{ConditionalRollback, take_fence},
     },
 };
 
-const MAX_REASON_LENGTH: usize = 1 << 10;
 /// A bound that follows the longest ID is one byte longer than it.
 const MAX_RELEASE_BOUND_LENGTH: usize = 65;
 
@@ -96,7 +97,7 @@ impl Node {
     pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
+        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
@@ -104,7 +105,7 @@ impl Node {
             BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))
             }
-            known => Err(RequestError::from_state("commit", &id, &known)),
+            lookup => Err(RequestError::from_state("commit", &id, &lookup)),
         });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
@@ -120,7 +121,7 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let conditional = ConditionalRollback::from_request(&request)?;
-        let roll_back_branch = |shard: &mut BranchShard, known| match known {
+        let roll_back_branch = |shard: &mut BranchShard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
                 Ok((self.decide_prepared(shard, decision, request.heuristic_reason), false))
@@ -138,13 +139,13 @@ impl Node {
             {
                 Ok(((sequence, is_heuristic), outcome == Outcome::RolledBackUnknown))
             }
-            known => Err(RequestError::from_state("roll back", &id, &known)),
+            lookup => Err(RequestError::from_state("roll back", &id, &lookup)),
         };
-        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, mut known| {
+        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, mut lookup| {
             if let Some(conditional) = conditional {
-                self.check_rollback_condition(shard, &id, &mut known, conditional)?;
+                self.check_rollback_condition(shard, &id, &mut lookup, conditional)?;
             }
-            roll_back_branch(shard, known)
+            roll_back_branch(shard, lookup)
         });
         let ((durable_at, heuristic), was_unknown) = decided.await?;
         let response = Response::Rollback(RollbackResponse {
@@ -168,7 +169,7 @@ impl Node {
                 self.set_last_forget_sequence(sequence);
                 shard.heuristics.remove(&id);
             }
-            Some(known) => return Err(RequestError::from_state("forget", &id, &known)),
+            Some(lookup) => return Err(RequestError::from_state("forget", &id, &lookup)),
             None => {}
         }
         Ok(self.reply_at_log_end(Response::Forget(ForgetResponse {})))

@@ -15,14 +15,15 @@ use xalog_proto::{
 
 use crate::{
     admission::MemoryCharge,
-    engine::{Node, Reply},
     format::{
         branch_id::BranchId,
         records::{LogRecord, Outcome, PrepareRecord, encode_record},
     },
     locks::{contention::WaitTerms, escrow::SharedCounter},
+    node::Node,
     operations::{OperationExecutor, stores_values},
     reads::ReadPriority,
+    reply::Reply,
     request_error::RequestError,
     space::MIN_LARGE_RECORD_SIZE,
     state::{
@@ -30,11 +31,9 @@ use crate::{
         stream_presence::StreamPresence,
         workspace::Workspace,
     },
+    tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH},
     xa::update::Update,
 };
-
-const DEFAULT_BRANCH_TIMEOUT_MS: u32 = 60_000;
-const MAX_CONTEXT_LENGTH: usize = 4 << 10;
 
 /// Runs its action when dropped, so that a request whose future is dropped leaves nothing behind.
 struct DropGuard<F: FnOnce()>(Option<F>);
@@ -78,17 +77,17 @@ impl Node {
         self.prefetch_operations(Some(&id), &request.operations);
         let read_priority = self.admit_execute(&request, client).await?;
         let branch = if request.branch_token.is_empty() {
-            self.with_branch(&id, read_priority, |shard, known| {
-                self.start_branch(shard, known, &id, &request, client, presence)
+            self.with_branch(&id, read_priority, |shard, lookup| {
+                self.start_branch(shard, lookup, &id, &request, client, presence)
             })
             .await?
         } else {
-            self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
-                match self.apply_timeout(shard, known) {
+            self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
+                match self.apply_timeout(shard, lookup) {
                     BranchLookup::Active(branch) => {
                         take_token(&branch, &request.branch_token).map(|()| branch)
                     }
-                    known => Err(RequestError::from_state("continue", &id, &known)),
+                    lookup => Err(RequestError::from_state("continue", &id, &lookup)),
                 }
             })
             .await?
@@ -105,9 +104,9 @@ impl Node {
 
         let shard = &mut *self.state.branches.lock_shard(&id);
         if branch.workspace.lock().is_finished {
-            let known =
+            let lookup =
                 BranchLookup::Decided { outcome: Outcome::RolledBack, sequence: 0, is_heuristic: false };
-            return Err(RequestError::from_state("continue", &id, &known));
+            return Err(RequestError::from_state("continue", &id, &lookup));
         }
         let reply = results.and_then(|results| {
             let mut branch_token = Vec::new();
@@ -130,15 +129,15 @@ impl Node {
     fn start_branch(
         &self,
         shard: &mut BranchShard,
-        known: BranchLookup,
+        lookup: BranchLookup,
         id: &BranchId,
         request: &ExecuteRequest,
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
     ) -> Result<Arc<ActiveBranch>, RequestError> {
-        if !matches!(known, BranchLookup::Unknown) {
-            let mut refusal = RequestError::from_state("start", id, &known);
-            if !matches!(known, BranchLookup::Released) {
+        if !matches!(lookup, BranchLookup::Unknown) {
+            let mut refusal = RequestError::from_state("start", id, &lookup);
+            if !matches!(lookup, BranchLookup::Released) {
                 refusal.error.set_code(ErrorCode::DuplicateXid);
             }
             return Err(refusal);
@@ -186,8 +185,8 @@ impl Node {
             Some(branch) => Box::pin(self.admit_large_record(&branch)).await,
             None => Ok(()),
         };
-        let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, known| {
-            match self.apply_timeout(shard, known) {
+        let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
+            match self.apply_timeout(shard, lookup) {
                 BranchLookup::Active(branch) => {
                     take_token(&branch, &request.branch_token)?;
                     if !branch.workspace.lock().has_writes() {
@@ -207,7 +206,7 @@ impl Node {
                 BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
                     Ok((BranchState::ReadOnly, sequence))
                 }
-                known => Err(RequestError::from_state("prepare", &id, &known)),
+                lookup => Err(RequestError::from_state("prepare", &id, &lookup)),
             }
         });
         let (state, durable_at) = vote.await?;
@@ -320,13 +319,13 @@ impl Node {
     }
 
     /// Rolls back an active branch whose timeout has passed, and returns its state after that.
-    fn apply_timeout(&self, shard: &mut BranchShard, known: BranchLookup) -> BranchLookup {
-        match known {
+    fn apply_timeout(&self, shard: &mut BranchShard, lookup: BranchLookup) -> BranchLookup {
+        match lookup {
             BranchLookup::Active(branch) if branch.is_expired(Instant::now()) => {
                 let sequence = self.finish_active(shard, &branch, Outcome::RolledBack);
                 BranchLookup::Decided { outcome: Outcome::RolledBack, sequence, is_heuristic: false }
             }
-            known => known,
+            lookup => lookup,
         }
     }
 

@@ -1,10 +1,142 @@
-//! The XA state machine.
+//! The XA state machine. [`Node::dispatch_request`] is its entry.
+//!
+//! A request finds its branch's state through [`Node::with_branch`]. A transition appends its record and
+//! applies it under the lock of the XID's shard, so the log and the state have one order. The reply
+//! names the record that must be durable before it is sent.
+//!
+//! | From | Request | To | Module |
+//! |---|---|---|---|
+//! | Unknown | `Execute` | Active | [`execute`] |
+//! | Unknown | `Rollback` | Rolled back, so that a late `Execute` is refused | [`decisions`] |
+//! | Active | `Execute` with its token | Active; with a completion, prepared or committed | [`execute`] |
+//! | Active | `Prepare` | Prepared, or read-only if it has no write | [`execute`] |
+//! | Active | A failed operation or the branch timeout | Rolled back | [`execute`] |
+//! | Active | `Rollback` | Rolled back | [`decisions`] |
+//! | Prepared | `Commit`, `Rollback` | Committed, rolled back; heuristic with a reason | [`decisions`] |
+//! | Prepared | `Rollback` with `UNLESS_VOTED` | Prepared and fenced | [`vote_fence`] |
+//! | Heuristic | `Forget` | The same outcome, no longer listed | [`decisions`] |
+//! | Unknown, active or decided | `ReleaseOutcomes` | Released | [`decisions`] |
+//!
+//! A repeated `Prepare` or decision gets its first answer while the state is unchanged. Any other request
+//! is refused by [`RequestError::from_state`]. [`update`] appends every decision.
 
 pub mod commit_hold;
 mod decisions;
 mod execute;
-pub mod prefetch;
+mod prefetch;
 pub mod queries;
+pub mod read_barrier;
 pub mod transaction_lookup;
 pub mod update;
 pub mod vote_fence;
+
+use std::sync::Arc;
+
+use xalog_index::{Entry, Generation, Value};
+use xalog_platform::file_system::ReadMode;
+use xalog_proto::Request;
+
+use crate::{
+    format::{branch_id::BranchId, records::Outcome},
+    node::Node,
+    reads::ReadPriority,
+    reply::Reply,
+    request_error::RequestError,
+    state::{
+        branches::{BranchLookup, BranchShard},
+        released::is_expired,
+        stream_presence::StreamPresence,
+    },
+};
+
+impl Node {
+    pub async fn dispatch_request(
+        self: &Arc<Self>,
+        request: Request,
+        client: &Arc<str>,
+        presence: Option<&StreamPresence>,
+    ) -> Result<Reply, RequestError> {
+        if self.commit_holds.may_hold_request(&request) {
+            Box::pin(self.commit_holds.wait_for_release()).await;
+        }
+        if self.lifetime.is_stopped() {
+            return Err(self.lifetime.refuse_stopped());
+        }
+        self.check_not_stale()?;
+        if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
+            Box::pin(self.space.wait_for_spare_segment(&self.log)).await;
+        }
+        match request {
+            Request::Execute(request) => self.execute(request, client, presence).await,
+            Request::Prepare(request) => self.prepare(request).await,
+            Request::Commit(request) => self.commit(request).await,
+            Request::Rollback(request) => self.roll_back(request).await,
+            Request::Recover(request) => self.recover(request),
+            Request::Read(request) => self.read(request, client).await,
+            Request::ReleaseOutcomes(request) => self.release_outcomes(request),
+            Request::GetStoreInfo(request) => self.get_store_info(request).await,
+            Request::GetBranch(request) => self.get_branch(request).await,
+            Request::Forget(request) => self.forget(request),
+        }
+    }
+
+    /// Runs `action` with the XID's shard locked and its state known. The shard is not held while
+    /// an outcome is read from the disk.
+    pub async fn with_branch<T>(
+        self: &Arc<Self>,
+        id: &BranchId,
+        mut priority: ReadPriority,
+        action: impl FnOnce(&mut BranchShard, BranchLookup) -> Result<T, RequestError>,
+    ) -> Result<T, RequestError> {
+        let mut earlier_lookup = None;
+        loop {
+            {
+                let mut shard = self.state.branches.lock_shard(id);
+                if let Some(lookup) = self.find_state(&shard, id, earlier_lookup) {
+                    return action(&mut shard, lookup);
+                }
+            }
+            let key = id.clone();
+            let lookup = self.run_read(&mut priority, move |node, mode| {
+                let generation = node.state.index.get_generation();
+                Ok((generation, node.state.index.get(key.as_key(), mode)?))
+            });
+            earlier_lookup = Some(Box::pin(lookup).await?);
+        }
+    }
+
+    /// Returns `None` if that needs the disk, or if the lookup fails: the blocking one reports why.
+    fn find_state(
+        &self,
+        shard: &BranchShard,
+        id: &BranchId,
+        earlier_lookup: Option<(Generation, Option<Entry>)>,
+    ) -> Option<BranchLookup> {
+        if let Some(lookup) = shard.find_branch(id) {
+            return Some(lookup);
+        }
+        if self.state.read_released().find_range(id.get_transaction_key()).is_some() {
+            return Some(BranchLookup::Released);
+        }
+        let index = &self.state.index;
+        let entry = match earlier_lookup {
+            None => index.get(id.as_key(), ReadMode::CachedOnly).ok()?,
+            Some((generation, entry)) => {
+                index.get_since(id.as_key(), generation, ReadMode::CachedOnly).ok()?.or(entry)
+            }
+        };
+        let decided = entry.and_then(|entry| match entry.value {
+            Value::Outcome { kind, time }
+                if !is_expired(id.as_key(), time, self.retention_clock.get_expiry_timestamp()) =>
+            {
+                Some(BranchLookup::Decided {
+                    outcome: Outcome::from_kind(kind)?,
+                    sequence: entry.version,
+                    is_heuristic: false,
+                })
+            }
+            _ => None,
+        });
+        Some(decided.unwrap_or(BranchLookup::Unknown))
+    }
+}

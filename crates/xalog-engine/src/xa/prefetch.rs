@@ -6,8 +6,8 @@ use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 use xalog_proto::{Operation, operation::Kind};
 
 use crate::{
-    engine::Node,
     format::{branch_id::BranchId, keys::to_row_key, records::PrepareRecord},
+    node::Node,
 };
 
 impl Node {

@@ -11,19 +11,17 @@ use xalog_proto::{
 };
 
 use crate::{
-    engine::{Node, Reply},
     format::branch_id::BranchId,
+    node::Node,
     reads::ReadPriority,
+    reply::Reply,
     request_error::RequestError,
     state::branches::{BranchLookup, ListedBranch},
+    tuning::{
+        DEFAULT_RECOVER_PAGE_SIZE, MAX_RECOVER_PAGE_BYTES, MAX_RECOVER_PAGE_SIZE, RECOVER_ENTRY_OVERHEAD,
+    },
 };
 
-const DEFAULT_PAGE_SIZE: usize = 1000;
-/// Bounds the time for which a page occupies a request thread.
-const MAX_PAGE_SIZE: usize = 10_000;
-/// Keeps a page below gRPC's default message limit of 4 MiB.
-const MAX_PAGE_BYTES: usize = 3 << 20;
-const PAGE_ENTRY_OVERHEAD: usize = 32;
 /// The manifest property that marks a store as stale. Its value is the reason.
 pub const STALE_PROPERTY: &str = "stale";
 
@@ -42,9 +40,9 @@ impl Node {
         let start = start.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
         let unix_time_ms = self.environment.scheduler.get_unix_time_ms();
         let page_size = if request.page_size == 0 {
-            DEFAULT_PAGE_SIZE
+            DEFAULT_RECOVER_PAGE_SIZE
         } else {
-            MAX_PAGE_SIZE.min(request.page_size as usize)
+            MAX_RECOVER_PAGE_SIZE.min(request.page_size as usize)
         };
         // One more than a page shows whether another page follows.
         let branches = self.state.branches.list_recoverable(start, page_size + 1, filter, unix_time_ms);
@@ -52,7 +50,7 @@ impl Node {
         let (mut response, mut byte_count) = (RecoverResponse::default(), 0);
         response.branches.reserve(branches.len());
         while let Some(branch) = branches.next() {
-            byte_count += branch.get_id().as_key().len() + PAGE_ENTRY_OVERHEAD;
+            byte_count += branch.get_id().as_key().len() + RECOVER_ENTRY_OVERHEAD;
             match &branch {
                 ListedBranch::Prepared(vote) => {
                     byte_count += vote.coordinator_context.len();
@@ -65,7 +63,7 @@ impl Node {
                 }
             }
             let is_full = response.branches.len() + response.heuristic_branches.len() == page_size
-                || byte_count >= MAX_PAGE_BYTES;
+                || byte_count >= MAX_RECOVER_PAGE_BYTES;
             if is_full && branches.peek().is_some() {
                 response.next_page_token = branch.get_id().as_key().to_vec();
                 break;
@@ -76,10 +74,10 @@ impl Node {
 
     pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
-        let response = self.with_branch(&id, ReadPriority::Admitted, |shard, known| match known {
-            BranchLookup::Released => Err(RequestError::from_state("report", &id, &known)),
-            known => Ok(GetBranchResponse {
-                state: known.get_state().into(),
+        let response = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
+            BranchLookup::Released => Err(RequestError::from_state("report", &id, &lookup)),
+            lookup => Ok(GetBranchResponse {
+                state: lookup.get_state().into(),
                 in_doubt: shard.prepared.get(&id).map(|branch| branch.vote.to_message()),
                 heuristic: shard.heuristics.get(&id).map(|heuristic| heuristic.to_message(&id)),
             }),
@@ -112,7 +110,7 @@ impl Node {
                 let rounds = self.log.get_epoch_rounds();
                 let round = rounds.get_next_round();
                 self.log.request_epoch_round(round);
-                rounds.wait_for_confirmation(round).await.map_err(|_| self.refuse_stopped())?;
+                rounds.wait_for_confirmation(round).await.map_err(|_| self.lifetime.refuse_stopped())?;
             }
             let reason = format!(
                 "a client saw position {} of incarnation {}, which this log does not contain",
@@ -156,15 +154,10 @@ impl Node {
 
     /// On a full volume the mark stays in memory, and the monitor tries again.
     pub async fn persist_stale_mark(self: &Arc<Self>) {
-        if self.stale_reason.get().is_none()
-            || self.log.get_manifest().properties.contains_key(STALE_PROPERTY)
+        if let Some(reason) = self.stale_reason.get()
+            && !self.log.get_manifest().properties.contains_key(STALE_PROPERTY)
         {
-            return;
-        }
-        let node = self.clone();
-        let job = move || node.log.set_property(STALE_PROPERTY, node.stale_reason.get().map(String::as_str));
-        if let Some(Err(error)) = self.run_disk_job(job).await {
-            self.report_background_error(error.into());
+            self.save_property(STALE_PROPERTY, reason.clone()).await;
         }
     }
 

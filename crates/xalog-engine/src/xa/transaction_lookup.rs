@@ -10,16 +10,18 @@ use xalog_proto::{
 };
 
 use crate::{
-    engine::{Engine, Node},
+    engine::Engine,
     error::StoreError,
     format::{
         branch_id::{BranchId, MAX_PART_LENGTH},
         keys::to_successor,
         records::Outcome,
     },
-    mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, ReadBarrier},
+    mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S,
+    node::Node,
     request_error::RequestError,
     state::{State, retention::read_outcome_horizon},
+    xa::read_barrier::ReadBarrier,
 };
 
 const SCAN_PAGE_SIZE: usize = 1000;
@@ -131,7 +133,8 @@ impl Node {
                 &first_id,
             )
         };
-        let result = self.environment.run_blocking(job).await.ok_or_else(|| self.refuse_stopped())?;
+        let result =
+            self.environment.run_blocking(job).await.ok_or_else(|| self.lifetime.refuse_stopped())?;
         let mut response =
             result.map_err(|error| RequestError::new(ErrorCode::Unavailable, error.to_string()))?;
         let current_horizon = self.retention_clock.get_outcome_horizon().into();
@@ -153,7 +156,7 @@ impl Engine {
         if let Some(read_barrier) = read_barrier {
             read_barrier.apply_to_reply(&node.log, &mut reply);
         }
-        self.wait_until_sendable(&reply).await.map_err(|_| node.refuse_stopped().error)?;
+        self.wait_until_sendable(&reply).await.map_err(|_| node.lifetime.refuse_stopped().error)?;
         Ok(response)
     }
 }

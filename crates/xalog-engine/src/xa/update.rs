@@ -1,20 +1,19 @@
 //! Appends and applies an update record: a decision, writes, or both.
 
 use smallvec::SmallVec;
-use xalog_index::Key;
 use xalog_log::{Appended, RecordBuffer};
 
 use crate::{
-    engine::Node,
     format::records::{
         Access, Decision, LockedKey, LogRecord, Outcome, ReplacedValue, encode_record, list_writes,
     },
-    locks::escrow::{CommittedValue, Reservation, SharedCounter},
-    state::branches::{BranchShard, PreparedBranch},
+    locks::escrow::CommittedValue,
+    node::Node,
+    state::{
+        branches::{BranchShard, PreparedBranch},
+        workspace::HeldIncrement,
+    },
 };
-
-/// A granted reservation, with its key and its counter.
-pub type HeldIncrement<'a> = (&'a Key, Reservation, &'a SharedCounter);
 
 #[derive(Default)]
 pub struct Update<'a> {

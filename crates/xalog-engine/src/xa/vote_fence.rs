@@ -8,12 +8,12 @@ use xalog_index::Key;
 use xalog_proto::{BranchState, ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
 
 use crate::{
-    engine::Node,
     format::{
         branch_id::BranchId,
         keys::HEURISTIC_SPACE,
         records::{Access, LockedKey},
     },
+    node::Node,
     request_error::RequestError,
     state::branches::{BranchLookup, BranchShard},
     xa::update::Update,
@@ -61,10 +61,11 @@ impl Node {
         &self,
         shard: &mut BranchShard,
         id: &BranchId,
-        known: &mut BranchLookup,
+        lookup: &mut BranchLookup,
         ConditionalRollback { condition, known_point }: ConditionalRollback,
     ) -> Result<(), RequestError> {
-        let is_final = matches!(known, BranchLookup::Released) || known.get_state() == BranchState::Committed;
+        let is_final =
+            matches!(lookup, BranchLookup::Released) || lookup.get_state() == BranchState::Committed;
         if !is_final && known_point.is_some_and(|point| self.may_lack_records_after(&point)) {
             let message = format!(
                 "store {} is an old or restored copy, and may have lost the vote or \
@@ -73,7 +74,7 @@ impl Node {
             );
             return Err(RequestError::new(ErrorCode::StaleStore, message));
         }
-        match known {
+        match lookup {
             BranchLookup::Decided { outcome, is_heuristic, .. } => *is_heuristic |= outcome.is_heuristic(),
             BranchLookup::Prepared { .. } if condition == RollbackCondition::UnlessVoted => {
                 self.fence_vote(shard, id)?
@@ -83,13 +84,13 @@ impl Node {
             BranchLookup::Active(branch)
                 if condition == RollbackCondition::UnlessVoted && branch.workspace.lock().token.is_none() =>
             {
-                return Err(RequestError::from_state("resolve", id, known));
+                return Err(RequestError::from_state("resolve", id, lookup));
             }
             _ => {}
         }
         // The refusal reveals state, so it waits until the fence is durable.
         if shard.fenced_ids.contains(id) {
-            Err(RequestError::from_state("roll back fenced", id, known))
+            Err(RequestError::from_state("roll back fenced", id, lookup))
         } else {
             Ok(())
         }

@@ -1,0 +1,19 @@
+//! The engine's answer to a request.
+
+use xalog_proto::Response;
+
+/// A response, which must not be sent before the log is durable up to `durable_at`, and
+/// `epoch_round` is confirmed.
+#[derive(Debug)]
+pub struct Reply {
+    pub response: Response,
+    pub durable_at: u64,
+    /// For [`crate::Engine::wait_for_epoch_confirmation`]. Zero if the reply needs no confirmation.
+    pub epoch_round: u64,
+}
+
+impl Reply {
+    pub fn new(response: Response, durable_at: u64) -> Self {
+        Self { response, durable_at, epoch_round: 0 }
+    }
+}

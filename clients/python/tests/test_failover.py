@@ -40,7 +40,7 @@ def wait_for_leader(members):
         command = [BINARY, "mirrors", "--endpoint", "+".join(members)]
         output = subprocess.run(command, env=ENVIRONMENT, capture_output=True, text=True).stdout
         rows[:] = map(str.split, output.splitlines())
-        return output.count("counting") == 2
+        return "leading" in output and output.count("counting") == 2
 
     wait_until(is_redundant)
     return next(members[row[0]] for row in rows if "leading" in row)

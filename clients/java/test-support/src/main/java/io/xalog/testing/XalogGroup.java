@@ -49,7 +49,8 @@ public final class XalogGroup implements AutoCloseable {
             } catch (IOException expected) {
                 // No member leads yet.
             }
-            return lines.stream().filter(line -> line.contains("counting")).count() == MEMBER_COUNT - 1;
+            return lines.stream().filter(line -> line.contains("counting")).count() == MEMBER_COUNT - 1
+                    && lines.stream().anyMatch(line -> line.contains("leading"));
         });
         lines.removeIf(line -> !line.contains("leading"));
         return addresses.indexOf(lines.get(0).split(" ")[0]);

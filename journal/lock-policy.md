@@ -290,14 +290,62 @@ quote
 | One exclusive waiter; other modes queue behind it | Kept. The model had favoured one group of any mode |
 | Turns of a hold time plus the holder's age; a refused reader takes one and returns soon | Kept |
 | Waits of 1 hold time for younger work and 8 for older | Kept. Not waiting at all lost |
-| A refusal without a sync | **Removed.** No gain beyond the noise with fast syncs, and a commit that its votes decide needs a durable rollback anyway. Not tried with slow syncs |
+| A refusal without a sync | **Removed.** No gain beyond the noise with fast syncs, and a commit that its votes decide needs a durable rollback anyway. Round 6 has slow syncs |
 | Sorting each branch's keys | Removed. It seemed to gain in round 2, and did not in round 3 |
 | The coordinator's admission limit, adaptive timeout and ordered retry | Deleted. The ordered retry gained only on small16, where the lower percentile gains as much |
 | The coordinator's early hand-off of a key | Deleted without a measurement: it hid the decision's sync, which a commit no longer waits for |
 | The coordinator's key queues | Kept. One process needs no retries with them, and small16 lost a third without them in round 1 |
 
+## Round 6: parked requests, and refusals without a sync again
+
+A turn is a time, not a reservation, so a key can be idle while its backlog sleeps. 30001de lets a refused request *park* on the node instead, holding nothing and
+ordered by its deadline, and da335b8 removes that. `PARK=1` wakes one when the key becomes free, 2 whenever its queue is empty, and 3 wakes two when it is free.
+`NOSYNC` refuses without a sync. `EAGER` appends each commit to the decision log at once, as before [the batching](coordinator-batching.md).
+
+`hot-keys.toml` with 512 in flight on a quiet 32-core VM, six runs of 4 s in alternation; the host was busy in the fourth:
+
+| Processes | Variant | Bookings/s | Median | Median p99, ms |
+|---|---|---|---|---|
+| 1 | `EAGER` | 10,748, 11,325, 12,850, 9,910, 9,304, 9,948 | 10,350 | 355 |
+| 1 | Base | 11,463, 11,303, 12,487, 9,019, 9,696, 10,511 | 10,910 | 405 |
+| 16 | `EAGER` | 6,119, 6,229, 7,262, 4,911, 4,586, 5,310 | 5,710 | 768 |
+| 16 | Base | 7,263, 7,898, 8,590, 3,076, 6,468, 6,811 | 7,040 | 610 |
+| 16 | `PARK=1` | 8,021, 8,333, 8,710, 4,835, 6,408, 7,382 | 7,700 | 571 |
+| 16 | `PARK=2` | 7,858, 8,870, 8,964, 4,639, 7,034, 7,300 | 7,580 | 292 |
+| 16 | `PARK=3` | 7,449, 8,439, 8,136, 4,384, 6,719, 6,977 | 7,210 | 481 |
+| 16 | `NOSYNC` | 7,894, 8,770, 7,222, 5,976, 7,670, 7,202 | 7,450 | 578 |
+| 16 | Both, with `PARK=2` | 7,886, 9,157, 7,298, 6,193, 8,010, 7,726 | 7,810 | 332 |
+| 16 | `NOSYNC`, `SPACING=0.6` | 8,013, 8,914, 7,494, 6,437, 7,422, 7,995 | 7,740 | 466 |
+
+Eight 2-core machines for the nodes, and 12 processes on 12 others, with a round trip of 2 ms or more. Bookings/s in three runs of 10 s:
+
+| Load | Base | `PARK=2` | `NOSYNC` | `SPACING=0.6` |
+|---|---|---|---|---|
+| `hot-keys.toml`, 516 in flight | 2,078, 2,722, 2,673 | 1,974, 2,339, 2,179 | 2,552, 2,259, 2,234 | 2,802, 2,278, 2,456 |
+| The same from one process | 3,415, 3,236, 3,327 | | | |
+| Interactive | 1,311, 1,445, 1,312 | 1,305, 1,136, 1,353 | 1,537, 1,219, 1,583 | 1,610, 1,249, 1,601 |
+| 15,000/s with a deadline of 1 s | 5,643, 5,725, 5,754 | 5,095, 5,146, 5,176 | 5,516, 5,506, 5,515 | 5,583, 5,531, 5,653 |
+| `read-mostly.toml` at 6,000/s, likewise | 4,683, 4,674, 4,484 | 4,434, 4,386, 4,304 | 4,580, 4,505, 4,581 | 4,438, 4,463, 4,654 |
+| 516 in flight, disks capped at 400 IOPS | 247, 308, 279 | 254, 248, 268 | 303, 317, 303 | 241, 241, 269 |
+
+Neither stays. Parking gains 8% and halves p99 on loopback, but over a network its wake-up costs a round trip: it loses up to 18%, and under overload p50 rises from 60 to
+737 ms. It would also need a new request in three clients. `NOSYNC` is within the noise, with slow syncs too. The trial carried the key in `blocking_xid`, which is why
+its `read-mostly.toml` runs failed the audit's check of that field.
+
+**The bottleneck is the hold time.** In every loopback run the hottest key is at or above one update for each median hold time. That time is 2.0 ms from one process and 2.8 from 16,
+whose unbatched requests and retries cost the nodes 850 µs of CPU for a booking instead of 300. So 16 processes reach 65% of one against a bound of about 72%, and
+80% on separate machines.
+
+## Overload and a coordinator that is cut off
+
+One run of 45 s each on those machines, with a deadline of 1 s.
+
+- `hot-keys.toml` alternated between 1,560/s and 12,500/s, which is 4.7 times its closed-loop peak. The bursts committed 4,500 to 5,300/s, refused no booking on cold keys, and
+  refused the others after a median of 49 ms. p99 was normal 2 s after each. The cold keys' p99 rose from 20 to 125 ms meanwhile, because the tunnels were saturated.
+- At 1,560/s, three of the 12 processes were cut off for 15 s. The other nine committed 76% and 92% of their bookings in the first two seconds, and all from then on;
+  interactive, 81% and 92%. One booking of a process that was cut off had been committed by a survivor, so its owner reported `OutcomeUnknown`. `xalog bench` cannot count
+  such a booking and fails its audit by exactly that one.
+
 ## What remains
 
-- On rm16 beyond its capacity, writers of the hottest keys get almost nothing under every variant: 0 to 2 updates a second. `read_committed` is the remedy that we have.
-- A turn is a time, not a reservation, so a key can be idle while its backlog sleeps. A request that parks on the node without locks, and is answered when the key
-  is free, would need no estimate. It was not built.
+On `read-mostly.toml` beyond its capacity, writers of the hottest keys get almost nothing under every variant: 0 to 2 updates a second. `read_committed` is the remedy that we have.

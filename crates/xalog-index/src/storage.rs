@@ -119,6 +119,13 @@ impl Storage {
         Ok(file)
     }
 
+    /// A hint, so the read that follows reports any error.
+    pub fn prefetch_bytes(&self, number: u64, offset: u64, length: u64) {
+        if let Ok(file) = self.get_file(number, ReadMode::Blocking) {
+            file.prefetch_range(offset, length);
+        }
+    }
+
     /// Reads without verifying a checksum.
     pub fn read_bytes(&self, number: u64, offset: u64, length: usize, mode: ReadMode) -> io::Result<Vec<u8>> {
         let (file, mut bytes) = (self.get_file(number, mode)?, vec![0; length]);

@@ -10,8 +10,12 @@ use super::{
 };
 use crate::{Direction, Entry, IndexError, storage::Storage};
 
+/// About four partitions. A scan that has crossed a whole partition reads this far ahead.
+const READ_AHEAD_BYTES: u64 = 256 << 10;
+
 pub(crate) struct TablePosition {
     root: Arc<Root>,
+    first_partition_index: usize,
     partition_index: usize,
     partition: Arc<Partition>,
     block_index: usize,
@@ -81,7 +85,16 @@ impl TableReader<'_> {
             Direction::Descending => block.find_restart_interval(restart_offset).end,
         };
         let stack = RecordStack::default();
-        Ok(TablePosition { root, partition_index, partition, block_index, block, record_offset, stack })
+        Ok(TablePosition {
+            root,
+            first_partition_index: partition_index,
+            partition_index,
+            partition,
+            block_index,
+            block,
+            record_offset,
+            stack,
+        })
     }
 
     /// Returns false at the end of the table.
@@ -96,6 +109,11 @@ impl TableReader<'_> {
         } else if let Some(index) =
             find_next_index(position.partition_index, position.root.fences.extents.len())
         {
+            if self.mode == ReadMode::Blocking && position.partition_index != position.first_partition_index {
+                let offset = position.partition.fences.extents[position.block_index].offset;
+                let start_offset = direction.orient_pair(offset, offset.saturating_sub(READ_AHEAD_BYTES)).0;
+                self.storage.prefetch_bytes(self.table.file.metadata.number, start_offset, READ_AHEAD_BYTES);
+            }
             position.partition_index = index;
             position.partition = self.load_partition(&position.root, index)?;
             position.block_index = direction.orient_pair(0, position.partition.fences.extents.len() - 1).0;

@@ -270,7 +270,7 @@ impl Checkpointer {
         store.log.wait_until_durable(position.sequence).await?;
         let filter = store.create_outcome_filter(released.clone());
         state.index.set_small_writes(store.log.is_busy());
-        state.index.flush(&crate::cleaner::dead_offsets::extend_filter(filter))?;
+        state.index.flush(&|key, entry| filter.is_obsolete(key, entry))?;
         self.compaction_trigger.wake_workers();
         store.environment.yield_at("checkpoint.after_flush").await;
 
@@ -324,7 +324,7 @@ impl Checkpointer {
             }
             let filter = store.create_outcome_filter(self.get_published().released.clone());
             store.state.index.set_small_writes(store.log.is_busy());
-            let result = store.state.index.compact(&crate::cleaner::dead_offsets::extend_filter(filter));
+            let result = store.state.index.compact(&|key, entry| filter.is_obsolete(key, entry));
             drop(allocation_guard);
             match result.map_err(StoreError::from) {
                 Ok(true) => {}

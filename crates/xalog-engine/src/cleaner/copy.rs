@@ -16,7 +16,6 @@ use xalog_log::{Batch, Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
 use super::{
-    dead_offsets::{VictimEvents, covers_segment},
     output::{DecisionRetention, Output},
     plan::PassPlan,
     tuning::{MAX_LOOKUP_ROW_COUNT, MAX_SMALL_BATCH_LENGTH, MAX_UNDECIDED_DELETE_BYTES, MIN_PAUSE},
@@ -78,7 +77,6 @@ pub struct Copier<'a> {
     due_time: Instant,
     /// Of the current victim.
     liveness: LivenessCursor,
-    events: Option<VictimEvents>,
     /// Decided prepare records with deletes, by sequence number, with their metadata lengths. The decision
     /// usually follows in the same victim, and spares the deletes their lookups.
     undecided_deletes: BTreeMap<u64, (Arc<PrepareRecord>, usize)>,
@@ -97,7 +95,6 @@ impl<'a> Copier<'a> {
             min_horizon: 0,
             due_time: Instant::now(),
             liveness: LivenessCursor::default(),
-            events: None,
             undecided_deletes: BTreeMap::new(),
             undecided_delete_bytes: 0,
             released_ranges: BTreeSet::new(),
@@ -110,10 +107,6 @@ impl<'a> Copier<'a> {
         self.min_horizon = self.plan.get_min_horizon(self.copied_count);
         self.liveness = self.store.state.segments.lock().liveness.start_copy(victim);
         self.liveness.sort_offsets();
-        let unlocated_keys = self.store.state.segments.lock().liveness.get_unlocated_keys();
-        self.events = covers_segment(victim)
-            .then(|| VictimEvents::read_from(&self.store.state.index, victim, unlocated_keys))
-            .transpose()?;
         let damaged = |error| CopyError::DamagedVictim(victim, error);
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;
@@ -335,10 +328,7 @@ impl<'a> Copier<'a> {
         let stored = &record.payload[(offset - get_payload_location(record).offset) as usize..]
             [..(length + VALUE_CHECKSUM_SIZE) as usize];
         let stated_version = Some(entry.version).filter(|version| *version != UNKNOWN_VERSION);
-        let liveness = match &self.events {
-            Some(events) => events.find_liveness(key, record.location.offset, offset, stated_version),
-            None => self.liveness.find_liveness(key, record.location.offset, offset, stated_version),
-        };
+        let liveness = self.liveness.find_liveness(key, record.location.offset, offset, stated_version);
         if cfg!(debug_assertions) {
             self.check_against_index(key, entry.value, liveness)?;
         }
@@ -357,7 +347,7 @@ impl<'a> Copier<'a> {
         if version < self.min_horizon {
             return Ok(());
         }
-        if self.liveness.has_marks() || self.events.is_some() {
+        if self.liveness.has_marks() {
             return self.output.add_tombstone(key, version);
         }
         rows.push(Row { key: key.clone(), entry: Entry { version, value: Value::Tombstone }, stored: &[] });

@@ -6,7 +6,6 @@
 //! step leaves the victims listed, and at most a redundant output. `docs/cleaner.md` argues why each drop is safe.
 
 mod copy;
-pub mod dead_offsets;
 mod full_volume;
 mod output;
 mod plan;
@@ -95,7 +94,6 @@ impl Cleaner {
         report_error: impl Fn(StoreError),
     ) {
         store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
-        dead_offsets::start_recording(&store.log.get_manifest());
         while store.check_running().is_ok() {
             let requests = self.trigger.take_requests();
             let result = if !requests.is_empty() {
@@ -267,8 +265,5 @@ fn retire_victims(store: StoreView<'_>, victims: &[SegmentId], output: Option<(S
         table.release_segment(segment);
     }
     victims.iter().for_each(|victim| table.retire_segment(*victim, output.map(|(segment, _)| segment)));
-    if *dead_offsets::IS_ENABLED {
-        dead_offsets::RETIRED_SEGMENTS.lock().extend(victims.iter().map(|victim| victim.0));
-    }
     store.counters.add_cleaned_segments(victims.len());
 }

@@ -18,6 +18,7 @@ use crate::{
     format::keys::ROW_SPACE,
     live_list::LIVE_LIST_SEGMENT_HORIZON,
     state::{
+        liveness::LivenessTracker,
         released::OutcomeFilter,
         segments::{Availability, SegmentTable},
     },
@@ -50,9 +51,7 @@ fn list_candidates(
                 length,
                 dead_bytes,
                 horizon: summary.horizon,
-                needs_lookups: !has_live_lists
-                    && !super::dead_offsets::covers_segment(segment)
-                    && !table.liveness.has_marks(segment),
+                needs_lookups: !has_live_lists && !table.liveness.has_marks(segment),
                 permits_live_list: segment.is_head() || summary.prepare_sequences.is_none(),
             });
             space.add_usage(&segment_space);
@@ -129,7 +128,7 @@ impl Cleaner {
             if mode == CleaningMode::Normal { (excess_bytes as f64 / margin_bytes).min(1.0) } else { 1.0 };
         match work? {
             Work::Sweep(plan) if !has_other_work => {
-                manifest.segments.keys().for_each(|segment| table.liveness.stop_tracking(*segment));
+                table.liveness = LivenessTracker::default();
                 plan.targets.iter().for_each(|target| table.claim_segment(target.segment));
                 Some(Work::Sweep(plan))
             }

@@ -165,7 +165,7 @@ impl LivenessTracker {
 
     pub fn stop_tracking(&mut self, segment: SegmentId) {
         self.segments.remove(&segment);
-        if self.segments.is_empty() && !*crate::cleaner::dead_offsets::IS_ENABLED {
+        if self.segments.is_empty() {
             self.unlocated_keys = UnlocatedKeys::default();
         }
     }
@@ -183,7 +183,7 @@ impl LivenessTracker {
     }
 
     pub fn add_unlocated_key(&mut self, key_hash: KeyHash) {
-        if !self.segments.is_empty() || *crate::cleaner::dead_offsets::IS_ENABLED {
+        if !self.segments.is_empty() {
             Arc::make_mut(&mut self.unlocated_keys.0).insert(key_hash);
         }
     }

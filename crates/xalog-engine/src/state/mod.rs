@@ -77,12 +77,6 @@ impl State {
         shard.usage_changes.add_live_bytes(branch.location.segment, -i64::from(branch.record_length));
         if decision.outcome.is_committed() {
             self.apply_writes(shard, &branch.vote.keys, branch.get_payload_location(), sequence);
-            crate::cleaner::dead_offsets::record_event(
-                &self.index,
-                branch.location.segment,
-                branch.location.offset,
-                sequence,
-            );
         }
         Some(branch)
     }
@@ -99,14 +93,6 @@ impl State {
             }
             if let Some(replaced) = write.replaced {
                 shard.usage_changes.add_dead_value(write.key, replaced);
-                if let Some(offset) = replaced.offset {
-                    crate::cleaner::dead_offsets::record_event(
-                        &self.index,
-                        replaced.segment,
-                        offset.get(),
-                        0,
-                    );
-                }
             }
             self.index.insert(write.key.clone(), Entry { version, value: write.value });
         }

@@ -151,11 +151,7 @@ impl SegmentTable {
         match self.segments.get_mut(&value.segment) {
             Some(usage) => {
                 usage.live_bytes = usage.live_bytes.saturating_sub(row_size.into());
-                offset = value.offset.filter(|_| {
-                    !(usage.may_have_moved_values
-                        || *crate::cleaner::dead_offsets::IS_ENABLED
-                            && usage.availability == Availability::Busy)
-                });
+                offset = value.offset.filter(|_| !usage.may_have_moved_values);
             }
             None => self.add_live_bytes(value.segment, -i64::from(row_size)),
         }

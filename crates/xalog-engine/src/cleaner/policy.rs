@@ -224,12 +224,14 @@ impl Policy {
 /// 0 where new branches begin to be slowed, and 1 where they stop. `excess_bytes` is what the log's files have
 /// above [`compute_max_log_bytes`], and `free_bytes` what the volume has left for new values.
 pub fn compute_space_pressure(excess_bytes: f64, dead_bytes: u64, free_bytes: u64) -> f64 {
-    // The excess may take half of the space that was free without it. On a volume too small for any excess,
-    // new branches slow down as the free space falls below half of what the cleaner is about to return.
-    (excess_bytes / free_bytes.max(1) as f64).max(1.0 - 2.0 * free_bytes.max(1) as f64 / dead_bytes as f64)
+    let free_bytes = free_bytes.max(1) as f64;
+    // The excess may take half of the space that was free without it. The second term is for a volume that
+    // would be full before there is any excess.
+    (excess_bytes / free_bytes)
+        .max(1.0 - 2.0 * MAX_DEAD_BYTES_PER_FREE_BYTE as f64 * free_bytes / dead_bytes as f64)
 }
 
-/// No more than the free space, so that cleaning starts before the volume is full.
+/// Limited by the free space, so that cleaning starts before the volume is full.
 pub fn compute_allowed_dead_bytes(
     live_bytes: u64,
     segment_size: u64,
@@ -237,7 +239,8 @@ pub fn compute_allowed_dead_bytes(
     free_bytes: u64,
 ) -> u64 {
     let tolerated_bytes = compute_tolerated_bytes(live_bytes, segment_size, slack_bytes, free_bytes);
-    ((DEAD_RATIO * live_bytes as f64) as u64 + tolerated_bytes).min(free_bytes)
+    ((DEAD_RATIO * live_bytes as f64) as u64 + tolerated_bytes)
+        .min(free_bytes.saturating_mul(MAX_DEAD_BYTES_PER_FREE_BYTE))
 }
 
 /// The size of the log's files above which new branches are slowed.

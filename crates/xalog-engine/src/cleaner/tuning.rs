@@ -8,6 +8,8 @@ use std::time::Duration;
 pub const DEAD_RATIO: f64 = 0.39;
 /// A small store may keep this much more, which lowers its write amplification.
 pub const MAX_TOLERATED_RATIO: f64 = 0.15;
+/// It also starts when dead data exceeds this multiple of the free space, and new branches slow from twice that.
+pub const MAX_DEAD_BYTES_PER_FREE_BYTE: u64 = 4;
 /// The lowest horizons are advanced when they keep more tombstones than this share of live data.
 pub const PINNED_RATIO: f64 = 0.03;
 pub const FULL_MODE_PINNED_RATIO: f64 = 0.005;

@@ -79,6 +79,9 @@ pub struct EngineOptions {
     /// Turning this off lets the log grow without bound. It exists to measure the cleaner's cost;
     /// see `journal/cleaner.md`.
     pub is_cleaner_enabled: bool,
+    /// Each sweep for victims also writes the live lists that no tombstone needs yet. That only adds writes, so
+    /// it is off; the simulation turns it on to reach the lists' rules. See `journal/cold-cleaning.md`.
+    pub always_writes_live_lists: bool,
     /// See [`xalog_log::LogOptions::syncs_inline`]. `xalog serve` turns it on.
     pub syncs_inline: bool,
     /// See [`xalog_log::LogOptions::sync_interval`].
@@ -103,6 +106,7 @@ impl Default for EngineOptions {
             index_table_size: xalog_index::IndexOptions::default().table_size,
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,
+            always_writes_live_lists: false,
             syncs_inline: false,
             sync_interval: Duration::ZERO,
             incarnation: None,

@@ -53,6 +53,8 @@ fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) ->
         checkpoint_memtable_bytes: choose_one(random, &[1 << 10, 8 << 10, 1 << 20]),
         index_table_size: choose_one(random, &[256, 4 << 10, 1 << 20]),
         rebuild_memory_bytes: choose_one(random, &[2 << 10, 32 << 10, 1 << 20]),
+        // From a copy of the generator, so that recorded seeds keep their workloads.
+        always_writes_live_lists: random.clone().random(),
         ..EngineOptions::default()
     }
 }

@@ -52,7 +52,8 @@ fn list_candidates(
                 dead_bytes,
                 horizon: summary.horizon,
                 needs_lookups: !has_live_lists && !table.liveness.has_marks(segment),
-                permits_live_list: segment.is_head() || summary.prepare_sequences.is_none(),
+                permits_live_list: segment.is_head()
+                    || (summary.prepare_sequences.is_none() && !has_live_lists),
             });
             space.add_usage(&segment_space);
         } else {
@@ -112,6 +113,7 @@ impl Cleaner {
             output_size,
             index_size: store.state.index.measure_key_space(ROW_SPACE),
             mark_bytes: store.options.get_mark_bytes(),
+            always_writes_live_lists: store.options.always_writes_live_lists,
         };
         let work = self.choose_work(store, checkpointer, &policy, &candidates, volume.as_ref(), may_sweep);
         self.set_stalled(work.is_none() && volume.as_ref().is_some_and(VolumeState::is_stalled));

@@ -28,7 +28,7 @@ pub struct Candidate {
     pub horizon: u64,
     /// It may hold values, and has no marks.
     pub needs_lookups: bool,
-    /// False for a sealed segment with prepare records, whose horizon also keeps their decisions.
+    /// False for a segment of lists, and for a sealed one whose horizon keeps the decisions of its prepare records.
     pub permits_live_list: bool,
 }
 
@@ -80,6 +80,7 @@ pub struct Policy {
     pub output_size: u64,
     pub index_size: KeySpaceSize,
     pub mark_bytes: usize,
+    pub always_writes_live_lists: bool,
 }
 
 impl Policy {
@@ -195,8 +196,12 @@ impl Policy {
                 has_room
             }
         };
-        let oldest = self.list_pinning_candidates(candidates).into_iter();
+        let oldest = match self.always_writes_live_lists && !victims.is_empty() {
+            true => candidates.iter().collect(),
+            false => self.list_pinning_candidates(candidates),
+        };
         let listed: Vec<_> = oldest
+            .into_iter()
             .filter(|candidate| writes_live_lists && candidate.permits_live_list)
             .take_while(limit_kept_bytes(markable_bytes / 2))
             .collect();

@@ -104,7 +104,6 @@ pub struct SegmentReader {
     buffer_offset: usize,
     buffered_length: usize,
     prefetched_end: usize,
-    evicts_read_bytes: bool,
     /// For [`Self::read_next_batch`]; `None` after the last batch.
     next_offset: Option<u32>,
 }
@@ -122,7 +121,6 @@ impl SegmentReader {
             buffer_offset: 0,
             buffered_length: 0,
             prefetched_end: 0,
-            evicts_read_bytes: false,
             next_offset: Some(0),
         })
     }
@@ -134,14 +132,6 @@ impl SegmentReader {
     /// Reads and prefetches nothing from `end_offset` on.
     pub(crate) fn limit_length(&mut self, end_offset: u32) {
         self.file_length = self.file_length.min(end_offset as usize);
-    }
-
-    /// If the file is not in the page cache, keeps this reader from leaving it there, where it would displace
-    /// the index. Returns whether that is so, as judged by one page.
-    pub fn bypass_cache_if_cold(&mut self) -> bool {
-        self.evicts_read_bytes =
-            self.file.read_at(&mut [0], self.file_length as u64 / 2, ReadMode::CachedOnly).is_err();
-        self.evicts_read_bytes
     }
 
     /// Buffers `length` bytes at `offset` and up to `read_size` in all. Returns their index in the
@@ -178,9 +168,6 @@ impl SegmentReader {
                 )
                 .with_path(IoAction::Read, &self.path)?;
             self.buffered_length = new_length;
-            if self.evicts_read_bytes {
-                self.file.evict_prefix((offset + new_length) as u64);
-            }
         }
         Ok(Some(offset - self.buffer_offset))
     }

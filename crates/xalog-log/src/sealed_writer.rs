@@ -22,8 +22,6 @@ pub struct SealedWriter {
     batch: BatchBuilder,
     synced_length: u32,
     may_be_listed: bool,
-    /// For records that are not expected to be read soon.
-    pub evicts_synced_bytes: bool,
 }
 
 impl SealedWriter {
@@ -45,15 +43,7 @@ impl SealedWriter {
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
         let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
-        Ok(Self {
-            directory: directory.clone(),
-            file,
-            path,
-            batch,
-            synced_length: 0,
-            may_be_listed: false,
-            evicts_synced_bytes: false,
-        })
+        Ok(Self { directory: directory.clone(), file, path, batch, synced_length: 0, may_be_listed: false })
     }
 
     pub fn get_segment(&self) -> SegmentId {
@@ -104,9 +94,6 @@ impl SealedWriter {
         if !is_last && ((end.offset - self.synced_length) as usize) < BACKGROUND_WRITE_SIZE {
             self.file.start_write_back(start.offset.into()..end.offset.into());
             return Ok(());
-        }
-        if self.evicts_synced_bytes {
-            self.file.evict_prefix(self.synced_length.into());
         }
         self.synced_length = end.offset;
         self.file.sync().with_path(IoAction::Sync, &self.path)

@@ -68,8 +68,6 @@ pub trait File: Send + Sync {
     fn drop_cache(&self) -> io::Result<()>;
     /// Hints that `length` bytes at `offset` will be read soon. Does not wait for the device.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
-    /// Hints that the first `length` bytes will not be read soon.
-    fn evict_prefix(&self, _length: u64) {}
 }
 
 /// Creations, renames and removals are volatile until their directory is synced.
@@ -203,10 +201,6 @@ impl File for fs::File {
 
     fn drop_cache(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
-    }
-
-    fn evict_prefix(&self, length: u64) {
-        let _ = rustix::fs::fadvise(self, 0, length.max(1).try_into().ok(), Advice::DontNeed);
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {

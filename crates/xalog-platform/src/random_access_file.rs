@@ -101,10 +101,6 @@ impl File for RandomAccessFile {
         self.0.drop_cache()
     }
 
-    fn evict_prefix(&self, length: u64) {
-        self.0.evict_prefix(length);
-    }
-
     fn prefetch_range(&self, offset: u64, length: u64) {
         self.0.prefetch_range(offset, length);
     }

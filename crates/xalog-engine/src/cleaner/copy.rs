@@ -111,7 +111,6 @@ impl<'a> Copier<'a> {
         // Declared before the reader, whose buffer keeps its size to the end of the victim.
         let mut large_batch_guard = None;
         let mut reader = self.store.log.open_reader(victim).map_err(damaged)?;
-        self.output.is_cold = reader.bypass_cache_if_cold();
         loop {
             self.store.check_running()?;
             if large_batch_guard.is_none()

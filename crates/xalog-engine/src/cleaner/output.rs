@@ -93,8 +93,6 @@ pub struct Output<'a> {
     directory: &'a Arc<LogDirectory>,
     /// Created at the first survivor.
     writer: Option<SealedWriter>,
-    /// The current victim was not in the page cache, so its survivors stay out of it too.
-    pub is_cold: bool,
     summary: SegmentSummary,
     relocations: Vec<Relocation>,
     pending_rows: PendingRows,
@@ -110,7 +108,6 @@ impl<'a> Output<'a> {
         Self {
             directory,
             writer: None,
-            is_cold: false,
             summary: SegmentSummary { horizon, ..SegmentSummary::default() },
             relocations: Vec::new(),
             pending_rows: PendingRows::default(),
@@ -126,12 +123,10 @@ impl<'a> Output<'a> {
     }
 
     fn open_writer(&mut self) -> Result<&mut SealedWriter, LogError> {
-        let writer = match &mut self.writer {
+        Ok(match &mut self.writer {
             Some(writer) => writer,
             empty => empty.insert(SealedWriter::create(self.directory)?),
-        };
-        writer.evicts_synced_bytes = self.is_cold;
-        Ok(writer)
+        })
     }
 
     /// Only a copied prepare record has a sequence number of its own.

@@ -148,10 +148,6 @@ impl File for ReservedFile {
         self.file.drop_cache()
     }
 
-    fn evict_prefix(&self, length: u64) {
-        self.file.evict_prefix(length);
-    }
-
     fn prefetch_range(&self, offset: u64, length: u64) {
         self.file.prefetch_range(offset, length);
     }

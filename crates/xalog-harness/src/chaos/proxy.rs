@@ -108,28 +108,25 @@ impl Proxy {
     }
 }
 
-/// Clients find the leader with this call, which has no effect and so is not recorded. They would
-/// bypass the proxy if they learned a member's address.
+/// Clients find the leader with this call, which has no effect and so is not recorded.
 async fn relay_probe(
     channel: Channel,
     request: GetStoreInfoRequest,
 ) -> Result<tonic::Response<GetStoreInfoResponse>, Status> {
-    match ResourceManagerClient::new(channel).get_store_info(request).await {
-        Ok(response) => {
-            Ok(GetStoreInfoResponse { member_addresses: Vec::new(), ..response.into_inner() }.into())
-        }
-        Err(status) => {
-            let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
-            let mut status = Status::new(status.code(), status.message());
-            if let Some(mut error) = trailer.and_then(|bytes| xalog_proto::Error::decode(bytes).ok()) {
-                error.leader_address.clear();
-                status
-                    .metadata_mut()
-                    .insert_bin(ERROR_TRAILER, MetadataValue::from_bytes(&error.encode_to_vec()));
-            }
-            Err(status)
-        }
+    let response =
+        ResourceManagerClient::new(channel).get_store_info(request).await.map_err(remove_leader_address)?;
+    Ok(GetStoreInfoResponse { member_addresses: Vec::new(), ..response.into_inner() }.into())
+}
+
+/// A client that learned a member's address would bypass the proxy, and the history would lack its requests.
+fn remove_leader_address(status: Status) -> Status {
+    let trailer = status.metadata().get_bin(ERROR_TRAILER).and_then(|value| value.to_bytes().ok());
+    let mut status = Status::new(status.code(), status.message());
+    if let Some(mut error) = trailer.and_then(|bytes| xalog_proto::Error::decode(bytes).ok()) {
+        error.leader_address.clear();
+        status.metadata_mut().insert_bin(ERROR_TRAILER, MetadataValue::from_bytes(&error.encode_to_vec()));
     }
+    status
 }
 
 impl Link {
@@ -197,7 +194,7 @@ impl Link {
             MultiplexRequest { request_id, request: Some(request) }
         });
         let mut client = ResourceManagerClient::new(channel).max_decoding_message_size(usize::MAX);
-        let mut responses = client.multiplex(outgoing).await?.into_inner();
+        let mut responses = client.multiplex(outgoing).await.map_err(remove_leader_address)?.into_inner();
 
         let (client_sender, incoming) = unbounded_channel();
         tokio::spawn(async move {

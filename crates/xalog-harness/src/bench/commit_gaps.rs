@@ -39,14 +39,14 @@ fn intersect_gaps(left: &Range<Duration>, right: &Range<Duration>) -> Option<Ran
 }
 
 impl CommitGaps {
-    /// `booking` lasts until its last acknowledgement. It ends no gap that began meanwhile, because
-    /// it may have waited only for another node.
-    pub fn record_commit(&mut self, booking: Range<Duration>) {
-        if booking.end >= self.last_commit_time + MIN_GAP {
-            if booking.start < self.last_commit_time {
+    /// The node acknowledged a commit at some time in `delivery`. That ends no gap which began meanwhile,
+    /// because the booking may have waited only for another node.
+    pub fn record_commit(&mut self, delivery: Range<Duration>) {
+        if delivery.end >= self.last_commit_time + MIN_GAP {
+            if delivery.start < self.last_commit_time {
                 return;
             }
-            self.closed_gaps.push(self.last_commit_time..booking.end);
+            self.closed_gaps.push(self.last_commit_time..delivery.end);
         }
         self.last_commit_time = booking.end;
     }
@@ -102,7 +102,7 @@ mod tests {
     }
 
     #[test]
-    fn a_gap_lasts_until_any_thread_commits_a_booking_that_started_in_it() {
+    fn a_gap_lasts_until_any_thread_delivers_a_commit_that_was_decided_in_it() {
         let mut total = CommitGaps::default();
         total += record_bookings(&[(1000, 1005), (1005, 1010), (1008, 1200), (1200, 1600)]);
         total += record_bookings(&[(1002, 1020), (1020, 1500)]);

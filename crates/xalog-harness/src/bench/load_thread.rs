@@ -256,14 +256,15 @@ impl LoadState {
                     return statistics.rolled_back_count += u64::from(is_measured);
                 }
                 let now = self.control.get_elapsed();
+                let decided = decided_time - self.control.get_start_time();
                 if is_measured {
-                    let decided = decided_time - self.control.get_start_time();
-                    statistics.record_stages([intended_start, actual_start, decided, now]);
+                    statistics.record_stages([intended_start, actual_start, decided, decided, now]);
                 }
                 let origin = self.control.start_unix_time;
+                let earliest_time = if booking.branches.len() == 1 { now } else { decided };
                 for branch in &booking.branches {
                     statistics.commit_gaps[branch.node_index]
-                        .record_commit(origin + actual_start..origin + now);
+                        .record_commit(origin + earliest_time..origin + now);
                 }
                 return self.record_commit(statistics, &booking, intended_start, now);
             }

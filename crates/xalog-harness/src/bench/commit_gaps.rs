@@ -48,7 +48,7 @@ impl CommitGaps {
             }
             self.closed_gaps.push(self.last_commit_time..delivery.end);
         }
-        self.last_commit_time = booking.end;
+        self.last_commit_time = delivery.end;
     }
 
     fn list_gaps(&self) -> impl Iterator<Item = Range<Duration>> {

@@ -258,7 +258,7 @@ impl LoadState {
                 let now = self.control.get_elapsed();
                 let decided = decided_time - self.control.get_start_time();
                 if is_measured {
-                    statistics.record_stages([intended_start, actual_start, decided, decided, now]);
+                    statistics.record_stages([intended_start, actual_start, decided, now]);
                 }
                 let origin = self.control.start_unix_time;
                 let earliest_time = if booking.branches.len() == 1 { now } else { decided };

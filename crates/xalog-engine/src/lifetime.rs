@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use xalog_proto::ErrorCode;
 
 use crate::{error::Failure, request_error::RequestError};
@@ -10,7 +10,8 @@ use crate::{error::Failure, request_error::RequestError};
 pub(crate) struct Lifetime {
     /// Whether `failure` is set. Every request reads it.
     is_stopped: AtomicBool,
-    failure: watch::Sender<Option<Failure>>,
+    /// A watch channel would wake its waiters in a random order, which a simulation cannot repeat.
+    failure: SetOnce<Failure>,
     /// Each task that may write files holds a receiver, so `closed` reports that all have ended.
     pub running_tasks: watch::Sender<()>,
 }
@@ -19,7 +20,7 @@ impl Default for Lifetime {
     fn default() -> Self {
         Self {
             is_stopped: AtomicBool::new(false),
-            failure: watch::Sender::new(None),
+            failure: SetOnce::new(),
             running_tasks: watch::Sender::new(()),
         }
     }
@@ -31,20 +32,17 @@ impl Lifetime {
     }
 
     pub async fn wait_until_stopped(&self) -> Failure {
-        let mut receiver = self.failure.subscribe();
-        let failure = receiver.wait_for(Option::is_some).await.expect("the node owns the sender");
-        failure.clone().expect("the value was just checked")
+        self.failure.wait().await.clone()
     }
 
     pub fn refuse_stopped(&self) -> RequestError {
-        let failure = self.failure.borrow().clone().unwrap_or(Failure::Closed);
+        let failure = self.failure.get().cloned().unwrap_or(Failure::Closed);
         RequestError::new(ErrorCode::Unavailable, format!("the node has stopped: {failure}"))
     }
 
     /// The first `failure` is kept.
     pub fn record_failure(&self, failure: Failure) {
-        self.failure
-            .send_if_modified(|current| current.is_none().then(|| *current = Some(failure)).is_some());
+        let _ = self.failure.set(failure);
         self.is_stopped.store(true, Ordering::Release);
     }
 }

@@ -262,8 +262,14 @@ impl Election {
         let voters = self.list_reachable_peers().filter(|peer| {
             peer.grants_pre_vote && peer.status.membership.version <= self.status.membership.version
         });
+        // The pre-vote of a member that has just elected another may still be on record.
+        let has_later_claim = |peer: &Heartbeat| {
+            peer.role == MemberRole::Candidate
+                || (peer.role == MemberRole::Leader
+                    && peer.status.promised_epoch > self.status.promised_epoch)
+        };
         let is_eligible = self.grants_pre_vote()
-            && self.list_reachable_peers().all(|peer| peer.role != MemberRole::Candidate)
+            && !self.list_reachable_peers().any(has_later_claim)
             && has_quorum(voters.clone().map(|peer| &peer.status).chain([&self.status]));
         let own_rank = is_eligible.then(|| self.describe_member().compute_rank())?;
         Some(voters.filter(|peer| peer.compute_rank() > own_rank).count() as u32)
@@ -478,5 +484,16 @@ mod tests {
         group.run_ticks(1, |_, _| true);
         group.0[0].transfer_leadership(1);
         assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn an_outdated_pre_vote_does_not_make_the_old_leader_depose_its_successor() {
+        let mut group = Group::new();
+        group.run_ticks(1, |_, _| true);
+        group.0[0].transfer_leadership(1);
+        group.run_ticks(1, |_, _| true);
+        group.0[1].become_leader(ReplicaStatus { promised_epoch: 2 << 32, ..group.0[1].status.clone() });
+        group.0[0].observe_follower(group.0[0].status.clone());
+        assert!(group.run_ticks(1, |sender, _| sender == 0).is_empty());
     }
 }

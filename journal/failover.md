@@ -1,6 +1,6 @@
 # Failover
 
-**Not built yet.** This entry has a model-checked protocol and a plan for the code. Today an operator promotes a mirror, which takes six manual steps. The goal is three symmetric members that serve again within 1 s.
+Losing a machine took six manual steps. The goal was three symmetric members that serve again within 1 s. The protocol was model-checked first, and `crates/xalog-mirror/src/group/` implements it.
 
 ## The protocol
 
@@ -11,7 +11,7 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 3. **Lead.** It adopts its voters' latest log, is admitted, renews the membership's version and writes the epoch's first batch.
 4. **Serve.** A batch needs the local sync and one admitted follower. A read needs one admitted follower's confirmation of the epoch, requested after the read arrived.
 5. **Readmit.** A restarted follower asks the third member, the *witness*, and then the leader. Both must have its epoch and membership version. It is admitted when it has the tip of the leader's reply. A new promise or membership restarts this.
-6. **Transfer.** The target catches up and runs an election without the pre-vote.
+6. **Transfer.** The target catches up, and the leader steps down, so the election needs no timeout.
 7. **Replace.** The leader swaps one follower in one membership change, once the retained follower has its whole log. The empty directory *joins* (stores the membership) after that follower, while admitted, has stored the change. Step 5 follows. An emptied disk joins in the same way.
 
 ## The model
@@ -33,12 +33,12 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 | 4 | 1 | 1 | 0 | 3,504,790 | `check 4 large` |
 | 3 | 1 | 1 | 1 | 16,262,334 | One separate run |
 
-The first five rows and the 22 mutations take 45 s in two processes, on a 32-core machine with a load average above 100.
+The counts, and the rows that `check` does not run, predate two additions. One asserts that a discarded tail was never acknowledged by its writer, and multiplies the states by 1.9 to 2.6. The other starts from a node that has just made a group of its two mirrors (301,865 states, unlimited restarts). The six searches and 25 mutations take 51 s in two processes.
 
 The model omits:
 
 - Liveness and timing. The pre-vote's assertion, that one follower's timeout deposes nobody, restates the rule and no more.
-- Snapshot files, the cleaner, checkpoints, member IDs, and growing from one member to three.
+- Snapshot files, the cleaner, checkpoints, and member IDs. A single node first gets two mirrors, which `membership.pml` covers.
 - A virtual machine that reverts to a memory snapshot, which stays admitted.
 - Some interleavings. A candidate's own promise and its first vote are one step, and so are the third vote and the confirmation of the second. A late fence carries its leader's latest membership. An old disk has the first or the current membership. Schedules with two replacements start with one.
 
@@ -68,13 +68,15 @@ Each is a `-DWITHOUT_` mutation, refuted within bounds in which the protocol pas
 | `VERSION_RENEWAL` | A alone stores {A, B, D}. Its successor C alone stores {B, C, E}, with a later version. A third leader completes A's change under A's version. C then wins with B, and D with A. |
 | `EMPTY_ABSTENTION` | A alone lists D. C votes for B and is emptied. A wins with "all three": itself and two empty directories. |
 | `JOIN_WITNESS` | B and C have moved on. C is rolled back and stores the deposed A's change, so D joins and is admitted. |
+| `DISCARD_AFTER_ADOPTION` | A voter takes the candidate's log before the candidate has adopted the voter's. |
+| `CONVERSION_READMISSION`, `MIRROR_PROCESS_CHECK` | A disk from before the conversion has a mirror's stored admission, and votes or confirms with it. |
 | `RETAINED_LOG` | A batch is on A and B. D replaces B, and A is rolled back. All three members vote, and none has the batch. |
 
 The model treats epochs with equal counters as equal, so many mutations first show as two leaders of one epoch. Real IDs have a random half. In a temporary variant with unique epochs, 10 of the 11 such mutations that I tried still broke the history or gave a stale read. `WITNESS_PROMISE` did not, within three epochs and two restarts. It costs nothing, so it stays.
 
 ### Wrong guesses
 
-- The first plan took today's startup for a safe view change that needs only a failure detector. It is safe because it hears from every member. With two of three, the first table under "The code" lists what must change.
+- The first plan took today's startup for a safe view change that needs only a failure detector. It is safe because it hears from every member. Two of three need the rules above.
 - My witness only had "no later epoch", and the third vote needed no confirmation. Spin refuted both.
 - I expected to need Raft's rule that one membership change completes before the next begins. Removing it broke nothing in the two rows with two replacements: a new member counts only after both others have stored the change. The model no longer has it. The command should still refuse, to keep two admitted members.
 - With a separate step for every message, no search with a replacement had finished after 2 to 5 million states. Merging the steps named above made the table possible.
@@ -97,38 +99,62 @@ Both were rejected by argument; neither was built.
 
 ## The code
 
-Files are in `xalog-mirror` unless a crate is named.
+The leader is a node whose mirrors are the two followers, so sessions, snapshots, repair and adoption are shared with [`--mirror`](mirror-protocol.md).
 
-| Today | Change | Rule |
-|---|---|---|
-| `ReplicaState::is_admitted` is stored, and the node sends `Request::Admit` | A member keeps it in memory and asks by itself, with a nonce of its process. A changed VM generation ID clears it | `VOLATILE_ADMISSION`, `READMISSION_*` |
-| `Response::Tip` has no flag | Votes and confirmations report admission | `*_ADMISSION` |
-| `Startup::attempt_startup` on an old disk stores its epoch after it fences | Store `promised_epoch` first | `OWN_PROMISE_FIRST` |
-| `Startup::plan_state` keeps the version of unchanged members | Always `(epoch, 0)`. `check_histories` then compares members, not versions | `VERSION_RENEWAL` |
-| An empty `Mirror` accepts any `Fence` | It refuses candidates, and joins only through a leader | `EMPTY_ABSTENTION`, `JOIN_WITNESS` |
-| `Request::DiscardCopy` | Clears admission, and counts as the one lost disk | `ATOMIC_INSTALLATION` |
-| `Membership` lists mirrors only | It lists the leader too. New fields go after `own_epochs`, so old files open | |
-| `History::find_mirror_conflict` never discards records | A follower discards an unacknowledged tail | Open, below |
-
-**Election.** A new `election.rs` has no I/O, clock or random source of its own: `Election::handle_event(now, Event) -> Vec<Action>`.
-
-| | Values |
+| File in `group/` | Job |
 |---|---|
-| State | `Follower`, `PreCandidate`, `Candidate`, `Adopting`, `Leader`, `Transferring` |
-| `Event` | `Tick`, `Request`, `Reply`, `StateStored`, `LogAdopted`, `TipAdvanced`, `DiskStalled`, `TransferRequested` |
-| `Action` | `Send`, `StoreState`, `AdoptLog`, `StartLeading`, `StopLeading` |
+| `election.rs` | When to start an election or step down: a state machine without I/O, on which no promise depends |
+| `heartbeats.rs` | Its ticks and messages, on a thread and connections of their own |
+| `campaign.rs` | Votes and adoption |
+| `member.rs` | Opens the directory as a follower or as the leader, in turns |
+| `readmission.rs`, `replacement.rs` | The leader's side of steps 5 and 7, and the conversion |
 
-A vote is sent only after `StateStored`, and its tip is read after appends have been fenced. A driver, `member.rs`, runs the actions with `ReplicaState::write`, `Startup::adopt_best_copy` and `MirrorSet`. `xalog-simulation` runs the same driver, with the mutations above as planted bugs.
+These decisions were made by argument; the alternatives were not built.
 
-Heartbeats need their own connection and must not take the mirror's state lock: today they wait between appends, every 500 ms with a timeout of 6 s. Unmeasured starting values are 50 ms and a random timeout of 300 to 450 ms. A leader whose sync stalls stops sending them. A leader that finds a failed candidate's later promise runs an election without a pre-vote. `LogError::Fenced` closes the engine and reopens the directory as a follower, instead of ending the process.
+| Decision | Alternative | Reason |
+|---|---|---|
+| A new group starts as a node with mirrors, and enables elections once both count | A bootstrap protocol | Creating, growing and converting are one path, most of which existed. |
+| A member is a directory ID, and an emptied disk is a replacement | A member is an address | A partitioned machine and its substitute under the same DNS name would each form a quorum. |
+| A new directory catches up before it is listed | List it first | The old member counts during a copy of 2 TB. |
+| The leader asks the witness, and `Admit` names the follower's process | The follower asks | The session already admits mirrors. |
+| A session checks the process ID after it opens its stream | A flag in each confirmation | The path of appends is unchanged. |
+| Every member sends heartbeats, which carry the pre-vote and the tip | Random timeouts | Both followers pick the same candidate, so there is no random delay and rarely an adoption. |
+| Timeouts count the member's own ticks | A clock | A paused or starved member does not blame the leader. |
+| A leader never votes; it steps down and reopens as a follower | Votes in both roles | One code path stores promises. The two followers are a quorum meanwhile. |
+| A leader with a stalled sync steps down only if a follower has that batch and the followers are a quorum | Any slow sync | A disk that is slow for all would cause elections in a loop. |
+| A listed member discards its tail, unless its headers show that a discarded record was confirmed | Record each epoch's voters | Being listed proves an unbroken chain of elections, because `accept-data-loss` makes a new ID. The check catches a wrong `admit-member`, except for fewer than 33 batches before a crash. |
 
-**Continuous replay.** In `xalog-engine`, `recovery.rs` splits `replay_tail` into a `Standby` that owns a `RecoveredState`, with `apply_batch` (today's `replay_record`) and `promote` (the rest of `assemble_node`). It applies each batch after `FollowerLog` has synced it, off the confirmation's path. It never flushes, compacts or cleans, so the files stay a physical copy. Each installed checkpoint starts a second `Standby`, which replaces the first when it reaches the tip; the first one's tables must stay until then. That bounds the memtable, at the cost of two of them. A diverged log rebuilds it. `lock_recovery.rs` restores locks at promotion, unless that proves too slow.
+**The VM generation ID** is not readable on Linux: the `vmgenid` driver only reseeds the kernel's generator, and its uevent was reverted. The [VMClock device](https://uapi-group.org/specifications/specs/vmclock/) has an equivalent counter. A member reads it before each reply to a peer and at each tick, and exits if it has changed. This is tested with a file in place of the device, not with a hypervisor. A restored leader runs for up to one tick, and the systemd unit's `PrivateDevices` hides the device.
 
-**`NOT_LEADER`.** `Phase` in `xalog-server` gains `Following`, and `ErrorCode` gains `NOT_LEADER`, with the leader's address and epoch. It means that the request had no effect, so a deposed leader fails its unconfirmed requests like a broken connection instead. `get_store_info` durably marks a store stale when it lacks the client's `known_point`. Checking the phase first is not enough, because a deposed leader may not know yet: the mark must wait for a confirmed round of `EpochRounds`.
+## The simulation
 
-**Clients.** `connection.rs` in `xalog-client`, `Connection.java` and `_client.py` take the members' addresses and follow the hint with the highest epoch. When the leader is silent, they ask the other members in parallel; the coordinator's `silence.rs` already detects that. Active branches are in memory only and are retried. Prepared ones survive, and decisions are resent. `FenceRegistry` is in memory too, so a recovering coordinator must fence the new leader as it would a restarted node.
+`--group` runs the member code against the reference model, with crashes, I/O errors, pauses, stalled syncs, one-way and flapping links, old, empty and damaged disks, transfers and replacements. After the faults it requires three admitted members. Where a new directory was joining, it may first use `admit-member` on intact disks, and it accepts a stop if a disk was also lost during a replacement. 62,058 schedules passed after these fixes:
+
+| Found | Cause |
+|---|---|
+| A second replacement under one leader never finished | The leader did not record that the first new member had joined. |
+| Four members | A new member's disk was emptied, and it "replaced" the same old member again. |
+| The first leader exited when it was deposed | It had not yet noticed its own conversion. |
+
+A test on real processes found a fourth, which is safe and so passes the simulation: after a transfer, the old leader deposed its successor with a pre-vote that was a tick old.
+
+It catches the nine `group-*` planted bugs. `JOIN_WITNESS` needed a scripted sequence of ten faults, and `READMISSION_CATCH_UP` an invariant of its own. Two more survived 12,000 schedules and were removed, so only Spin covers their rules: the pre-vote repeats `VERSION_CHECK`, and a new member that has caught up almost replaces `RETAINED_LOG`.
+
+## Measurements
+
+Three members and the load on one shared 32-core machine, in the test profile; the median sync afterwards was 0.9 ms. 32 clients commit in a closed loop, 2,300 to 5,500 times a second, with 5,000 branches prepared. Each figure is the longest interval without a commit.
+
+| The leader | Load average about 85; 6 tries | About 130, beside other tests; 20 tries |
+|---|---|---|
+| Is killed | 429 to 494 ms | 434 to 669 ms |
+| Is paused | 428 to 505 ms | 404 to 947 ms |
+| Gets SIGTERM | 58 to 127 ms | 75 to 183 ms |
+| Transfers | 84 to 115 ms | 101 to 223 ms |
+
+A planned transfer missed its 100 ms here. It writes the state file four times in sequence, with two syncs each. With all three members and 16 spinning processes on one core, 60 s of that load caused no election.
 
 ## Open
 
-- **Discarding a tail.** The model overwrites any lower-ranked log, and loses nothing within its failure model. [Two histories](two-histories.md) demands a proof, because operators leave that model. The proposal is to record each epoch's voters in its incarnation, and to discard a tail only if an election among the same members ended it. That is not modelled.
-- **Growing and converting.** Going from one member, or from a node with mirrors, to three needs its own model. The plan is to use today's `add-mirror` rules, and to enable elections once all three have stored that.
+- A vote needs a free block for the state file, so a member with a full volume cannot vote.
+- If a member restarts in the milliseconds between a replacement's first write and the new member's join, the group may need `admit-member`.
+- A removed member keeps running as `joining` until the operator stops it.

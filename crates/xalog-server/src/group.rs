@@ -39,6 +39,7 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
         member_leader = u8::from(report.role == MemberRole::Leader), "1 if this member leads its group";
         member_admitted = u8::from(report.is_admitted), "1 if this member counts in elections and confirms records";
         member_epoch = report.promised_epoch >> 32, "Counter of the epoch that this member leads or follows";
+        member_last_record = report.last_sequence, "Sequence number of the last synced record";
         elections_total = report.election_count, "Elections that this process has started";
     }
 }

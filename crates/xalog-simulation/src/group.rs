@@ -96,6 +96,7 @@ impl World {
         &mut self,
         leadership: &Leadership,
         has_recovered: &Cell<bool>,
+        acknowledged_sequence: &Cell<u64>,
     ) -> Result<()> {
         let Leadership { host, engine } = leadership;
         let process = Process {
@@ -116,6 +117,7 @@ impl World {
             loop {
                 run_clients(&process, &mut self.workload, 4, self.random.random()).await?;
                 process.wait_until_durable(engine.request_batch()).await?;
+                acknowledged_sequence.set(engine.get_durable_sequence());
                 sleep(Duration::from_millis(self.random.random_range(1..100))).await;
             }
         };
@@ -131,7 +133,11 @@ impl World {
     }
 
     /// The clients use the leader of the latest epoch.
-    async fn follow_leaders(&mut self, mut leaderships: mpsc::UnboundedReceiver<Leadership>) -> Result<()> {
+    async fn follow_leaders(
+        &mut self,
+        mut leaderships: mpsc::UnboundedReceiver<Leadership>,
+        acknowledged_sequence: &Cell<u64>,
+    ) -> Result<()> {
         let (mut latest, mut checks) = (leaderships.select_next_some().await, FuturesUnordered::new());
         loop {
             self.coverage.add_count("group", "a leader serves", 1);
@@ -153,7 +159,7 @@ impl World {
             let successor = tokio::select! {
                 biased;
                 result = wait_for_successor => result?,
-                Err(error) = self.serve_group_clients(&latest, &has_recovered) => bail!(error),
+                Err(error) = self.serve_group_clients(&latest, &has_recovered, acknowledged_sequence) => bail!(error),
             };
             if has_recovered.get() {
                 self.model.acknowledge_replies(latest.engine.get_durable_sequence());
@@ -170,10 +176,11 @@ impl World {
         let run_group = async {
             let (sender, leaderships) = mpsc::unbounded();
             let group = RefCell::new(Group::new(self, sender));
+            let acknowledged_sequence = group.borrow().acknowledged_sequence.clone();
             let result = tokio::select! {
                 biased;
                 result = supervise_machines(&group) => result,
-                result = self.follow_leaders(leaderships) => result,
+                result = self.follow_leaders(leaderships, &acknowledged_sequence) => result,
                 result = run_rounds(&group) => result,
             };
             self.coverage.merge_counts(&group.borrow().coverage);

@@ -72,6 +72,8 @@ pub struct MemberReport {
     pub role: MemberRole,
     pub is_admitted: bool,
     pub promised_epoch: u64,
+    /// Of its last synced record.
+    pub last_sequence: u64,
     /// Another member.
     pub leader: Option<LeaderHint>,
     /// The elections that this process has started.
@@ -349,6 +351,7 @@ impl Election {
             role: self.role,
             is_admitted: self.status.is_admitted,
             promised_epoch: self.status.promised_epoch,
+            last_sequence: self.status.tip.map_or(0, |tip| tip.sequence),
             leader: self.find_leader(),
             election_count: self.election_count,
         }

@@ -1,6 +1,6 @@
 //! The machines of a group, and what happens to them.
 
-use std::{path::Path, time::Duration};
+use std::{cell::Cell, path::Path, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::channel::mpsc;
@@ -62,9 +62,10 @@ const ALL_FAULTS: [Fault; 18] = [
 /// Sequences that chance would rarely produce. Each step has its member, of which 0 leads at first, and
 /// the longest delay after it, in milliseconds.
 #[rustfmt::skip]
-const SCRIPTS: [&[(Fault, usize, u64)]; 6] = [
+const SCRIPTS: [&[(Fault, usize, u64)]; 7] = [
     // A deposed leader reaches only a follower that has forgotten the election.
-    &[(Pause, 0, 100), (SaveImage, 1, 2000), (Isolate, 2, 0), (RestoreImage, 1, 200), (Resume, 0, 3000)],
+    &[(Isolate, 0, 0), (Pause, 0, 100), (SaveImage, 1, 2000), (Isolate, 2, 0), (RestoreImage, 1, 200),
+        (Reconnect, 0, 0), (Resume, 0, 3000)],
     // The only follower that has the latest records loses them, or cannot be the candidate.
     &[(SaveImage, 1, 0), (Isolate, 2, 500), (Isolate, 0, 0), (RestoreImage, 1, 0), (Reconnect, 2, 3000)],
     &[(Isolate, 2, 500), (Isolate, 0, 0), (Reconnect, 2, 0), (CutOneWay, 1, 3000)],
@@ -73,6 +74,9 @@ const SCRIPTS: [&[(Fault, usize, u64)]; 6] = [
         (RestoreImage, 1, 0), (Reconnect, 2, 800), (RestoreImage, 0, 2000)],
     // The member that is replaced has records that the retained one lacks.
     &[(SaveImage, 0, 0), (Isolate, 1, 500), (Replace, 2, 1500), (Isolate, 0, 0), (Reconnect, 1, 2000)],
+    // Only the leader stores a replacement, and a voter of its successor forgets that election.
+    &[(SaveImage, 1, 0), (Isolate, 2, 0), (Replace, 2, 100), (Isolate, 1, 200), (Isolate, 0, 0), (Reconnect, 1, 0),
+        (Reconnect, 2, 4000), (Isolate, 2, 0), (RestoreImage, 1, 0), (Reconnect, 0, 4000)],
     &[(Replace, 2, 300), (Crash, 0, 1500), (Replace, 1, 300), (TransferLeadership, 2, 1000)],
 ];
 
@@ -90,6 +94,8 @@ struct Machine {
 pub struct Group {
     pub random: SmallRng,
     pub coverage: Coverage,
+    /// The clients set it to a record that is durable.
+    pub acknowledged_sequence: Rc<Cell<u64>>,
     machines: Vec<Machine>,
     network: Network,
     /// A sender and a recipient.
@@ -100,6 +106,8 @@ pub struct Group {
     has_formed: bool,
     /// The member that has lost data and is not admitted yet.
     lost_index: Option<usize>,
+    /// What was acknowledged before that loss.
+    lost_sequence: u64,
     /// These two are since the group was last redundant.
     has_emptied_disk: bool,
     has_replaced_member: bool,
@@ -126,6 +134,8 @@ impl Group {
             initial_image: world.disk.fork(random.random()),
             has_formed: false,
             lost_index: None,
+            lost_sequence: 0,
+            acknowledged_sequence: Rc::default(),
             has_emptied_disk: false,
             has_replaced_member: false,
             options: world.options.clone(),
@@ -218,7 +228,16 @@ impl Group {
                 None => {}
             }
         }
-        self.lost_index = self.lost_index.filter(|index| !self.is_admitted(*index));
+        if let Some(report) = self.lost_index.and_then(|index| self.get_report(index))
+            && report.is_admitted
+        {
+            ensure!(
+                report.last_sequence >= self.lost_sequence,
+                "a member is admitted without record {}: {report:?}",
+                self.lost_sequence
+            );
+            self.lost_index = None;
+        }
         self.update_links();
         Ok(())
     }
@@ -305,6 +324,7 @@ impl Group {
                 let disk = self.create_lossy_disk(fault, index)?;
                 self.stop_member(index);
                 (self.machines[index].disk, self.lost_index) = (disk, Some(index));
+                self.lost_sequence = self.acknowledged_sequence.get();
             }
             StallSync => self
                 .stalls

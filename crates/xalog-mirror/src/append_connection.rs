@@ -137,7 +137,7 @@ async fn connect_socket(
     let mut socket = connect_handshake(socket, address, tls.as_ref()).await?;
     read_preface(kind, &mut socket).await.map_err(|error| {
         io::Error::other(format!(
-            "{error}; does the node's certificate have OU=xalog-peer, and is this a mirror of its version?"
+            "{error}; does the mirror run an earlier version, or the node's certificate lack OU=xalog-peer?"
         ))
     })?;
     Ok(socket)

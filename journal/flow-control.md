@@ -24,7 +24,7 @@ The response stream of `Multiplex` reads requests and polls the engine inline. F
 
 The first version did this for `Multiplex` only. That missed unary calls, whose whole response HTTP/2 buffers as soon as the handler returns. Their reservation now travels inside the response's bytes, and is released when the transport frees them.
 
-Peak resident memory of the node in `crates/xalog/tests/flow_control.rs`:
+Peak resident memory of the node in `crates/xalog/tests/end_to_end/flow_control.rs`:
 
 | Load, with a client that reads nothing | Without the bound | With it |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Head segments are preallocated and overwritten in place, and removed segments are recycled. After `cp -al`, both directories name the same files, and the
-directory locks differ. So a node, a mirror or a coordinator that wrote to one changed the other. Three tests in `crates/xalog/tests/hard_links.rs` fail without
+directory locks differ. So a node, a mirror or a coordinator that wrote to one changed the other. Three tests in `crates/xalog/tests/end_to_end/hard_links.rs` fail without
 the link check. The fourth, for backups, passed on the released build too: an update renames new files into place.
 
 ## Options

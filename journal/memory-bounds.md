@@ -57,4 +57,4 @@ had a load average of 50 to 107, and reached only 4,000 to 13,000 bookings a sec
 | 4 GiB, 1 | 65.0, 63.8, 64.1 | 73.0, 63.8, 64.7 |
 
 So it costs 5 to 12% with the default cache, and 0 to 20% with a large one. No allocator function is among the 16 hottest, and never returning memory did not help (71.2, 66.4, 65.9).
-The four removed parts were not measured apart. This needs a repeat at saturation on an idle machine, where jemalloc [once beat](hot-path.md) plain mimalloc.
+[A repeat](removals.md#the-allocator) on otherwise idle VMs, with each removed part alone, found about 5% and 3%.

@@ -4,7 +4,7 @@
 
 An outcome expired when its timestamp was below `now - retention`. With `--outcome-retention 30d`, a step of a year made a committed branch
 unknown at once, and a rollback of it then succeeded. The reverse is as bad: a machine that boots with an old date stamps its decisions with it,
-and they expire when NTP corrects the clock. All four tests in `crates/xalog-engine/tests/retention.rs` fail with that rule put back.
+and they expire when NTP corrects the clock. All four tests in `crates/xalog-engine/tests/engine/retention.rs` fail with that rule put back.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Resumed transfers, and files that a command does not own
 
-The new tests in `crates/xalog/tests/transfer.rs` and `unrelated_files.rs` fail on the released build.
+The new tests in `crates/xalog/tests/end_to_end/transfer.rs` and `unrelated_files.rs` fail on the released build.
 
 ## Which file an import resumes
 

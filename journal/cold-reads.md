@@ -30,7 +30,7 @@ Instead the file remembers the range that a cached read missed. The request load
 runs the closure again. Blocking threads remain for unopened files, large values, reads that miss more than twice, and systems without io_uring.
 
 The probe and the suspension of inline syncs gain no throughput, as the table shows. They stay because both can block a request thread, and with it
-cached reads: a submission while the device's queue is full, and a sync behind 128 reads. Their effect on latency was not measured apart.
+cached reads: a submission while the device's queue is full, and a sync behind 128 reads. The probe was later [measured and removed](removals.md).
 
 | Not built | Why not |
 |---|---|

@@ -59,6 +59,13 @@ The cold store has 9 million rows of `cold-steady-state.toml`, loaded in order, 
 | | 25,000/s from four coordinators | −4.0, −2.6, −4.0, −2.4 |
 | | Saturated, four request threads on four cores, alternating runs | 118, 126, 141 and 151 thousand a second, against 116, 112, 139 and 137 |
 | Sync polling at 150 µs, on an own disk (`285de6e`) | 5,000/s, alternating runs | p50 1.42, 1.29 and 1.14 ms, against 1.75, 1.32 and 1.33; CPU 134, 129 and 125 µs, against 136, 129 and 131 |
+| The [`cachestat` probe](cold-reads.md) | Cold store, 4,000/s for 90 s | CPU +0.4, −2.4, +0.5 |
+| | Cold store, 2,048 in flight, alternating runs | 19.6, 19.7 and 21.1 thousand a second, against 18.4, 18.5 and 16.6 |
+| | 2.5 million rows under 384 MiB, 6,000 in flight, alternating runs | 16.7, 16.0 and 17.2 thousand, against 13.9, 13.0 and 14.1 |
+| | `xalog get` of a cached key during that overload | p50 24, 26 and 32 ms, against 20, 25 and 23; p99 61, 59 and 55, against 55, 68 and 66 |
+| [Eviction by heap address](memory.md) | Cold store, 4,000/s for 90 s | CPU +2.8, −1.6, +1.9; a median peak of 197 MiB in both |
+| | 20 million small rows, default cache, overloaded for 60 s | Peaks of 378, 375 and 384 MiB, against 381, 386 and 380 |
 
+The probe was meant to protect cached reads. It may have saved them a sixth at the median of an overload, and nothing at p99, for a sixth of the throughput.
 Spinning was not measured with more than four request threads. Sync polling lowered p50 by a fifth for [forty nodes on one disk](shared-disk.md#polling-for-the-write), which is a test setup.
 The lock table's buckets and the index's memtable, sort and caches were not measured again.

@@ -21,11 +21,6 @@ use parking_lot::{Mutex, MutexGuard};
 const RESIDENT_OVERHEAD: usize = 96;
 /// Evictions between attempts to release evicted blocks.
 const COLLECTION_INTERVAL: usize = 32;
-/// A stripe is every [`STRIPE_COUNT`]th address range of this size, which spans many allocator pages.
-const STRIPE_WIDTH: usize = 1 << 20;
-const STRIPE_COUNT: usize = 64;
-/// Smaller reservations come too often to scan the queue for each.
-const MIN_STRIPED_RESERVATION: usize = 48 << 10;
 
 /// Allocators have four size classes for each doubling, so a block of 2,100 bytes takes 2,560.
 fn round_to_size_class(size: usize) -> usize {
@@ -42,11 +37,6 @@ pub(crate) fn pin_epoch() -> Guard {
 
 pub(crate) trait Cacheable: Send + Sync + 'static {
     fn get_memory_bytes(&self) -> usize;
-
-    /// The address of its bytes, if it is cheap enough to load again that it may be evicted by address.
-    fn get_address(&self) -> Option<usize> {
-        None
-    }
 }
 
 pub(crate) struct Slot<T> {
@@ -121,7 +111,6 @@ struct QueueEntry {
     slots: Box<dyn Resident>,
     index: usize,
     size: u32,
-    stripe: Option<u8>,
 }
 
 #[derive(Default)]
@@ -132,24 +121,6 @@ struct Clock {
     /// The part of `size` that other caches take.
     reserved_size: usize,
     eviction_count: usize,
-    next_stripe: usize,
-}
-
-impl Clock {
-    fn evict_next_stripe(&mut self, guard: &Guard) {
-        let stripe = Some(self.next_stripe as u8);
-        self.next_stripe = (self.next_stripe + 1) % STRIPE_COUNT;
-        self.queue.retain(|entry| {
-            // The first attempt may only clear the reference bit.
-            let is_evicted =
-                entry.stripe == stripe && (0..2).any(|_| entry.slots.try_evict(entry.index, guard));
-            if is_evicted {
-                self.size -= entry.size as usize;
-                self.eviction_count += 1;
-            }
-            !is_evicted
-        });
-    }
 }
 
 pub(crate) struct Cache {
@@ -169,19 +140,10 @@ impl Cache {
     }
 
     /// Permanently counts `size` bytes of another cache against the capacity.
-    ///
-    /// No block will reuse the memory that this frees. CLOCK's victims are scattered over the allocator's
-    /// pages, which would all stay resident, so a large reservation evicts whole stripes of addresses.
     pub fn reserve_bytes(&self, size: usize) {
         let (mut clock, guard) = (self.clock.lock(), pin_epoch());
         clock.size += size;
         clock.reserved_size += size;
-        for _ in 0..STRIPE_COUNT {
-            if size < MIN_STRIPED_RESERVATION || clock.size <= self.capacity {
-                break;
-            }
-            clock.evict_next_stripe(&guard);
-        }
         self.evict_blocks(clock, &guard);
     }
 
@@ -231,10 +193,8 @@ impl Cache {
         guard: &Guard,
     ) -> *const T {
         let size = round_to_size_class(block.get_memory_bytes()) + size_of::<T>() + RESIDENT_OVERHEAD;
-        let stripe = block.get_address().map(|address| (address / STRIPE_WIDTH % STRIPE_COUNT) as u8);
         let block = Arc::new(block);
-        let entry =
-            QueueEntry { slots: Box::new(Slots(Arc::clone(&slots.0))), index, size: size as u32, stripe };
+        let entry = QueueEntry { slots: Box::new(Slots(Arc::clone(&slots.0))), index, size: size as u32 };
 
         let mut clock = self.clock.lock();
         let existing = slots.load_pointer(index);
@@ -273,18 +233,13 @@ mod tests {
     use super::*;
 
     const BLOCK_SIZE: usize = 2100;
-    const BLOCKS_PER_RANGE: usize = 100;
-    const BLOCK_COUNT: usize = 2 * STRIPE_COUNT * BLOCKS_PER_RANGE;
+    const BLOCK_COUNT: usize = 12_800;
 
     struct TestBlock(usize);
 
     impl Cacheable for TestBlock {
         fn get_memory_bytes(&self) -> usize {
             BLOCK_SIZE
-        }
-
-        fn get_address(&self) -> Option<usize> {
-            Some(self.0 / BLOCKS_PER_RANGE * STRIPE_WIDTH)
         }
     }
 
@@ -321,7 +276,7 @@ mod tests {
     }
 
     #[test]
-    fn a_large_reservation_frees_whole_address_ranges_and_blocks_count_at_their_size_class() {
+    fn a_reservation_evicts_the_unreferenced_blocks_and_blocks_count_at_their_size_class() {
         let capacity = BLOCK_COUNT * (2560 + size_of::<TestBlock>() + RESIDENT_OVERHEAD);
         let (cache, slots, guard) = (Cache::new(capacity, capacity), Slots::new(BLOCK_COUNT), pin_epoch());
         for index in (0..BLOCK_COUNT).map(|step| step * 101 % BLOCK_COUNT) {
@@ -332,7 +287,7 @@ mod tests {
 
         cache.reserve_bytes(capacity / 2);
         let is_cached: Vec<bool> = (0..BLOCK_COUNT).map(|index| slots.get(index, &guard).is_some()).collect();
-        assert!(is_cached.chunks(BLOCKS_PER_RANGE).all(|range| range.iter().all(|block| *block == range[0])));
+        assert!(is_cached.chunks(2).all(|pair| pair == [true, false]));
         assert_eq!(is_cached.iter().filter(|is_cached| **is_cached).count(), BLOCK_COUNT / 2);
         assert_eq!(cache.get_size(), capacity);
     }

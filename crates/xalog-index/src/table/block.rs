@@ -115,10 +115,6 @@ impl Cacheable for Block {
     fn get_memory_bytes(&self) -> usize {
         self.bytes.len()
     }
-
-    fn get_address(&self) -> Option<usize> {
-        Some(self.bytes.as_ptr().addr())
-    }
 }
 
 impl Block {

@@ -115,7 +115,10 @@ impl Client {
             self.rows = rows;
         }
         match self.random.random_range(0..8) {
-            0 => assert_eq!(scan_prefix(engine, self.index).await?.as_ref(), Some(&self.rows)),
+            // After the power loss, an unreadable table refuses the scan. Before it, any error fails the test.
+            0 => {
+                assert_eq!(scan_prefix(engine, self.index).await?.context("the scan was refused")?, self.rows)
+            }
             1 => check_shared_sum(engine).await?,
             2 => {
                 let [start_id, end_id] =

@@ -147,7 +147,7 @@ async fn an_append_connection_to_a_server_with_only_grpc_fails_with_a_hint_at_th
     let node = TestNode::start();
     let transport = GrpcTransport(ClientOptions { connect_timeout: LONG_TIMEOUT, ..build_client_options() });
     let result = transport.connect(&node.process.get_endpoint()).unwrap().open_stream().await;
-    assert!(result.err().unwrap().to_string().contains("a mirror of its version"));
+    assert!(result.err().unwrap().to_string().contains("earlier version"));
 }
 
 #[tokio::test]

@@ -120,8 +120,8 @@ def cleanup():
 
 @pytest.fixture
 def start_node(tmp_path, cleanup):
-    def start(*serve_arguments):
-        node = Node(tmp_path / uuid.uuid4().hex, *serve_arguments)
+    def start(*serve_arguments, **options):
+        node = Node(tmp_path / uuid.uuid4().hex, *serve_arguments, **options)
         cleanup.callback(node.kill)
         return node
 

@@ -5,7 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import BINARY, ENVIRONMENT, Node, run_xalog, wait_until
+from conftest import BINARY, ENVIRONMENT, run_xalog, wait_until
 
 import xalog
 
@@ -14,22 +14,27 @@ WORKER_COUNT = 4
 LONG_TIMEOUT = 120
 
 
+def reserve_address(cleanup):
+    """A bound socket that does not listen reserves its port."""
+    reservation = cleanup.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def start_member(start_node, address, addresses, *, creates_store=False):
+    peers = [f"--peer={peer}" for peer in addresses if peer != address]
+    return start_node(*peers, endpoint=address, creates_store=creates_store)
+
+
 @pytest.fixture
-def members(tmp_path, cleanup):
+def members(start_node, cleanup):
     """The three members of one store, by address."""
-    addresses = []
-    for _ in range(3):
-        # A bound socket that does not listen reserves its port.
-        reservation = cleanup.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        addresses.append(f"127.0.0.1:{reservation.getsockname()[1]}")
-    nodes = {}
-    for index, address in enumerate(addresses):
-        peers = [f"--peer={peer}" for peer in addresses if peer != address]
-        nodes[address] = Node(tmp_path / str(index), *peers, endpoint=address, creates_store=index == 0)
-        cleanup.callback(nodes[address].kill)
-    return nodes
+    addresses = [reserve_address(cleanup) for _ in range(3)]
+    return {
+        address: start_member(start_node, address, addresses, creates_store=address == addresses[0])
+        for address in addresses
+    }
 
 
 def wait_for_leader(members):
@@ -84,3 +89,18 @@ def test_each_transaction_commits_once_across_failovers(members, connect, lists_
             stop_event.set()
             list(results)
     assert client.get(b"n") == sum(commit_counts).to_bytes(8, "big")
+
+
+def test_idle_client_learns_the_replacements_of_both_followers(members, connect, start_node, cleanup):
+    leader = wait_for_leader(members)
+    client = connect("+".join(members))
+    store_id = client.get_store_id()
+    for old_address in members.keys() - {leader.endpoint}:
+        members.pop(old_address).kill()
+        new_address = reserve_address(cleanup)
+        members[new_address] = start_member(start_node, new_address, members)
+        run_xalog("replace-member", old_address, new_address, "--endpoint", leader.endpoint)
+        wait_for_leader(members)
+    wait_until(lambda: set(client._channel._connection._members.reported_addresses) == members.keys())
+    leader.kill()
+    wait_until(lambda: client.get_store_id() == store_id)

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use futures::future::select_ok;
+use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
@@ -139,15 +139,24 @@ fn format_phase(phase: MirrorPhase) -> &'static str {
     }
 }
 
-/// Asks every address of `endpoint`, and returns the first answer.
+/// Asks every address of `endpoint`, and returns the first list that has entries. A joining member's has none.
 pub(super) async fn list_mirrors(
     connection: &ConnectionArguments,
     endpoint: &str,
 ) -> Result<Vec<MirrorSummary>> {
-    let ask_node = async |address: &str| {
-        NodeLink::connect_to(connection, address.trim())?.call(Request::ListMirrors).await
-    };
-    Ok(select_ok(endpoint.split('+').map(|address| Box::pin(ask_node(address)))).await?.0)
+    let ask_node =
+        async |address: &str| NodeLink::connect_to(connection, address)?.call(Request::ListMirrors).await;
+    let mut answers =
+        FuturesUnordered::from_iter(xalog_client::split_endpoint(endpoint).map(|address| ask_node(address)));
+    let mut fallback = None;
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(mirrors) if !mirrors.is_empty() => return Ok(mirrors),
+            Err(_) if fallback.is_some() => {}
+            answer => fallback = Some(answer),
+        }
+    }
+    fallback.expect("split_endpoint returns at least one address")
 }
 
 pub(super) fn find_leader(members: &[MirrorSummary]) -> Option<&str> {

@@ -1,8 +1,10 @@
 package io.xalog.client;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
@@ -26,6 +28,21 @@ class FailoverTest extends NodeFixture {
             return null;
         }));
         assertEquals(commitCount, ByteBuffer.wrap(client.get(KEY)).getLong());
+    }
+
+    @Test
+    void idleStreamLearnsAReplacedMember() throws Exception {
+        XalogGroup group = closeAfterTest(new XalogGroup(directory));
+        MemberSet members = new MemberSet(group.getEndpoint());
+        StreamOpener opener = new StreamOpener(members, new ChannelFactory(null), ByteString.EMPTY);
+        closeAfterTest(opener::close);
+        FailureDetector detector = new FailureDetector(opener.openStream(LONG_TIMEOUT), members, opener);
+        runInBackground(() -> {
+            detector.monitorStream();
+            return null;
+        });
+        String newAddress = group.replaceFollower();
+        waitUntil("the client knows the new member", () -> members.listAddresses().contains(newAddress));
     }
 
     @Test

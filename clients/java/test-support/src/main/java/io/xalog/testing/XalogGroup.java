@@ -16,19 +16,34 @@ public final class XalogGroup implements AutoCloseable {
     private static final int MEMBER_COUNT = 3;
     private static final int WORKER_COUNT = 8;
 
+    private final Path directory;
     private final List<String> addresses = new ArrayList<>();
     private final List<XalogNode> members = new ArrayList<>();
 
     public XalogGroup(Path directory) throws Exception {
+        this.directory = directory;
         while (addresses.size() < MEMBER_COUNT) {
             addresses.add(XalogNode.allocateEndpoint());
         }
         for (String address : addresses) {
-            List<String> peers =
-                    addresses.stream().filter(peer -> !peer.equals(address)).map("--peer="::concat).toList();
-            members.add(new XalogNode(directory.resolve("member" + members.size()), address, members.isEmpty(), peers));
+            members.add(startMember(address));
         }
         waitForLeaderIndex();
+    }
+
+    private XalogNode startMember(String address) throws IOException {
+        List<String> peers = addresses.stream().filter(peer -> !peer.equals(address)).map("--peer="::concat).toList();
+        return new XalogNode(directory.resolve(address), address, members.isEmpty(), peers);
+    }
+
+    /** Returns the new member's address. */
+    public String replaceFollower() throws Exception {
+        int index = (waitForLeaderIndex() + 1) % MEMBER_COUNT;
+        String newAddress = XalogNode.allocateEndpoint();
+        String oldAddress = addresses.set(index, newAddress);
+        members.set(index, startMember(newAddress)).kill();
+        members.get(0).runCommand("replace-member", oldAddress, newAddress, "--endpoint", getEndpoint());
+        return newAddress;
     }
 
     public String getEndpoint() {

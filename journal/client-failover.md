@@ -78,4 +78,4 @@ The Rust client kept them in a ring of its own. The table has the CPU time for o
 
 ## The Java tests
 
-Maven starts a module's tests only after those of its dependencies, and most tests wait for other processes. `clients/java/check` now builds once and runs each module's tests in its own process, the client's 12 at a time on 16 or more cores. It took 85 s on 32 cores at a load average of 35.
+Maven starts a module's tests only after those of its dependencies, and most tests wait for other processes. `clients/java/check` now builds once and runs each module's tests in its own process, the client's 12 at a time on 16 or more cores. On 32 cores it took 85 s at a load average of 35 and 94 s at about 100; the serial `mvn package` took 279 s at 130. Confined to two busy cores, it took 337 s.

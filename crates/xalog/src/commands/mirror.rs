@@ -146,8 +146,7 @@ pub(super) async fn list_mirrors(
 ) -> Result<Vec<MirrorSummary>> {
     let ask_node =
         async |address: &str| NodeLink::connect_to(connection, address)?.call(Request::ListMirrors).await;
-    let mut answers =
-        FuturesUnordered::from_iter(xalog_client::split_endpoint(endpoint).map(|address| ask_node(address)));
+    let mut answers = FuturesUnordered::from_iter(xalog_client::split_endpoint(endpoint).map(ask_node));
     let mut fallback = None;
     while let Some(answer) = answers.next().await {
         match answer {

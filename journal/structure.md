@@ -37,3 +37,6 @@ The block cache now accepts only guards of its own collector. The other unsafe c
 
 It took 23 minutes on 32 cores, one step after another: the node was built twice, with different features, and 8 minutes went to test binaries that ran one at a time. Forty test files are now modules of three binaries,
 and independent jobs run concurrently. The longest chain is the test build, 2 to 3 minutes, and then the scenarios, 4.4 minutes in that run. They stay limited to three large tests at a time, for their disk space.
+
+The new total was not measured on an idle machine, nor on two cores. In one run at a load average of 60 to 180, the build took 336 s, the scenarios 604 s, and the mirror's models, then one job, 832 s.
+That run also showed a livelock in a test: its retries of refused reads never yielded, and occupied both threads that the admitted reads needed.

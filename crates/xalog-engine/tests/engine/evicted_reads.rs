@@ -1,6 +1,6 @@
 //! Reads that miss the real page cache, which the simulated disk does not load asynchronously.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use futures::future::join_all;
 use xalog_engine::{Engine, Environment, RecoveryProgress, create_store};
@@ -33,8 +33,11 @@ async fn read_operation(engine: &Engine, operation: Operation) -> OperationResul
     loop {
         match engine.handle_durably(request.clone(), &"test".into()).await.unwrap() {
             Response::Read(mut response) => return response.results.remove(0),
-            // A loaded machine may exceed the admission timeout of cold reads.
-            Response::Error(error) if error.retryable => {}
+            // A loaded machine may exceed the admission timeout of cold reads. A refusal can be immediate,
+            // so retries without a wait would keep the admitted reads off both worker threads.
+            Response::Error(error) if error.retryable => {
+                tokio::time::sleep(Duration::from_micros(error.retry_after_us.into())).await
+            }
             response => panic!("unexpected response {response:?}"),
         }
     }

@@ -10,6 +10,7 @@ use crate::{
     padded_key::PaddedKey,
     storage::Storage,
     table::{Root, Table, block, fences::Extent},
+    tuning::READ_AHEAD_BYTES,
 };
 
 /// A run that supplies this many consecutive keys probably holds a range of ascending keys alone.
@@ -39,6 +40,8 @@ struct RunReader<'a> {
     tables: &'a [Table],
     root: Option<Arc<Root>>,
     next_partition_index: usize,
+    /// In the current table.
+    prefetched_end: u64,
     later_blocks: vec::IntoIter<Extent>,
 }
 
@@ -103,10 +106,17 @@ impl RunReader<'_> {
             }
         };
         let Some(&extent) = root.fences.extents.get(self.next_partition_index) else {
-            (self.tables, self.root) = (&self.tables[1..], None);
+            (self.tables, self.root, self.prefetched_end) = (&self.tables[1..], None, 0);
             return Ok(());
         };
         self.next_partition_index += 1;
+        self.prefetched_end = self.prefetched_end.max(extent.offset);
+        while self.prefetched_end
+            < extent.offset.saturating_add(2 * READ_AHEAD_BYTES).min(table.file.metadata.get_size())
+        {
+            storage.prefetch_bytes(table.file.metadata.number, self.prefetched_end, READ_AHEAD_BYTES);
+            self.prefetched_end += READ_AHEAD_BYTES;
+        }
         let blocks = table.file.read_partition(storage, extent, ReadMode::Blocking)?.fences.extents;
         self.bytes_offset = blocks[0].offset;
         let length = extent.offset.saturating_sub(self.bytes_offset);

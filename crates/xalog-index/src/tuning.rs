@@ -23,3 +23,6 @@ pub const SAMPLES_PER_MERGE_JOB: u64 = 64;
 pub const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// About 10,000 entries. Every checkpoint writes the copies again.
 pub const MAX_COPIED_TABLE_SIZE: u64 = 512 << 10;
+/// About four partitions. A scan that has crossed a whole partition reads this far ahead, and a merge or a
+/// sweep twice as far. The kernel truncates larger hints.
+pub const READ_AHEAD_BYTES: u64 = 256 << 10;

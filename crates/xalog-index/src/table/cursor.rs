@@ -8,10 +8,7 @@ use super::{
     Partition, Root, Table,
     block::{Block, MalformedBlock, RESTART_INTERVAL},
 };
-use crate::{Direction, Entry, IndexError, storage::Storage};
-
-/// About four partitions. A scan that has crossed a whole partition reads this far ahead.
-const READ_AHEAD_BYTES: u64 = 256 << 10;
+use crate::{Direction, Entry, IndexError, storage::Storage, tuning::READ_AHEAD_BYTES};
 
 pub(crate) struct TablePosition {
     root: Arc<Root>,

@@ -108,3 +108,49 @@ async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_th
         assert_eq!(node.read_value(&format_key(position)).await.is_none(), is_deleted(&position));
     }
 }
+
+/// Leaves the branch "cold" in doubt, alone in a head segment that stays too full to be a victim.
+async fn create_store_with_eager_lists() -> TestNode {
+    let options =
+        EngineOptions { always_writes_live_lists: true, is_cleaner_enabled: false, ..get_small_options() };
+    let node = TestNode::create(options);
+    node.start("cold", vec![put("large", vec![1; 500_000]), put("small", "")], Prepare).await.unwrap();
+    node.overwrite_other_keys(0, 200_000).await;
+    node
+}
+
+async fn turn_over_hot_segments(node: &TestNode) {
+    for round in 10..13 {
+        node.overwrite_other_keys(round, 200_000).await;
+        node.engine.clean_log().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_decision_stays_while_a_segment_with_a_live_list_holds_its_prepare_record() {
+    let node = create_store_with_eager_lists().await;
+    node.commit("cold").await.unwrap();
+    node.release("cold", "cole").await.unwrap();
+    turn_over_hot_segments(&node).await;
+    let node = node.rebuild().await;
+    assert_eq!(node.recover(0, Vec::new()).await.branches, []);
+    assert_eq!(node.read_value("small").await, Some(Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_is_deleted_during_the_sweep_for_its_live_list_keeps_its_tombstone() {
+    let node = create_store_with_eager_lists().await;
+    node.commit("cold").await.unwrap();
+    let mut hold = node.scheduler.hold_point("cleaner.before_sweep");
+    let delete_row = async {
+        hold.wait_until_reached().await;
+        node.start("delete", vec![delete("small")], Commit).await.unwrap();
+        drop(hold);
+    };
+    tokio::join!(node.engine.clean_log(), delete_row).0.unwrap();
+    node.engine.close().await;
+    // A later list would exclude the row.
+    let node = TestNode::open(node.disk, get_small_options());
+    turn_over_hot_segments(&node).await;
+    assert_eq!(node.rebuild().await.read_value("small").await, None);
+}

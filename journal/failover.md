@@ -122,21 +122,22 @@ These decisions were made by argument; the alternatives were not built.
 | Timeouts count the member's own ticks | A clock | A paused or starved member does not blame the leader. |
 | A leader never votes; it steps down and reopens as a follower | Votes in both roles | One code path stores promises. The two followers are a quorum meanwhile. |
 | A leader with a stalled sync steps down only if a follower has that batch and the followers are a quorum | Any slow sync | A disk that is slow for all would cause elections in a loop. |
-| A listed member discards its tail, unless its headers show that a discarded record was confirmed | Record each epoch's voters | Being listed proves an unbroken chain of elections, because `accept-data-loss` makes a new ID. The check catches a wrong `admit-member`, except for fewer than 33 batches before a crash. |
+| A directory that has followed the group discards its tail, unless its headers show that a discarded record was confirmed | Record each epoch's voters | A common member ID proves an unbroken chain of elections, because `accept-data-loss` makes a new ID. The check catches a wrong `admit-member`, except for fewer than 33 batches before a crash. |
 
 **The VM generation ID** is not readable on Linux: the `vmgenid` driver only reseeds the kernel's generator, and its uevent was reverted. The [VMClock device](https://uapi-group.org/specifications/specs/vmclock/) has an equivalent counter. A member reads it before each reply to a peer and at each tick, and exits if it has changed. This is tested with a file in place of the device, not with a hypervisor. A restored leader runs for up to one tick, and the systemd unit's `PrivateDevices` hides the device.
 
 ## The simulation
 
-`--group` runs the member code against the reference model, with crashes, I/O errors, pauses, stalled syncs, one-way and flapping links, old, empty and damaged disks, transfers and replacements. After the faults it requires three admitted members. Where a new directory was joining, it may first use `admit-member` on intact disks, and it accepts a stop if a disk was also lost during a replacement. 62,058 schedules passed after these fixes:
+`--group` runs the member code against the reference model, with crashes, I/O errors, pauses, stalled syncs, one-way and flapping links, old, empty and damaged disks, transfers and replacements. After the faults it requires three admitted members. Where a new directory was joining, it may first use `admit-member` on intact disks, and it accepts a stop if a disk was also lost during a replacement. It found these bugs:
 
 | Found | Cause |
 |---|---|
 | A second replacement under one leader never finished | The leader did not record that the first new member had joined. |
 | Four members | A new member's disk was emptied, and it "replaced" the same old member again. |
+| A new member was refused for good, twice in 40,000 schedules | It had an unconfirmed batch of a deposed leader, and only listed members could discard one. |
 | The first leader exited when it was deposed | It had not yet noticed its own conversion. |
 
-A test on real processes found a fourth, which is safe and so passes the simulation: after a transfer, the old leader deposed its successor with a pre-vote that was a tick old.
+A test on real processes found another, which is safe and so passes the simulation: after a transfer, the old leader deposed its successor with a pre-vote that was a tick old.
 
 It catches the nine `group-*` planted bugs. `JOIN_WITNESS` needed a scripted sequence of ten faults, and `READMISSION_CATCH_UP` an invariant of its own. Two more survived 12,000 schedules and were removed, so only Spin covers their rules: the pre-vote repeats `VERSION_CHECK`, and a new member that has caught up almost replaces `RETAINED_LOG`.
 

@@ -112,9 +112,12 @@ impl MirrorSet {
     }
 
     fn check_history(&self, status: &ReplicaStatus) -> Result<()> {
-        // This leader's election has ended a member's tail. The member checks that in `check_discarded_tail`.
+        // This leader's election has ended the tail of any directory that followed the same group, also of
+        // one that was still catching up. The follower checks that in `check_discarded_tail`.
         let membership = self.state.lock().membership.clone();
-        if membership.has_elections && membership.contains_id(status.id) {
+        let has_common_member = status.membership.has_elections
+            && status.membership.members.iter().any(|member| membership.contains_id(member.id));
+        if membership.has_elections && (membership.contains_id(status.id) || has_common_member) {
             return Ok(());
         }
         let is_member = self.state.lock().mirrors.values().any(|mirror| mirror.id == status.id);

@@ -37,6 +37,8 @@ fn build_xid(id: &[u8]) -> Xid {
 async fn send_request(engine: &Engine, request: Request) -> Result<Option<Response>> {
     use ErrorCode::{ConditionFailed, LockConflict, Overloaded};
     match engine.handle_durably(request, &Arc::from("threads")).await? {
+        // Only the power loss justifies it, which fails every read of the process that is still running.
+        Response::Error(error) if error.message.contains("index table") => bail!("{error:?}"),
         Response::Error(error) if [ConditionFailed, LockConflict, Overloaded].contains(&error.code()) => {
             Ok(None)
         }

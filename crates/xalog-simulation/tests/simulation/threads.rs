@@ -34,6 +34,8 @@ struct Client {
 /// Returns `None` for a retryable refusal, and fails with the engine's `Failure` or another error.
 async fn send_request(engine: &Engine, request: Request) -> Result<Option<Response>> {
     match engine.handle_durably(request, &Arc::from("threads")).await? {
+        // Only the power loss justifies it, which fails every read of the process that is still running.
+        Response::Error(error) if error.message.contains("index table") => bail!("{error:?}"),
         Response::Error(error) if matches!(error.code(), ErrorCode::LockConflict | ErrorCode::Overloaded) => {
             Ok(None)
         }

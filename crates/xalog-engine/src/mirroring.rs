@@ -92,7 +92,7 @@ impl Engine {
         let node = self.get_node();
         let record = RecordBuffer::encode(&LogRecord::Update { decision: None, writes: Vec::new() }, 8);
         let mut shard = node.state.branches.lock_each_shard().next().expect("there are shards");
-        node.append_record(&mut shard, &record);
+        node.append_record(&mut shard, &record, None);
         node.log.get_end_position().sequence
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct Node {
     pub cleaner: Cleaner,
     pub commit_holds: CommitHolds,
     pub warm_up: WarmUp,
+    pub staging_lock: Arc<tokio::sync::Mutex<()>>,
     pub index_repair: IndexRepair,
     pub scrubber: Scrubber,
     pub retention_clock: RetentionClock,

@@ -73,6 +73,9 @@ pub struct EngineOptions {
     /// What the log's files may take beyond 1.46 times live data before new branches are delayed. The
     /// rest of the documented 512 MiB is for files that are being written or deleted.
     pub log_slack_bytes: u64,
+    /// The values of a branch of this size are written before its record is appended. A smaller record
+    /// delays later ones about as much as a full batch does.
+    pub min_staged_record_bytes: usize,
     pub index_table_size: u64,
     /// Memory for sorting while the index is repaired from the log. A rebuild at startup adds a part of the cache.
     pub rebuild_memory_bytes: usize,
@@ -103,6 +106,7 @@ impl Default for EngineOptions {
             checkpoint_log_bytes: 48 << 20,
             checkpoint_memtable_bytes: 24 << 20,
             log_slack_bytes: 352 << 20,
+            min_staged_record_bytes: 4 << 20,
             index_table_size: xalog_index::IndexOptions::default().table_size,
             rebuild_memory_bytes: 96 << 20,
             is_cleaner_enabled: true,

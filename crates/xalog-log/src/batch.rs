@@ -3,7 +3,10 @@
 //! It fills whole blocks, so a torn write cannot damage an earlier batch. It is written only after
 //! every earlier batch is synced, so a valid header proves that everything before it was durable.
 
+use std::ops::Range;
+
 use crate::{
+    large_payload::{LargePayload, StagedFile},
     record::{Record, RecordBuffer, read_u32, read_u64},
     segment::{Location, SegmentId},
 };
@@ -77,6 +80,10 @@ pub(crate) struct BatchBuilder {
     pub first_sequence: u64,
     pub ends_segment: bool,
     bytes: Vec<u8>,
+    /// The range of a [`LargePayload`] in `bytes`, and its checksum.
+    pub large_payload: Option<(Range<usize>, u32)>,
+    /// Has that range, at the offsets that it has in `bytes`.
+    pub staged_file: Option<Box<StagedFile>>,
 }
 
 impl BatchBuilder {
@@ -84,7 +91,29 @@ impl BatchBuilder {
     pub fn new(start: Location, first_sequence: u64, mut buffer: Vec<u8>) -> Self {
         buffer.clear();
         buffer.resize(BATCH_HEADER_SIZE, 0);
-        Self { start, first_sequence, ends_segment: false, bytes: buffer }
+        Self {
+            start,
+            first_sequence,
+            ends_segment: false,
+            bytes: buffer,
+            large_payload: None,
+            staged_file: None,
+        }
+    }
+
+    /// The batch must be empty, and takes over the buffer of `payload`.
+    pub fn push_large_record(
+        &mut self,
+        record: &RecordBuffer,
+        sequence: u64,
+        mut payload: LargePayload,
+    ) -> Location {
+        assert_eq!(self.get_body_length(), 0, "the batch would lose its records");
+        assert!(payload.file.is_none() || self.start.offset == 0, "a staged payload must start a segment");
+        record.write_around_payload(&mut payload, sequence);
+        (self.bytes, self.staged_file) = (payload.batch_bytes, payload.file.map(Box::new));
+        self.large_payload = Some((payload.range, payload.checksum));
+        self.start.advance_by(BATCH_HEADER_SIZE as u32)
     }
 
     pub fn get_body_length(&self) -> usize {
@@ -125,7 +154,16 @@ impl BatchBuilder {
         let tag = SegmentTag::new(salt, self.start.segment);
         let body_length = self.get_body_length();
         let mut bytes = self.bytes;
-        let body_checksum = crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..]);
+        let body_checksum = match self.large_payload {
+            None => crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..]),
+            Some((range, checksum)) => {
+                let prefix_checksum = crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..range.start]);
+                crc32c::crc32c_append(
+                    crc32c::crc32c_combine(prefix_checksum, checksum, range.len()),
+                    &bytes[range.end..],
+                )
+            }
+        };
         let flags = if self.ends_segment { FLAG_ENDS_SEGMENT } else { 0 };
         bytes[..8].copy_from_slice(&tag.0.to_le_bytes());
         bytes[12..16].copy_from_slice(&body_checksum.to_le_bytes());

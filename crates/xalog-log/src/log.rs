@@ -22,6 +22,7 @@ use crate::{
     directory::LogDirectory,
     epoch_rounds::EpochRounds,
     error::LogError,
+    large_payload::LargePayload,
     manifest::{Incarnation, StoreId},
     queue::{Appended, BatchQueue},
     record::RecordBuffer,
@@ -224,13 +225,18 @@ impl Log {
 
     /// Orders the record in the log. Never waits for I/O.
     pub fn append(&self, record: &RecordBuffer) -> Appended {
+        self.append_with_payload(record, None)
+    }
+
+    /// Appends `record` as if its payload started with `payload`; see [`RecordBuffer::encode_for_payload`].
+    pub fn append_with_payload(&self, record: &RecordBuffer, payload: Option<Box<LargePayload>>) -> Appended {
         let shared = &*self.0;
         // The mutex and the queue span several lines, which the last appender has in its cache.
         prefetch_for_write(&*shared.state);
         let mut state = shared.state.lock();
-        let appended = state.queue.push_record(record, |segment| shared.get_segment_length(segment));
+        let appended = state.queue.push_record(record, payload, |segment| shared.get_segment_length(segment));
         let coarse_bytes = state.pending_bytes / PENDING_BYTES_STEP;
-        state.pending_bytes += record.get_length() as u64;
+        state.pending_bytes += u64::from(appended.length);
         if state.pending_bytes / PENDING_BYTES_STEP != coarse_bytes {
             shared.pending_bytes.store(state.pending_bytes, Ordering::Relaxed);
         }

@@ -43,16 +43,21 @@ impl Drop for SegmentPin {
             return;
         }
         drop(pins);
-        let directory = self.directory.clone();
-        self.directory.environment.scheduler.spawn_blocking(Box::new(move || {
-            if let Err(error) = directory.release_files(Vec::new()) {
-                tracing::debug!(%error, "an unlisted segment file remains");
-            }
-        }));
+        self.directory.release_files_later(Vec::new());
     }
 }
 
 impl LogDirectory {
+    /// Runs [`Self::release_files`] off the calling thread.
+    pub(crate) fn release_files_later(self: &Arc<Self>, files: Vec<(SegmentId, u32)>) {
+        let directory = self.clone();
+        self.environment.scheduler.spawn_blocking(Box::new(move || {
+            if let Err(error) = directory.release_files(files) {
+                tracing::debug!(%error, "an unlisted segment file remains");
+            }
+        }));
+    }
+
     /// Takes the files of segments that the manifest no longer lists, and returns those of them and
     /// of earlier ones that no pin keeps.
     pub(crate) fn take_unpinned_files(

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, mem};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
+    large_payload::LargePayload,
     record::RecordBuffer,
     segment::{Location, LogPosition, SegmentId},
 };
@@ -15,6 +16,7 @@ const MAX_BATCH_BODY_LENGTH: usize = 4 << 20;
 pub struct Appended {
     pub sequence: u64,
     pub location: Location,
+    pub length: u32,
 }
 
 pub(crate) struct BatchQueue {
@@ -56,23 +58,40 @@ impl BatchQueue {
         self.closed_batches.is_empty() && self.open_batch.get_body_length() == 0
     }
 
+    pub fn count_unused_segment_bytes(&self) -> usize {
+        self.segment_length.saturating_sub(self.open_batch.get_end_offset(0))
+    }
+
+    #[inline]
     pub fn push_record(
         &mut self,
         record: &RecordBuffer,
+        payload: Option<Box<LargePayload>>,
         get_segment_length: impl Fn(SegmentId) -> usize,
     ) -> Appended {
+        let length = record.get_length() + payload.as_ref().map_or(0, |payload| payload.range.len());
+        let is_staged = payload.as_ref().is_some_and(|payload| payload.file.is_some());
         let body_length = self.open_batch.get_body_length();
-        if body_length > 0 && body_length + record.get_length() > MAX_BATCH_BODY_LENGTH {
-            self.close_batch(false, &get_segment_length);
+        if body_length > 0 && (payload.is_some() || body_length + length > MAX_BATCH_BODY_LENGTH) {
+            self.close_batch(is_staged, &get_segment_length);
         }
         // A record never spans segments. One that is larger than a segment extends an empty one.
         let is_segment_empty = self.open_batch.start.offset == 0 && self.open_batch.get_body_length() == 0;
-        if !is_segment_empty && self.open_batch.get_end_offset(record.get_length()) > self.segment_length {
+        if !is_segment_empty && (is_staged || self.open_batch.get_end_offset(length) > self.segment_length) {
             self.close_batch(true, &get_segment_length);
         }
         let sequence = self.position.sequence + 1;
         self.position = LogPosition { sequence, batch: self.open_batch.start };
-        Appended { sequence, location: self.open_batch.push_record(record, sequence) }
+        let location = match payload {
+            None => self.open_batch.push_record(record, sequence),
+            Some(payload) => {
+                let location = self.open_batch.push_large_record(record, sequence, *payload);
+                // Another record would reallocate the buffer.
+                self.close_batch(false, &get_segment_length);
+                location
+            }
+        };
+        Appended { sequence, location, length: length as u32 }
     }
 
     /// Queues the open batch, even if it is empty.

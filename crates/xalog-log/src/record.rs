@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{error::LogError, segment::Location};
+use crate::{batch::BATCH_HEADER_SIZE, error::LogError, large_payload::LargePayload, segment::Location};
 
 /// Checksum (4), metadata length (4), payload length (4), sequence number (8).
 pub const RECORD_HEADER_SIZE: usize = 20;
@@ -35,6 +35,13 @@ impl RecordBuffer {
         Self::from_metadata(postcard::to_extend(metadata, bytes).expect("encoding into memory cannot fail"))
     }
 
+    /// For [`crate::Log::append_with_payload`]. Pads `metadata` with zeros, which decoding ignores.
+    pub fn encode_for_payload(metadata: &impl Serialize, payload: &LargePayload) -> Self {
+        let mut bytes = vec![0; payload.get_metadata_length()];
+        postcard::to_slice(metadata, &mut bytes).expect("metadata_length is an upper bound");
+        Self::from_metadata(bytes)
+    }
+
     pub fn from_metadata(bytes: Vec<u8>) -> Self {
         Self { metadata_length: bytes.len(), metadata_checksum: crc32c::crc32c(&bytes), bytes }
     }
@@ -52,17 +59,32 @@ impl RecordBuffer {
         RECORD_HEADER_SIZE + self.bytes.len()
     }
 
-    /// Writes the record as if its payload had been extended by `extra_payload`.
     #[inline]
-    pub(crate) fn write_with_payload(&self, output: &mut Vec<u8>, sequence: u64, extra_payload: &[u8]) {
-        let payload_length = self.bytes.len() - self.metadata_length + extra_payload.len();
+    fn encode_header(&self, sequence: u64, extra_payload_length: usize) -> [u8; RECORD_HEADER_SIZE] {
+        let payload_length = self.bytes.len() - self.metadata_length + extra_payload_length;
         let mut header = [0; RECORD_HEADER_SIZE];
         header[4..8].copy_from_slice(&(self.metadata_length as u32).to_le_bytes());
         header[8..12].copy_from_slice(&(payload_length as u32).to_le_bytes());
         header[12..].copy_from_slice(&sequence.to_le_bytes());
         let checksum = crc32c::crc32c_append(self.metadata_checksum, &header[4..]);
         header[..4].copy_from_slice(&checksum.to_le_bytes());
-        output.extend_from_slice(&header);
+        header
+    }
+
+    /// Writes the record as if its payload started with `payload`, into the buffer of `payload`.
+    pub(crate) fn write_around_payload(&self, payload: &mut LargePayload, sequence: u64) {
+        let (metadata, own_payload) = self.bytes.split_at(self.metadata_length);
+        let (header, metadata_space) =
+            payload.batch_bytes[BATCH_HEADER_SIZE..payload.range.start].split_at_mut(RECORD_HEADER_SIZE);
+        header.copy_from_slice(&self.encode_header(sequence, payload.range.len()));
+        metadata_space.copy_from_slice(metadata);
+        payload.batch_bytes.extend_from_slice(own_payload);
+    }
+
+    /// Writes the record as if its payload had been extended by `extra_payload`.
+    #[inline]
+    pub(crate) fn write_with_payload(&self, output: &mut Vec<u8>, sequence: u64, extra_payload: &[u8]) {
+        output.extend_from_slice(&self.encode_header(sequence, extra_payload.len()));
         output.extend_from_slice(&self.bytes);
         output.extend_from_slice(extra_payload);
     }

@@ -1,6 +1,8 @@
 //! The log's background tasks: the writer and the idle timer. `head_allocation` has the third.
 
 use std::{
+    io,
+    ops::Range,
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -35,13 +37,29 @@ pub(crate) struct HeadFile {
     path: PathBuf,
     file: Arc<dyn File>,
     length: u64,
+    /// The part of the first batch that the file already has, until that batch is written.
+    staged_range: Option<Range<usize>>,
 }
 
 impl HeadFile {
     fn open(shared: &Shared, segment: SegmentId) -> Result<Self, LogError> {
         let path = shared.directory.get_segment_path(segment);
         let file = shared.directory.open_head_for_writing(segment)?;
-        Ok(Self { segment, length: file.get_length().with_path(IoAction::Open, &path)?, path, file })
+        Ok(Self {
+            segment,
+            length: file.get_length().with_path(IoAction::Open, &path)?,
+            path,
+            file,
+            staged_range: None,
+        })
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8], offset: u32) -> io::Result<()> {
+        let Some(Range { start, end }) = self.staged_range.take() else {
+            return self.file.write_at(bytes, offset.into());
+        };
+        self.file.write_at(&bytes[..start], 0)?;
+        self.file.write_at(&bytes[end..], end as u64)
     }
 }
 
@@ -112,13 +130,13 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
             state.is_writer_idle = next_batch.is_none();
             next_batch.map(|next_batch| (next_batch, state.head.take()))
         };
-        let Some(((batch, last_sequence), head)) = next_batch else {
+        let Some(((mut batch, last_sequence), head)) = next_batch else {
             shared.writer_signal.notified().await;
             continue;
         };
         let mut head = match head.filter(|head| head.segment == batch.start.segment) {
             Some(head) => head,
-            None => open_next_head(shared, batch.start.segment).await?,
+            None => open_next_head(shared, &mut batch).await?,
         };
         // After an error `is_writing` stays set, so no waiter writes either.
         write_batch(shared, &mut head, batch, last_sequence, false).await?;
@@ -149,7 +167,9 @@ impl WriterState {
     }
 }
 
-async fn open_next_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogError> {
+/// Opens the segment of `batch`.
+async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<HeadFile, LogError> {
+    let segment = batch.start.segment;
     shared.allocator_signal.notify_one();
     while !shared.directory.get_manifest().segments.contains_key(&segment) {
         if shared.is_closing() {
@@ -157,7 +177,9 @@ async fn open_next_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile,
         }
         sleep(SEGMENT_POLL_INTERVAL).await;
     }
-    HeadFile::open(shared, segment)
+    let is_staged = batch.staged_file.take().map_or(Ok(false), |file| file.replace_head(segment))?;
+    let staged_range = batch.large_payload.clone().filter(|_| is_staged).map(|(range, _)| range);
+    Ok(HeadFile { staged_range, ..HeadFile::open(shared, segment)? })
 }
 
 /// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
@@ -203,13 +225,14 @@ pub(crate) async fn write_batch(
     }
     yield_at("log.before_write").await;
     let start_time = Instant::now();
-    head.file.write_at(&bytes, offset.into()).with_path(IoAction::Write, &head.path)?;
+    head.write_bytes(&bytes, offset).with_path(IoAction::Write, &head.path)?;
     yield_at("log.before_sync").await;
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);
     yield_at("log.after_sync").await;
+    let mut unused_buffer = None;
     let is_unconfirmed = {
         let mut state = shared.state.lock();
         state.pending_bytes -= body_length as u64;
@@ -217,9 +240,11 @@ pub(crate) async fn write_batch(
         state.statistics.record_batch(bytes.len(), latency);
         state.unsynced_batch = None;
         let length = bytes.len();
-        state.queue.spare_buffer = Arc::into_inner(bytes)
-            .filter(|bytes| bytes.capacity() <= MAX_REUSED_BUFFER_SIZE)
-            .unwrap_or_default();
+        if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
+            state.queue.spare_buffer = Arc::into_inner(bytes).unwrap_or_default();
+        } else {
+            unused_buffer = Some(bytes);
+        }
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
         state.tip = Some(tip);
         state.last_sync_latency = latency;
@@ -227,6 +252,10 @@ pub(crate) async fn write_batch(
     };
     if !is_unconfirmed {
         shared.durable.advance_to(last_sequence);
+    }
+    if unused_buffer.is_some() {
+        // Returning 64 MiB to the operating system takes as long as many syncs.
+        shared.directory.environment.scheduler.spawn_blocking(Box::new(|| drop(unused_buffer)));
     }
     Ok(())
 }

@@ -15,7 +15,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use rustix::{
-    fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, ResolveFlags, StatxFlags},
+    fs::{Advice, AtFlags, CWD, FallocateFlags, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags},
     io::{Errno, ReadWriteFlags},
     process::{Resource, getrlimit},
 };
@@ -96,6 +96,10 @@ pub trait FileSystem: Send + Sync {
     fn truncate_file(&self, path: &Path, length: u64) -> io::Result<()>;
     /// Atomically replaces `destination`, which is in the same directory as `source`.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Atomically swaps two names in one directory, or fails with [`io::ErrorKind::Unsupported`].
+    fn exchange_files(&self, _first: &Path, _second: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// Durably creates the directory and its missing ancestors. It may already exist.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names of the entries, in any order.
@@ -275,6 +279,13 @@ impl FileSystem for OsFileSystem {
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         fs::rename(source, destination)
+    }
+
+    fn exchange_files(&self, first: &Path, second: &Path) -> io::Result<()> {
+        match rustix::fs::renameat_with(CWD, first, CWD, second, RenameFlags::EXCHANGE) {
+            Err(Errno::INVAL | Errno::NOSYS) => Err(io::ErrorKind::Unsupported.into()),
+            result => Ok(result?),
+        }
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {

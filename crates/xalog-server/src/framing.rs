@@ -30,7 +30,10 @@ use xalog_proto::{ErrorCode, MAX_REQUEST_SIZE};
 
 use crate::{
     status_code::{convert_to_status, create_error, create_stopping_error},
-    tuning::{INITIAL_SEND_CAPACITY, MIN_LARGE_REQUEST_SIZE, RECEIVE_LIMIT, SEND_BATCH_SIZE, STALL_TIMEOUT},
+    tuning::{
+        INITIAL_SEND_CAPACITY, MAX_INLINE_DECODE_SIZE, MIN_LARGE_REQUEST_SIZE, RECEIVE_LIMIT,
+        SEND_BATCH_SIZE, STALL_TIMEOUT,
+    },
 };
 
 /// A compression flag and a big-endian length.
@@ -92,8 +95,17 @@ impl BodyReader {
         }
     }
 
-    async fn read_message<T: Message + Default>(mut self, length: usize) -> Result<(T, Self), Status> {
-        let message = T::decode(self.read_bytes(length).await?);
+    async fn read_message<T: Message + Default + 'static>(
+        mut self,
+        length: usize,
+    ) -> Result<(T, Self), Status> {
+        let bytes = self.read_bytes(length).await?;
+        let message = if length <= MAX_INLINE_DECODE_SIZE {
+            T::decode(bytes)
+        } else {
+            let decoding = tokio::task::spawn_blocking(|| T::decode(bytes));
+            decoding.await.map_err(|_| convert_to_status(create_stopping_error()))?
+        };
         Ok((message.map_err(|error| Status::internal(error.to_string()))?, self))
     }
 }

@@ -37,6 +37,8 @@ pub const MAX_SILENT_CHECK_COUNT: u32 = 25;
 pub const RECEIVE_LIMIT: usize = 2 * MAX_REQUEST_SIZE;
 /// Smaller requests, and so all decisions, need no share of [`RECEIVE_LIMIT`].
 pub const MIN_LARGE_REQUEST_SIZE: usize = 64 << 10;
+/// Decoding more would delay the other connections of the thread for over a millisecond.
+pub const MAX_INLINE_DECODE_SIZE: usize = 2 << 20;
 /// A client that sends nothing of a large request for this long loses its share, and its call.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Approximate memory of a waiting request beyond its message: its task, future and timer.

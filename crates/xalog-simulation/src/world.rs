@@ -42,7 +42,7 @@ pub(crate) fn get_file_length(disk: &SimulatedDisk, name: &str) -> usize {
 fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) -> EngineOptions {
     let (syncs_inline, sync_interval_ms) =
         choose_one(random, &[(false, 0), (false, 0), (true, 0), (true, 2)]);
-    EngineOptions {
+    let options = EngineOptions {
         outcome_retention,
         limits: Limits { scan_response_bytes: SCAN_RESPONSE_BYTES, ..Limits::default() },
         syncs_inline,
@@ -56,7 +56,9 @@ fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) ->
         // From a copy of the generator, so that recorded seeds keep their workloads.
         always_writes_live_lists: random.clone().random(),
         ..EngineOptions::default()
-    }
+    };
+    let stages_records = options.index_table_size == 4 << 10;
+    EngineOptions { min_staged_record_bytes: if stages_records { 1 << 10 } else { usize::MAX }, ..options }
 }
 
 fn choose_delays(random: &mut SmallRng) -> Delays {

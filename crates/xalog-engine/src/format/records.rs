@@ -8,7 +8,7 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use xalog_index::{Entry, Key, Value};
-use xalog_log::{Location, LogError, Record, RecordBuffer, SegmentId};
+use xalog_log::{LargePayload, Location, LogError, Record, RecordBuffer, SegmentId};
 use xalog_proto::BranchState;
 
 use crate::{format::branch_id::BranchId, locks::escrow::COUNTER_LENGTH};
@@ -295,8 +295,12 @@ pub fn get_payload_location(record: &Record<'_>) -> Location {
     record.location.advance_by(record.get_payload_offset())
 }
 
-/// `values` has one value for each put of `content`.
-pub(crate) fn encode_record(content: &LogRecord, values: &[&[u8]]) -> RecordBuffer {
+/// `values` has one value for each put of `content`. The result omits them if `payload` has them.
+pub(crate) fn encode_record(
+    content: &LogRecord,
+    values: &[&[u8]],
+    payload: Option<&LargePayload>,
+) -> RecordBuffer {
     let keys: &[LockedKey] = match content {
         LogRecord::Prepare(vote) => &vote.keys,
         LogRecord::Update { writes, .. } => writes,
@@ -304,11 +308,14 @@ pub(crate) fn encode_record(content: &LogRecord, values: &[&[u8]]) -> RecordBuff
     };
     let get_size =
         |locked: &LockedKey| locked.key.len() + locked.access.get_value_length().unwrap_or(0) as usize + 32;
-    let mut record = RecordBuffer::encode(content, keys.iter().map(get_size).sum::<usize>() + 256);
+    let mut record = match payload {
+        Some(payload) => RecordBuffer::encode_for_payload(content, payload),
+        None => RecordBuffer::encode(content, keys.iter().map(get_size).sum::<usize>() + 256),
+    };
     let mut values = values.iter();
     for LockedKey { key, access } in keys {
         let value: &[u8] = match access {
-            Access::Put { .. } => values.next().expect("each put has a value"),
+            Access::Put { .. } if payload.is_none() => values.next().expect("each put has a value"),
             Access::Counter { value, .. } => &value.to_be_bytes(),
             _ => continue,
         };

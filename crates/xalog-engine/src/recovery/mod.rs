@@ -252,6 +252,7 @@ fn assemble_node(
         cleaner: Default::default(),
         commit_holds: Default::default(),
         warm_up: Default::default(),
+        staging_lock: Default::default(),
         index_repair: Default::default(),
         scrubber: Default::default(),
         retention_clock,

@@ -53,6 +53,10 @@ impl FileSystem for ReservedFileSystem {
         self.reserve.find_file(source).refill()
     }
 
+    fn exchange_files(&self, first: &Path, second: &Path) -> io::Result<()> {
+        self.change_metadata(first, || self.file_system.exchange_files(first, second))
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         self.change_metadata(path, || self.file_system.create_directory(path))
     }

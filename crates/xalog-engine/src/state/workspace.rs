@@ -117,10 +117,14 @@ impl Workspace {
         })
     }
 
+    pub fn list_puts(&self) -> impl Iterator<Item = (&Key, &[u8])> {
+        self.keys.iter().filter_map(|(key, state)| Some((key, state.write.as_ref()?.as_deref()?)))
+    }
+
     /// The value of each put, in key order.
     pub fn list_values(&self) -> Vec<&[u8]> {
         let mut values = Vec::with_capacity(self.keys.len());
-        values.extend(self.keys.values().filter_map(|state| state.write.as_ref()?.as_deref()));
+        values.extend(self.list_puts().map(|(_, value)| value));
         values
     }
 

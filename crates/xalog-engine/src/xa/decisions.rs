@@ -87,8 +87,13 @@ impl Node {
         let key = Heuristic::to_row_key(&id, outcome);
         let value = postcard::to_allocvec(&details).expect("encoding into memory cannot fail");
         writes.push(LockedKey { key, access: Access::Put { length: value.len() as u32, replaced: None } });
-        let update =
-            Update { decision, writes, values: vec![&value], increments: list_increments().collect() };
+        let update = Update {
+            decision,
+            writes,
+            values: vec![&value],
+            large_payload: None,
+            increments: list_increments().collect(),
+        };
         let sequence = self.log_update(shard, update);
         shard.heuristics.insert(id, Heuristic { outcome, sequence, details });
         (sequence, true)
@@ -202,7 +207,7 @@ impl Node {
 
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
         self.space.check_write(&self.log, false)?;
-        let record = encode_record(&LogRecord::Release(range.clone()), &[]);
+        let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);
         for shard in &shards {
@@ -229,7 +234,7 @@ impl Node {
                 format!("released range count would be {range_count}, which exceeds the limit of {limit}");
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
-        self.append_record(&mut shards[0], &record);
+        self.append_record(&mut shards[0], &record, None);
         for shard in &mut shards {
             let branches: Vec<_> =
                 take_in_range(shard.active.range(bounds), &range).map(|(_, branch)| branch.clone()).collect();

@@ -8,6 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
+use xalog_log::LargePayload;
 use xalog_proto::{
     BranchState, Completion, ErrorCode, ExecuteRequest, ExecuteResponse, PrepareRequest, PrepareResponse,
     ReadRequest, ReadResponse, Response, operation::Kind,
@@ -55,11 +56,24 @@ fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), RequestError> {
     })
 }
 
-fn has_large_record(branch: &ActiveBranch) -> bool {
-    branch.workspace.lock().byte_count >= MIN_LARGE_RECORD_SIZE
-}
-
 impl Node {
+    fn has_large_record(&self, branch: &ActiveBranch) -> bool {
+        branch.workspace.lock().byte_count >= MIN_LARGE_RECORD_SIZE.min(self.options.min_staged_record_bytes)
+    }
+
+    /// [`Self::stage_large_record`], and then the admission that must directly precede the append.
+    async fn stage_and_admit_record(
+        self: &Arc<Self>,
+        branch: &Arc<ActiveBranch>,
+        token: Option<[u8; 16]>,
+        coordinator_context: &[u8],
+    ) -> Result<Option<Box<LargePayload>>, RequestError> {
+        let staged =
+            self.stage_large_record(branch, token, coordinator_context.len().min(MAX_CONTEXT_LENGTH)).await?;
+        self.admit_large_record(branch).await?;
+        Ok(staged.map(|staged| staged.payload))
+    }
+
     pub async fn execute(
         self: &Arc<Self>,
         request: ExecuteRequest,
@@ -96,8 +110,11 @@ impl Node {
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
         let mut executor = OperationExecutor::new(self, &id, &branch.workspace, wait_terms, read_priority);
         let mut results = executor.run_operations(request.operations).await;
-        if completion != Completion::Unspecified && results.is_ok() && has_large_record(&branch) {
-            results = Box::pin(self.admit_large_record(&branch)).await.and(results);
+        let mut large_payload = None;
+        if completion != Completion::Unspecified && results.is_ok() && self.has_large_record(&branch) {
+            let admission =
+                Box::pin(self.stage_and_admit_record(&branch, None, &request.coordinator_context)).await;
+            results = admission.map(|payload| large_payload = payload).and(results);
         }
         self.environment.yield_at("execute.before_completion").await;
         guard.0 = None;
@@ -115,10 +132,13 @@ impl Node {
                     branch_token = self.issue_token(shard, &branch).to_vec();
                     (BranchState::Active, executor.durable_at)
                 }
-                Completion::Prepare => {
-                    (BranchState::Prepared, self.log_prepare(shard, &branch, request.coordinator_context)?)
+                Completion::Prepare => (
+                    BranchState::Prepared,
+                    self.log_prepare(shard, &branch, request.coordinator_context, large_payload)?,
+                ),
+                Completion::Commit => {
+                    (BranchState::Committed, self.log_one_phase_commit(shard, &branch, large_payload)?)
                 }
-                Completion::Commit => (BranchState::Committed, self.log_one_phase_commit(shard, &branch)?),
             };
             let response = Response::Execute(ExecuteResponse { results, state: state.into(), branch_token });
             Ok(Reply::new(response, durable_at))
@@ -179,11 +199,14 @@ impl Node {
             .lock_shard(&id)
             .active
             .get(&id)
-            .filter(|branch| has_large_record(branch))
+            .filter(|branch| self.has_large_record(branch))
             .cloned();
         let admission = match large_branch {
-            Some(branch) => Box::pin(self.admit_large_record(&branch)).await,
-            None => Ok(()),
+            Some(branch) => {
+                let token = Some(request.branch_token[..].try_into().unwrap_or_default());
+                Box::pin(self.stage_and_admit_record(&branch, token, &request.coordinator_context)).await
+            }
+            None => Ok(None),
         };
         let vote = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| {
             match self.apply_timeout(shard, lookup) {
@@ -195,9 +218,9 @@ impl Node {
                             self.finish_active(shard, &branch, Outcome::ReadOnly),
                         ));
                     }
-                    match admission
-                        .and_then(|()| self.log_prepare(shard, &branch, request.coordinator_context))
-                    {
+                    match admission.and_then(|payload| {
+                        self.log_prepare(shard, &branch, request.coordinator_context, payload)
+                    }) {
                         Ok(sequence) => Ok((BranchState::Prepared, sequence)),
                         Err(refusal) => Err(self.fail_branch(shard, &branch, refusal)),
                     }
@@ -219,6 +242,7 @@ impl Node {
         shard: &mut BranchShard,
         branch: &ActiveBranch,
         coordinator_context: Vec<u8>,
+        large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
         RequestError::check_limit(
             "coordinator_context length",
@@ -251,8 +275,8 @@ impl Node {
             self.options.limits.max_prepared_count,
         )?;
         let values = workspace.list_values();
-        let record = encode_record(&LogRecord::Prepare(vote.clone()), &values);
-        let appended = self.append_record(shard, &record);
+        let record = encode_record(&LogRecord::Prepare(vote.clone()), &values, large_payload.as_deref());
+        let appended = self.append_record(shard, &record, large_payload);
         drop(locked_counters);
         let payload = appended.location.advance_by(record.get_payload_offset());
         self.state.cache_values(&vote.keys, payload, &values);
@@ -263,7 +287,7 @@ impl Node {
             sequence: appended.sequence,
             location: appended.location,
             payload_offset: record.get_payload_offset(),
-            record_length: record.get_length() as u32,
+            record_length: appended.length,
             client: Some(branch.client.clone()),
             start_time: Some(branch.start_time),
             counters,
@@ -276,6 +300,7 @@ impl Node {
         &self,
         shard: &mut BranchShard,
         branch: &ActiveBranch,
+        large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
         let mut workspace = branch.workspace.lock();
         self.space.admit_record(&self.log, workspace.has_puts(), workspace.byte_count)?;
@@ -284,6 +309,7 @@ impl Node {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),
             writes: keys.filter(|locked| locked.access.get_stored_row().is_some()).collect(),
             values: workspace.list_values(),
+            large_payload,
             increments: workspace.list_increments().collect(),
         };
         let sequence = self.log_update(shard, update);

@@ -23,6 +23,7 @@
 pub mod commit_hold;
 mod decisions;
 mod execute;
+mod large_record;
 mod prefetch;
 pub mod queries;
 pub mod read_barrier;

@@ -1,7 +1,7 @@
 //! Appends and applies an update record: a decision, writes, or both.
 
 use smallvec::SmallVec;
-use xalog_log::{Appended, RecordBuffer};
+use xalog_log::{Appended, LargePayload, RecordBuffer};
 
 use crate::{
     format::records::{
@@ -21,20 +21,27 @@ pub struct Update<'a> {
     pub writes: Vec<LockedKey>,
     /// One for each put in `writes`.
     pub values: Vec<&'a [u8]>,
+    /// Holds `values` already.
+    pub large_payload: Option<Box<LargePayload>>,
     /// Those that the decision commits, in key order, which is the order of the counters' mutexes.
     pub increments: SmallVec<[HeldIncrement<'a>; 2]>,
 }
 
 impl Node {
-    pub fn append_record(&self, shard: &mut BranchShard, record: &RecordBuffer) -> Appended {
-        let appended = self.log.append(record);
+    pub fn append_record(
+        &self,
+        shard: &mut BranchShard,
+        record: &RecordBuffer,
+        payload: Option<Box<LargePayload>>,
+    ) -> Appended {
+        let appended = self.log.append_with_payload(record, payload);
         shard.usage_changes.add_record(appended.location.segment, appended.sequence);
         appended
     }
 
     /// Returns the sequence number of the record.
     pub fn log_update(&self, shard: &mut BranchShard, update: Update<'_>) -> u64 {
-        let Update { decision, mut writes, values, increments } = update;
+        let Update { decision, mut writes, values, large_payload, increments } = update;
         // Holders of one counter commit under different shards. Each counter stays locked until its new
         // value is in the index, so that the log, the index and the counter have the commits in one order.
         let mut counters = SmallVec::<[_; 2]>::new();
@@ -52,9 +59,9 @@ impl Node {
             counters.push((counter, reservation, value));
         }
         let content = LogRecord::Update { decision, writes };
-        let record = encode_record(&content, &values);
+        let record = encode_record(&content, &values, large_payload.as_deref());
         let LogRecord::Update { decision, writes } = content else { unreachable!("the record is an update") };
-        let Appended { sequence, location } = self.append_record(shard, &record);
+        let Appended { sequence, location, .. } = self.append_record(shard, &record, large_payload);
         let payload = location.advance_by(record.get_payload_offset());
         self.state.apply_writes(shard, &writes, payload, sequence);
         self.state.cache_values(&writes, payload, &values);

@@ -4,6 +4,7 @@ mod disk_faults;
 mod follower;
 mod head_allocation;
 mod inline_sync;
+mod large_payload;
 mod recovery;
 mod recycling;
 mod replication;

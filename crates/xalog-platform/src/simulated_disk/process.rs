@@ -87,6 +87,17 @@ impl FileSystem for Process {
         Ok(())
     }
 
+    fn exchange_files(&self, first: &Path, second: &Path) -> io::Result<()> {
+        let mut state = self.start_operation(IoKind::Rename, second)?;
+        let ((directory, first_name), (_, second_name)) = (split_path(first)?, split_path(second)?);
+        let change = vec![
+            (first_name.into(), Some(state.find_inode(second)?)),
+            (second_name.into(), Some(state.find_inode(first)?)),
+        ];
+        state.get_directory(directory)?.change_entries(change);
+        Ok(())
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let mut state = self.start_operation(IoKind::CreateDirectory, path)?;
         for ancestor in path.ancestors() {

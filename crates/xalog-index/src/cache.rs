@@ -17,10 +17,10 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::tuning::COLLECTION_INTERVAL;
+
 /// Allocation headers, reference counts and the queue entry of one block.
 const RESIDENT_OVERHEAD: usize = 96;
-/// Evictions between attempts to release evicted blocks.
-const COLLECTION_INTERVAL: usize = 32;
 
 /// Allocators have four size classes for each doubling, so a block of 2,100 bytes takes 2,560.
 fn round_to_size_class(size: usize) -> usize {

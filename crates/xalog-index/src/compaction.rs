@@ -13,15 +13,8 @@ use crate::{
     merge::{Merge, Precedence},
     table::{Table, writer::RunWriter},
     tree::{Role, Run, Snapshot, Tree},
+    tuning::{MAX_RUN_COUNT, MAX_TABLES_PER_STEP, MIN_MERGE_WIDTH, TOMBSTONE_RATIO},
 };
-
-const MIN_MERGE_WIDTH: usize = 4;
-/// A whole tree is merged when one entry in this many is a tombstone.
-const TOMBSTONE_RATIO: u64 = 5;
-/// A tree with more runs, apart from those of its widest merge, is behind.
-const MAX_RUN_COUNT: usize = 24;
-/// Bounds the tables that one step moves, samples, or considers for a later move.
-const MAX_TABLES_PER_STEP: usize = 16;
 
 /// Returns the run indexes of each merge in progress: its output, then its inputs.
 fn list_merges(tree: &Tree) -> impl Iterator<Item = Range<usize>> {

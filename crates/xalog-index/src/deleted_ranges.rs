@@ -15,9 +15,7 @@ use std::{
 
 use arc_swap::{ArcSwap, Guard};
 
-use crate::{Direction, Key};
-
-const MAX_RANGE_COUNT: usize = 256;
+use crate::{Direction, Key, tuning::MAX_DELETED_RANGE_COUNT};
 
 #[derive(Clone)]
 pub(crate) struct DeletedRange {
@@ -156,7 +154,7 @@ impl DeletedRanges {
             }
             let mut ranges = list.0.clone();
             ranges.retain(|other| !other.overlaps_range(&range.watched));
-            if ranges.len() == MAX_RANGE_COUNT {
+            if ranges.len() == MAX_DELETED_RANGE_COUNT {
                 let oldest_sequence = ranges.iter().map(|range| range.sequence).min();
                 ranges.retain(|range| Some(range.sequence) != oldest_sequence);
             }

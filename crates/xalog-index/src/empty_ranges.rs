@@ -9,13 +9,14 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use arc_swap::ArcSwap;
 use xalog_platform::file_system::ReadMode;
 
-use crate::{Direction, Key, cursor::MergeCursor, key::compare_keys, storage::Storage, tree::Run};
-
-/// A seek costs about ten lookups, and gains nothing if keys are random. So only one absent key in
-/// this many starts one. Tests have few keys, and must use the ranges too.
-const SAMPLING_INTERVAL: u64 = if cfg!(debug_assertions) { 2 } else { 32 };
-/// For each flush. It also bounds the length of the list.
-const MAX_SEEK_COUNT: u32 = 64;
+use crate::{
+    Direction, Key,
+    cursor::MergeCursor,
+    key::compare_keys,
+    storage::Storage,
+    tree::Run,
+    tuning::{EMPTY_RANGE_SAMPLING_INTERVAL, MAX_EMPTY_RANGE_SEEK_COUNT},
+};
 
 #[derive(Clone)]
 struct EmptyRange {
@@ -49,8 +50,8 @@ impl EmptyRanges {
     /// May add the range that starts at `key`. `runs` must be all runs of a tree that has this list.
     /// It never waits for the disk.
     pub fn sample_absent_key(&self, storage: &Storage, runs: &[Run], key: &[u8], hash: u64) {
-        let add_seek = |count| (count < MAX_SEEK_COUNT).then_some(count + 1);
-        if !hash.is_multiple_of(SAMPLING_INTERVAL)
+        let add_seek = |count| (count < MAX_EMPTY_RANGE_SEEK_COUNT).then_some(count + 1);
+        if !hash.is_multiple_of(EMPTY_RANGE_SAMPLING_INTERVAL)
             || self.seek_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_seek).is_err()
         {
             return;

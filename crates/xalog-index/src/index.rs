@@ -156,6 +156,17 @@ impl Index {
         self.insert_into_shard(&mut self.lock_shard(hash), &key, hash, entry);
     }
 
+    /// [`Self::insert`] for a caller whose versions of a key ascend. Otherwise a rebuild, which keeps the
+    /// highest version, would restore a replaced entry. Panics if the active memtable shows a violation.
+    pub fn insert_newer(&self, key: Key, entry: Entry) {
+        let hash = hash_key(&key);
+        let shard = &mut self.lock_shard(hash);
+        if let Some(Entry { version, .. }) = shard.memtable.get(&key, hash) {
+            assert!(version <= entry.version, "version {} of a key follows version {version}", entry.version);
+        }
+        self.insert_into_shard(shard, &key, hash, entry);
+    }
+
     pub(crate) fn insert_into_shard(&self, shard: &mut ActiveShard, key: &[u8], hash: u64, entry: Entry) {
         shard.caches.rows.update(key, hash, &entry);
         let added_bytes = shard.memtable.insert(key, hash, entry);
@@ -331,7 +342,8 @@ impl Index {
             let generation = memtable.generation;
             self.update_snapshot(&mut self.catalog.lock(), |catalog, snapshot| {
                 catalog.register_tables(&tables);
-                snapshot.frozen_memtables.pop();
+                let oldest_generation = snapshot.frozen_memtables.pop().map(|memtable| memtable.generation);
+                assert_eq!(oldest_generation, Some(generation), "memtables must be flushed in order");
                 for (key_space, tables) in split_by_key_space(&tables) {
                     let run = Run {
                         id: catalog.allocate_run_id(),

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use xalog_platform::prefetch::{prefetch_for_read, prefetch_for_write};
 
-use crate::{Entry, key::are_keys_equal, key_order::KeyOrder};
+use crate::{Entry, key::are_keys_equal, key_order::KeyOrder, tuning::MIN_MEMTABLE_CHUNK_SIZE};
 
 /// So many that a prefetched shard is rarely locked by another processor before its request runs.
 pub(crate) const SHARD_COUNT: usize = 256;
 const HEADER_SIZE: usize = Entry::FIXED_SIZE + 4;
 /// A record's offset is its chunk's index, followed by this many bits for its position in the chunk.
 const CHUNK_BITS: u32 = 13;
-const MIN_CHUNK_SIZE: usize = 128;
 const MAX_PREFETCHED_CHUNK_COUNT: usize = (256 << 10) >> CHUNK_BITS;
 const MAX_EXPECTED_KEY_COUNT: u32 = 450_000 / SHARD_COUNT as u32;
 
@@ -166,7 +165,7 @@ impl Shard {
         let record_size = HEADER_SIZE + key.len();
         if self.chunks.last().is_none_or(|chunk| chunk.capacity() - chunk.len() < record_size) {
             let chunk_size = (2 * self.chunks.last().map_or(0, Vec::capacity))
-                .clamp(MIN_CHUNK_SIZE, 1 << CHUNK_BITS)
+                .clamp(MIN_MEMTABLE_CHUNK_SIZE, 1 << CHUNK_BITS)
                 .max(record_size);
             self.chunks.push(Vec::with_capacity(chunk_size));
             added_bytes += chunk_size;

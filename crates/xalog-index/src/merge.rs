@@ -10,11 +10,8 @@ use crate::{
     padded_key::PaddedKey,
     storage::Storage,
     table::{Root, Table, block, fences::Extent},
-    tuning::READ_AHEAD_BYTES,
+    tuning::{MIN_STREAK_LENGTH, READ_AHEAD_BYTES},
 };
-
-/// A run that supplies this many consecutive keys probably holds a range of ascending keys alone.
-const MIN_STREAK_LENGTH: usize = 16;
 
 /// Which of the entries with equal keys a merge yields.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,10 +8,8 @@ use crate::{
     key::{get_key_space, hash_key},
     memtable::get_shard_index,
     shard::{ActiveShard, to_label},
+    tuning::MAX_KEYS_PER_LOCK,
 };
-
-/// Requests wait while a shard is locked, for about a microsecond with this many keys.
-const MAX_KEYS_PER_LOCK: usize = 16;
 
 /// If both entries are locations, they must hold the same bytes.
 #[derive(Clone, Copy)]

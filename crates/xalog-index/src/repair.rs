@@ -214,6 +214,9 @@ impl Index {
                     if let Some(index) = run.find_table_index(number) {
                         run.tables =
                             [&run.tables[..index], new_tables, &run.tables[index + 1..]].concat().into();
+                        let is_ordered =
+                            run.tables.is_sorted_by(|left, right| left.last_key < right.first_key);
+                        assert!(is_ordered, "the replacement of table {number} overlaps its neighbours");
                         tree.empty_ranges = Arc::default();
                     }
                 }

@@ -12,18 +12,11 @@ use crate::{
     key::hash_key,
     memtable::{FrozenMemtable, Shard, get_shard_index},
     tree::Snapshot,
+    tuning::{
+        FIRST_BATCH_DIVISOR, MAX_CACHED_TOMBSTONE_COUNT, MAX_RESERVED_ENTRY_COUNT, MAX_SCAN_BATCH_SIZE,
+        MIN_RECORDED_TOMBSTONE_COUNT, MIN_SCAN_BATCH_SIZE,
+    },
 };
-
-/// A `CachedOnly` scan that skips more tombstones fails with `WouldBlock`.
-const MAX_CACHED_TOMBSTONE_COUNT: usize = 4096;
-/// Fewer consecutive tombstones are cheaper to skip again than to record.
-const MIN_RECORDED_TOMBSTONE_COUNT: usize = 32;
-/// Bounds the time for which a scan holds the lock of a memtable's order.
-const MAX_BATCH_SIZE: usize = 2048;
-const MIN_BATCH_SIZE: usize = 5;
-const MAX_RESERVED_ENTRY_COUNT: usize = 256;
-/// A memtable usually has few of a scan's rows, and the keys that it lists beyond the last are wasted.
-const FIRST_BATCH_DIVISOR: usize = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanPage {
@@ -218,12 +211,12 @@ impl Index {
         };
         let mut position =
             scan.skip_deleted_range(first_bound).map_or_else(|| first_bound.into(), Key::clone);
-        let mut batch_size = limit / FIRST_BATCH_DIVISOR + MIN_BATCH_SIZE;
+        let mut batch_size = limit / FIRST_BATCH_DIVISOR + MIN_SCAN_BATCH_SIZE;
         while direction.compare_keys(&position, last_bound).is_lt() && !scan.is_complete() {
-            batch_size = batch_size.min(MAX_BATCH_SIZE);
+            batch_size = batch_size.min(MAX_SCAN_BATCH_SIZE);
             position = scan.scan_batch(&position, last_bound, batch_size)?;
             // Only tombstones make a scan need more keys than it has rows left to return.
-            let spare_count = 4 * scan.tombstone_count + MIN_BATCH_SIZE;
+            let spare_count = 4 * scan.tombstone_count + MIN_SCAN_BATCH_SIZE;
             batch_size = (4 * batch_size).min((limit - scan.page.entries.len()).saturating_add(spare_count));
         }
         scan.close_gap(|| last_bound.into());

@@ -12,13 +12,10 @@ use crate::{
     memtable::{SHARD_COUNT, Shard, get_typical_record},
     padded_key::{PaddedKey, WINDOW_SIZE, Window, load_window},
     table::writer::RunWriter,
+    tuning::{MAX_SMALL_GROUP_SIZE, SORT_PREFETCH_DISTANCE},
 };
 
-/// A loop loads the record that it will need this many steps later.
-const PREFETCH_DISTANCE: usize = 12;
 const DIGIT_SIZE: usize = 10;
-/// A group of at most this many keys is sorted by comparing them.
-const MAX_SMALL_GROUP_SIZE: usize = 8;
 const DIGIT_SHIFT: u32 = 48;
 
 const _: () = assert!(SHARD_COUNT <= 1 << 16);
@@ -54,7 +51,7 @@ impl<'a> Records<'a> {
     #[inline]
     fn prefetch_later_item(self, items: &[Item], index: usize) {
         if let Some((shard, offset)) =
-            items.get(index + PREFETCH_DISTANCE).map(|item| self.locate_record(*item))
+            items.get(index + SORT_PREFETCH_DISTANCE).map(|item| self.locate_record(*item))
         {
             prefetch_for_read(get_typical_record(shard.get_record(offset)));
         }

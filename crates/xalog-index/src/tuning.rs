@@ -2,6 +2,76 @@
 
 use std::time::Duration;
 
+// Compaction.
+
+/// Narrower merges would rewrite each entry more often, and wider ones leave more runs to search.
+pub const MIN_MERGE_WIDTH: usize = 4;
+/// A whole tree is merged when one entry in this many is a tombstone.
+pub const TOMBSTONE_RATIO: u64 = 5;
+/// A tree with more runs, apart from those of its widest merge, is behind.
+pub const MAX_RUN_COUNT: usize = 24;
+/// Bounds the tables that one step moves, samples, or considers for a later move.
+pub const MAX_TABLES_PER_STEP: usize = 16;
+/// A run that supplies this many consecutive keys probably holds a range of ascending keys alone.
+pub const MIN_STREAK_LENGTH: usize = 16;
+
+// Tables.
+
+/// A partition is then about one page, and its blocks are one read of 64 KiB.
+pub const BLOCKS_PER_PARTITION: usize = 32;
+/// Bounds the root's size and the entry counts whatever `table_size` is.
+pub const MAX_PARTITION_COUNT: usize = 8192;
+/// Enough to estimate the obsolete share of a table within about a tenth.
+pub const MAX_OUTCOME_SAMPLE_COUNT: usize = 32;
+/// Bounds the buffer of a table that is being written.
+pub const TABLE_WRITE_SIZE: usize = 512 << 10;
+/// Under 1% of the lookups of absent keys then read a data block.
+pub const FILTER_BITS_PER_KEY: usize = 12;
+
+// Memtables.
+
+/// Keeps a memtable with few keys in each shard small.
+pub const MIN_MEMTABLE_CHUNK_SIZE: usize = 128;
+/// A loop loads the record that it will need this many steps later.
+pub const SORT_PREFETCH_DISTANCE: usize = 12;
+/// A group of at most this many keys is sorted by comparing them.
+pub const MAX_SMALL_GROUP_SIZE: usize = 8;
+/// Requests wait while a shard is locked, for about a microsecond with this many keys.
+pub const MAX_KEYS_PER_LOCK: usize = 16;
+
+// Caches.
+
+/// Evictions between attempts to release evicted blocks.
+pub const COLLECTION_INTERVAL: usize = 32;
+/// The value cache grows by chunks, each of which is allocated under a shard's lock.
+pub const MAX_VALUE_CHUNK_SIZE: usize = 32 << 10;
+/// A chunk holds at least this many of the largest records.
+pub const MIN_RECORDS_PER_CHUNK: usize = 7;
+/// Sets take at most one in this many bytes.
+pub const SET_SHARE_DIVISOR: usize = 16;
+/// A seek costs about ten lookups, and gains nothing if keys are random. So only one absent key in
+/// this many starts one. Tests have few keys, and must use the ranges too.
+pub const EMPTY_RANGE_SAMPLING_INTERVAL: u64 = if cfg!(debug_assertions) { 2 } else { 32 };
+/// For each flush. It also bounds the length of the list.
+pub const MAX_EMPTY_RANGE_SEEK_COUNT: u32 = 64;
+/// Every insert searches the list, and a change of the list copies it.
+pub const MAX_DELETED_RANGE_COUNT: usize = 256;
+
+// Scans.
+
+/// A `CachedOnly` scan that skips more tombstones fails with `WouldBlock`.
+pub const MAX_CACHED_TOMBSTONE_COUNT: usize = 4096;
+/// Fewer consecutive tombstones are cheaper to skip again than to record.
+pub const MIN_RECORDED_TOMBSTONE_COUNT: usize = 32;
+/// Bounds the time for which a scan holds the lock of a memtable's order.
+pub const MAX_SCAN_BATCH_SIZE: usize = 2048;
+/// Each batch seeks in every run, which costs more than listing this many spare keys.
+pub const MIN_SCAN_BATCH_SIZE: usize = 5;
+/// A scan without a limit may return few rows.
+pub const MAX_RESERVED_ENTRY_COUNT: usize = 256;
+/// A memtable usually has few of a scan's rows, and the keys that it lists beyond the last are wasted.
+pub const FIRST_BATCH_DIVISOR: usize = 6;
+
 // The external sort.
 
 /// An estimate of the root, the partition and the data blocks that a merge holds for one run.

@@ -6,12 +6,9 @@
 
 use xalog_platform::prefetch::{CACHE_LINE_SIZE, prefetch_for_read, prefetch_for_write};
 
+use crate::tuning::{MAX_VALUE_CHUNK_SIZE, MIN_RECORDS_PER_CHUNK, SET_SHARE_DIVISOR};
+
 const WAY_COUNT: usize = 8;
-const MAX_CHUNK_SIZE: usize = 32 << 10;
-/// A chunk holds at least this many of the largest records.
-const MIN_RECORDS_PER_CHUNK: usize = 7;
-/// Sets take at most one in this many bytes.
-const SET_SHARE_DIVISOR: usize = 16;
 /// The label, the record's size and the value's length. Positions count in this unit.
 const HEADER_SIZE: usize = 16;
 const LINE_COUNT_MASK: u32 = 0xf;
@@ -62,7 +59,7 @@ impl ValueCache {
         // The ring's positions must not wrap around within one turn.
         let max_bytes = max_bytes.min(1 << 34);
         let set_bytes = max_bytes / SET_SHARE_DIVISOR;
-        let chunk_bits = (max_bytes / 4).clamp(HEADER_SIZE, MAX_CHUNK_SIZE).ilog2();
+        let chunk_bits = (max_bytes / 4).clamp(HEADER_SIZE, MAX_VALUE_CHUNK_SIZE).ilog2();
         Self {
             chunk_bits,
             max_chunk_count: (max_bytes - set_bytes) >> chunk_bits,

@@ -33,9 +33,6 @@ use crate::{
     segment::{Location, SegmentId},
 };
 
-/// Background writes are synced in pieces of this size, so that a log sync never queues behind more.
-pub(crate) const BACKGROUND_WRITE_SIZE: usize = 1 << 20;
-
 #[derive(Debug)]
 pub enum ReadError {
     /// Only with [`ReadMode::CachedOnly`].

@@ -29,12 +29,11 @@ use crate::{
     recovery::{RecoveringLog, TornTail},
     replication::LogTip,
     segment::{Location, LogPosition, SegmentId},
+    tuning::SPARE_SEGMENT_COUNT,
+    tuning::URGENT_SEGMENT_SIZE,
 };
 
 pub const GROUP_FILE_NAME: &str = "group";
-const SPARE_SEGMENT_COUNT: u64 = 2;
-/// For a segment that a batch is already waiting for.
-const URGENT_SEGMENT_SIZE: u32 = 1 << 20;
 
 /// Segment, start offset and end offset. Byte arrays keep the file's length constant.
 type Group = ([u8; 8], [u8; 4], [u8; 4]);

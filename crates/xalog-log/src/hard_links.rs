@@ -8,9 +8,10 @@ use std::sync::Arc;
 use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
-    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
     segment::SegmentId,
+    tuning::BACKGROUND_WRITE_SIZE,
 };
 
 /// Names an unfinished copy. No manifest lists it, so the start after a crash deletes its file.

@@ -15,23 +15,15 @@ use futures::FutureExt;
 use tokio::time::timeout;
 
 use crate::{
-    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
     log::Shared,
     segment::SegmentId,
+    tuning::{
+        BACKGROUND_WRITE_SIZE, FILL_RATE_FACTOR, MAX_FILL_PAUSE, MIN_FILL_PAUSE, PACED_FILL_SIZE,
+        SPARE_SEGMENT_COUNT, STORAGE_FULL_RETRY_INTERVAL, UNUSED_FOLLOWER_SPACE_RATIO,
+    },
 };
-
-/// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
-const SPARE_SEGMENT_COUNT: u64 = 2;
-const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A paced zero fill writes pieces of this size, at this multiple of the log's write rate.
-const PACED_FILL_SIZE: usize = 256 << 10;
-const FILL_RATE_FACTOR: f64 = 1.5;
-/// A log that leaves less time between two pieces is too fast for the timer, so its fill is not paced.
-const MIN_FILL_PAUSE: Duration = Duration::from_millis(4);
-const MAX_FILL_PAUSE: Duration = Duration::from_millis(100);
-/// Recycling on either side leaves at most one byte in this many of a follower's file unused.
-const UNUSED_FOLLOWER_SPACE_RATIO: u32 = 64;
 
 /// A source decides where a segment ends, and its followers allocate the target size for it. Whatever a
 /// follower's file has beyond the source's is unused, and would fill a volume of the source's size.

@@ -4,7 +4,7 @@
 //! would have had to wait for the next sync anyway. Large batches, slow disks and anything unusual
 //! are left to the writer thread, so that requests run while it syncs. See `journal/threading.md`.
 
-use std::{future::poll_fn, task::Poll, time::Duration};
+use std::{future::poll_fn, task::Poll};
 
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -12,16 +12,9 @@ use tokio::time::{Instant, timeout_at};
 use crate::{
     error::LogError,
     log::{Shared, WriterState},
+    tuning::{MAX_INLINE_BODY_LENGTH, MAX_INLINE_SYNC_LATENCY, RUN_QUEUE_PASS_COUNT},
     writer::write_batch,
 };
-
-const MAX_BODY_LENGTH: usize = 32 << 10;
-/// The longest that reads on the syncing thread should normally have to wait.
-const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
-
-/// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,
-/// and two for a lock waiter that it wakes or a response that needs no sync.
-const RUN_QUEUE_PASS_COUNT: usize = 4;
 
 /// Lets the thread send its finished responses, and append the requests that have arrived.
 async fn run_arrived_requests() {
@@ -45,10 +38,10 @@ impl Shared {
     pub fn is_left_to_waiters(&self, state: &WriterState) -> bool {
         let Some(batch) = state.queue.get_only_batch().filter(|_| self.syncs_inline) else { return false };
         let (segment, file_length) = state.head_extent;
-        batch.get_body_length() <= MAX_BODY_LENGTH
+        batch.get_body_length() <= MAX_INLINE_BODY_LENGTH
             && batch.start.segment == segment
             && batch.get_end_offset(0) as u64 <= file_length
-            && state.last_sync_latency <= MAX_SYNC_LATENCY
+            && state.last_sync_latency <= MAX_INLINE_SYNC_LATENCY
             // A task that waits for a mirror's confirmation does not return to write later records.
             && state.unconfirmed.is_empty()
             && !self.is_closing()

@@ -9,11 +9,12 @@ use std::{io, ops::Range, sync::Arc};
 
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE},
-    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    directory::LogDirectory,
     error::{IoAction, IoContext, LogError, is_storage_full},
     log::Log,
     record::RECORD_HEADER_SIZE,
     segment::SegmentId,
+    tuning::BACKGROUND_WRITE_SIZE,
 };
 
 /// The leading part of a record's payload, in the buffer that becomes the record's batch.

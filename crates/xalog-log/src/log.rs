@@ -30,6 +30,8 @@ use crate::{
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
+    tuning::INITIAL_SEGMENT_SIZE,
+    tuning::PENDING_BYTES_STEP,
     watermark::Watermark,
     writer::{self, HeadFile},
 };
@@ -37,9 +39,6 @@ use crate::{
 pub const MIN_SEGMENT_SIZE: u64 = 4 * BLOCK_SIZE as u64;
 /// Leaves room in 32-bit offsets for a record that extends its segment.
 pub const MAX_SEGMENT_SIZE: u64 = 1 << 30;
-/// Appends publish the pending bytes in steps of this size, because every new branch reads them.
-const PENDING_BYTES_STEP: u64 = 64 << 10;
-const INITIAL_SEGMENT_SIZE: u64 = 4 << 20;
 
 #[derive(Clone, Debug)]
 pub struct LogOptions {

@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Weak};
 
-use crate::{directory::LogDirectory, error::LogError, manifest::Manifest, segment::SegmentId};
-
-/// Pins may keep this many bytes, or as many as the log has. Beyond that they are broken.
-const MIN_PINNED_BYTES_LIMIT: u64 = 4 << 30;
+use crate::{
+    directory::LogDirectory, error::LogError, manifest::Manifest, segment::SegmentId,
+    tuning::MIN_PINNED_BYTES_LIMIT,
+};
 
 #[derive(Default)]
 pub(crate) struct Pins {

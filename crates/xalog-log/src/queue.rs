@@ -7,10 +7,8 @@ use crate::{
     large_payload::LargePayload,
     record::RecordBuffer,
     segment::{Location, LogPosition, SegmentId},
+    tuning::MAX_BATCH_BODY_LENGTH,
 };
-
-/// Bounds the latency of one sync and the size of a torn tail. A larger record is a batch by itself.
-const MAX_BATCH_BODY_LENGTH: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Appended {
@@ -97,6 +95,10 @@ impl BatchQueue {
     /// Queues the open batch, even if it is empty.
     pub fn close_batch(&mut self, ends_segment: bool, get_segment_length: impl Fn(SegmentId) -> usize) {
         let end_offset = self.open_batch.get_end_offset(0);
+        assert!(
+            u32::try_from(end_offset).is_ok(),
+            "offset {end_offset} would wrap to the start of its segment"
+        );
         let mut next_start = Location { segment: self.get_open_segment(), offset: end_offset as u32 };
         if ends_segment || end_offset + BLOCK_SIZE > self.segment_length {
             self.open_batch.ends_segment = true;

@@ -13,15 +13,8 @@ use crate::{
     record::Record,
     replication::LogTip,
     segment::{Location, SegmentId},
+    tuning::{MIN_EXACT_READ_SIZE, PREFETCH_DISTANCE, PREFETCH_SIZE, READ_SIZE},
 };
-
-const READ_SIZE: usize = 1 << 20;
-/// A batch this long is read with the next header and no more, so that little moves within the buffer.
-const MIN_EXACT_READ_SIZE: usize = 64 << 10;
-/// The device reads this far ahead while the caller parses; see `journal/restart.md`.
-const PREFETCH_DISTANCE: usize = 4 << 20;
-/// The kernel truncates a hint to the device's largest request, so each hint is small.
-pub(crate) const PREFETCH_SIZE: usize = 256 << 10;
 
 pub struct Batch<'a> {
     pub header: BatchHeader,

@@ -18,16 +18,13 @@ use crate::{
     log::{Log, LogOptions},
     manifest::{Incarnation, MANIFEST_FILE_NAME, Manifest},
     metadata_file,
-    reader::{PREFETCH_SIZE, SegmentReader},
+    reader::SegmentReader,
     record::Record,
     replication::LogTip,
     segment::{Location, LogPosition, SegmentId},
     segment_scan::ScannedHead,
+    tuning::{MAX_PREFETCHED_BYTES, PREFETCH_SIZE, REPLAY_STEP_BYTES},
 };
-
-/// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
-const MAX_PREFETCHED_BYTES: u64 = 320 << 20;
-const STEP_BYTES: u32 = 4 << 20;
 
 /// Bytes after the last complete batch that belong to a batch whose sync is not on record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,7 +105,7 @@ impl ReplayCursor {
         }
         let manifest = directory.get_manifest();
         let mut replay = Replay::new(directory, &manifest, self);
-        while replay.cursor.end.next_batch < tip.next_batch.min(start.advance_by(STEP_BYTES)) {
+        while replay.cursor.end.next_batch < tip.next_batch.min(start.advance_by(REPLAY_STEP_BYTES)) {
             replay.replay_synced_batch(&mut reader, &mut visitor)?;
         }
         Ok(())

@@ -3,14 +3,10 @@
 //! Their blocks are already written. Reusing one saves a head segment its zero fill, and the device
 //! a discard and an allocation. See `journal/shared-disk.md`.
 
-use crate::segment::SegmentId;
-
-/// This many files are kept whatever the write rate.
-const MIN_FILE_CAPACITY: usize = 3;
-/// Checkpoints remove segments in bursts, so a busy log keeps files for this many seconds of writes.
-const CAPACITY_SECONDS: u64 = 6;
-/// For each tick, so that a short pause in the writes deletes no files.
-const CAPACITY_DECAY_FACTOR: f64 = 0.97;
+use crate::{
+    segment::SegmentId,
+    tuning::{MIN_RECYCLABLE_FILE_COUNT, RECYCLING_CAPACITY_SECONDS, RECYCLING_DECAY_FACTOR},
+};
 
 /// A removed segment and the length of its file.
 type RecyclableFile = (SegmentId, u32);
@@ -19,19 +15,19 @@ type RecyclableFile = (SegmentId, u32);
 pub(crate) struct RecyclableFiles {
     /// Ascending by length.
     files: Vec<RecyclableFile>,
-    /// Files beyond [`MIN_FILE_CAPACITY`] are kept while all of them fit in this many bytes.
+    /// Files beyond [`MIN_RECYCLABLE_FILE_COUNT`] are kept while all of them fit in this many bytes.
     byte_capacity: u64,
     max_file_length: Option<u64>,
 }
 
 impl RecyclableFiles {
     /// Called at each tick of the log's timer. `write_rate` is in bytes a second. The bound on log space
-    /// counts on [`MIN_FILE_CAPACITY`] files of `max_segment_size`, so smaller files take no more.
+    /// counts on [`MIN_RECYCLABLE_FILE_COUNT`] files of `max_segment_size`, so smaller files take no more.
     pub fn update_capacity(&mut self, write_rate: u64, segment_size: u64, max_segment_size: u64) {
-        let decayed_capacity = (self.byte_capacity as f64 * CAPACITY_DECAY_FACTOR) as u64;
-        self.byte_capacity = (CAPACITY_SECONDS * write_rate)
+        let decayed_capacity = (self.byte_capacity as f64 * RECYCLING_DECAY_FACTOR) as u64;
+        self.byte_capacity = (RECYCLING_CAPACITY_SECONDS * write_rate)
             .max(decayed_capacity)
-            .min(MIN_FILE_CAPACITY as u64 * max_segment_size);
+            .min(MIN_RECYCLABLE_FILE_COUNT as u64 * max_segment_size);
         self.max_file_length = Some(2 * segment_size);
     }
 
@@ -49,7 +45,7 @@ impl RecyclableFiles {
         if self.max_file_length.is_some_and(|max_length| longest_length > max_length) {
             return Some(self.files.len() - 1);
         }
-        (self.files.len() > MIN_FILE_CAPACITY && self.sum_lengths() > self.byte_capacity).then_some(0)
+        (self.files.len() > MIN_RECYCLABLE_FILE_COUNT && self.sum_lengths() > self.byte_capacity).then_some(0)
     }
 
     pub fn take_excess_file(&mut self) -> Option<RecyclableFile> {
@@ -62,7 +58,7 @@ impl RecyclableFiles {
 
     /// Takes the shortest file, but leaves half of the capacity for head segments, which gain more.
     pub fn take_surplus_file(&mut self) -> Option<RecyclableFile> {
-        (self.files.len() >= MIN_FILE_CAPACITY && self.sum_lengths() > self.byte_capacity / 2)
+        (self.files.len() >= MIN_RECYCLABLE_FILE_COUNT && self.sum_lengths() > self.byte_capacity / 2)
             .then(|| self.files.remove(0))
     }
 

@@ -6,13 +6,12 @@ use xalog_platform::file_system::{File, SMALL_WRITE_SIZE};
 
 use crate::{
     batch::BatchBuilder,
-    directory::{BACKGROUND_WRITE_SIZE, LogDirectory},
+    directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
     record::{Record, RecordBuffer},
     segment::{Location, SegmentId},
+    tuning::{BACKGROUND_WRITE_SIZE, MAX_REUSED_SEALED_BUFFER_SIZE},
 };
-
-const MAX_REUSED_BUFFER_SIZE: usize = 4 * BACKGROUND_WRITE_SIZE;
 
 /// Dropping the writer before [`Self::publish`] deletes its file.
 pub struct SealedWriter {
@@ -88,7 +87,7 @@ impl SealedWriter {
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
         let bytes = batch.finish(self.directory.identity.salt, incarnation);
         self.file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &self.path)?;
-        if bytes.capacity() <= MAX_REUSED_BUFFER_SIZE {
+        if bytes.capacity() <= MAX_REUSED_SEALED_BUFFER_SIZE {
             self.batch = BatchBuilder::new(end, 0, bytes);
         }
         if !is_last && ((end.offset - self.synced_length) as usize) < BACKGROUND_WRITE_SIZE {

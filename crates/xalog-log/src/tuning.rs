@@ -1,4 +1,86 @@
 //! The constants that trade latency, memory and space. Any of them can change without a new file format.
 
+use std::time::Duration;
+
+// Batches and syncs.
+
+/// Bounds the latency of one sync and the size of a torn tail. A larger record is a batch by itself.
+pub const MAX_BATCH_BODY_LENGTH: usize = 4 << 20;
+/// Appends publish the pending bytes in steps of this size, because every new branch reads them.
+pub const PENDING_BYTES_STEP: u64 = 64 << 10;
+/// A request thread syncs a batch of up to this size itself. A larger one would delay its reads.
+pub const MAX_INLINE_BODY_LENGTH: usize = 32 << 10;
+/// The longest that reads on the syncing thread should normally have to wait.
+pub const MAX_INLINE_SYNC_LATENCY: Duration = Duration::from_millis(10);
+/// Passes through the run queue after the sockets are polled: one to read a request, one to execute it,
+/// and two for a lock waiter that it wakes or a response that needs no sync.
+pub const RUN_QUEUE_PASS_COUNT: usize = 4;
+/// A larger buffer is freed after its batch, so that one large record does not hold memory.
+pub const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
+/// An idle log gets its marker within two of these intervals.
+pub const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+
+// Segment sizes.
+
+/// A new store thus takes little space, and starts quickly.
+pub const INITIAL_SEGMENT_SIZE: u64 = 4 << 20;
+/// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
+pub const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
+/// Beyond that size a segment is at most this fraction of the log, for the same reason.
+pub const MIN_SEGMENT_COUNT: u64 = 128;
+/// For a segment that a batch is already waiting for.
+pub const URGENT_SEGMENT_SIZE: u32 = 1 << 20;
+
+// The allocation of head segments.
+
+/// Empty head segments kept ahead of the writer. They also hold decisions while the volume is full.
+pub const SPARE_SEGMENT_COUNT: u64 = 2;
+/// Another process may free space without any signal.
+pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A paced zero fill writes pieces of this size, at this multiple of the log's write rate.
+pub const PACED_FILL_SIZE: usize = 256 << 10;
+pub const FILL_RATE_FACTOR: f64 = 1.5;
+/// A log that leaves less time between two pieces is too fast for the timer, so its fill is not paced.
+pub const MIN_FILL_PAUSE: Duration = Duration::from_millis(4);
+/// A quiet log still gets its spare before a burst needs it.
+pub const MAX_FILL_PAUSE: Duration = Duration::from_millis(100);
+/// Recycling on either side leaves at most one byte in this many of a follower's file unused.
+pub const UNUSED_FOLLOWER_SPACE_RATIO: u32 = 64;
+/// Every request waits while the writer has no segment.
+pub const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+// The files of removed segments.
+
+/// This many files are kept whatever the write rate.
+pub const MIN_RECYCLABLE_FILE_COUNT: usize = 3;
+/// Checkpoints remove segments in bursts, so a busy log keeps files for this many seconds of writes.
+pub const RECYCLING_CAPACITY_SECONDS: u64 = 6;
+/// For each tick, so that a short pause in the writes deletes no files.
+pub const RECYCLING_DECAY_FACTOR: f64 = 0.97;
+/// Pins may keep this many bytes, or as many as the log has. Beyond that they are broken.
+pub const MIN_PINNED_BYTES_LIMIT: u64 = 4 << 30;
+
+// Background writes.
+
+/// Background writes are synced in pieces of this size, so that a log sync never queues behind more.
+pub const BACKGROUND_WRITE_SIZE: usize = 1 << 20;
+/// In bytes a second; see [`crate::LogDirectory::is_busy`].
+pub const MIN_BUSY_WRITE_RATE: u64 = 64 << 20;
+/// Like [`MAX_REUSED_BUFFER_SIZE`], for the smaller batches of a sealed segment.
+pub const MAX_REUSED_SEALED_BUFFER_SIZE: usize = 4 * BACKGROUND_WRITE_SIZE;
+
+// Sequential reads.
+
+/// Few system calls, and a buffer that stays in the processor's cache.
+pub const READ_SIZE: usize = 1 << 20;
+/// A batch this long is read with the next header and no more, so that little moves within the buffer.
+pub const MIN_EXACT_READ_SIZE: usize = 64 << 10;
+/// The device reads this far ahead while the caller parses; see `journal/restart.md`.
+pub const PREFETCH_DISTANCE: usize = 4 << 20;
+/// The kernel truncates a hint to the device's largest request, so each hint is small.
+pub const PREFETCH_SIZE: usize = 256 << 10;
+/// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
+pub const MAX_PREFETCHED_BYTES: u64 = 320 << 20;
+pub const REPLAY_STEP_BYTES: u32 = 4 << 20;
 /// A longer batch holds one large record.
 pub const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;

@@ -5,7 +5,6 @@ use std::{
     ops::Range,
     path::PathBuf,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
 };
 
 use futures::future::{BoxFuture, OptionFuture};
@@ -19,18 +18,11 @@ use crate::{
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
+    tuning::MIN_BUSY_WRITE_RATE,
+    tuning::SEGMENT_POLL_INTERVAL,
+    tuning::{MAX_RATE_BASED_SEGMENT_SIZE, MIN_SEGMENT_COUNT},
+    tuning::{MAX_REUSED_BUFFER_SIZE, TIMER_INTERVAL},
 };
-
-/// About eleven segments hold no live data at any time, and a small store must fit them in 512 MiB.
-const MAX_RATE_BASED_SEGMENT_SIZE: u64 = 32 << 20;
-/// Beyond that size a segment is at most this fraction of the log, for the same reason.
-const MIN_SEGMENT_COUNT: u64 = 128;
-/// In bytes a second; see [`crate::LogDirectory::is_busy`].
-const MIN_BUSY_WRITE_RATE: u64 = 64 << 20;
-const TIMER_INTERVAL: Duration = Duration::from_millis(100);
-const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A larger buffer is freed after its batch, so that one large record does not hold memory.
-const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
 
 pub(crate) struct HeadFile {
     segment: SegmentId,
@@ -246,7 +238,11 @@ pub(crate) async fn write_batch(
             unused_buffer = Some(bytes);
         }
         state.synced_end = Location { segment: head.segment, offset: end_offset as u32 };
-        state.tip = Some(tip);
+        let previous = state.tip.replace(tip).expect("starting the log writes a batch");
+        assert!(
+            previous.next_batch == tip.last_batch && previous.sequence <= tip.sequence,
+            "{tip:?} does not follow {previous:?}, so a replay would not reach it"
+        );
         state.last_sync_latency = latency;
         replication.is_some() && state.unconfirmed.add_synced_batch(tip, length)
     };

@@ -72,7 +72,7 @@ impl State {
         decision: &Decision,
         sequence: u64,
     ) -> Option<PreparedBranch> {
-        self.index.insert(Key::from(decision.id.as_key()), decision.to_entry(sequence));
+        self.index.insert_newer(Key::from(decision.id.as_key()), decision.to_entry(sequence));
         let branch = decision.prepare_sequence.and_then(|_| shard.prepared.remove(&decision.id))?;
         shard.usage_changes.add_live_bytes(branch.location.segment, -i64::from(branch.record_length));
         if decision.outcome.is_committed() {
@@ -94,7 +94,7 @@ impl State {
             if let Some(replaced) = write.replaced {
                 shard.usage_changes.add_dead_value(write.key, replaced);
             }
-            self.index.insert(write.key.clone(), Entry { version, value: write.value });
+            self.index.insert_newer(write.key.clone(), Entry { version, value: write.value });
         }
     }
 

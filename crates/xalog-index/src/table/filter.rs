@@ -2,7 +2,8 @@
 
 use xalog_platform::prefetch::prefetch_for_read;
 
-const BITS_PER_KEY: usize = 12;
+use crate::tuning::FILTER_BITS_PER_KEY;
+
 const LINE_SIZE: usize = 64;
 
 #[derive(Clone, Copy, Default)]
@@ -23,7 +24,7 @@ fn get_masks(hash: u64) -> [u64; 8] {
 
 impl Filter {
     pub fn encode(hashes: &[u64]) -> Vec<u8> {
-        let line_count = (hashes.len() * BITS_PER_KEY).div_ceil(LINE_SIZE * 8).max(1);
+        let line_count = (hashes.len() * FILTER_BITS_PER_KEY).div_ceil(LINE_SIZE * 8).max(1);
         let mut lines = vec![Line::default(); line_count];
         for hash in hashes {
             for (word, mask) in lines[get_line_index(*hash, line_count)].0.iter_mut().zip(get_masks(*hash)) {

@@ -19,13 +19,8 @@ use crate::{
     key::{get_key_space, hash_key},
     padded_key::PaddedKey,
     storage::Storage,
+    tuning::{BLOCKS_PER_PARTITION, MAX_OUTCOME_SAMPLE_COUNT, MAX_PARTITION_COUNT, TABLE_WRITE_SIZE},
 };
-
-const BLOCKS_PER_PARTITION: usize = 32;
-/// Bounds the root's size and the entry counts whatever `table_size` is.
-const MAX_PARTITION_COUNT: usize = 8192;
-const MAX_SAMPLE_COUNT: usize = 32;
-const WRITE_SIZE: usize = 512 << 10;
 
 struct TableWriter {
     number: u64,
@@ -103,7 +98,7 @@ impl TableWriter {
                 self.finish_partition();
             }
             let uses_small_writes = storage.uses_small_writes.load(Ordering::Relaxed);
-            if self.buffer.len() >= if uses_small_writes { SMALL_WRITE_SIZE } else { WRITE_SIZE } {
+            if self.buffer.len() >= if uses_small_writes { SMALL_WRITE_SIZE } else { TABLE_WRITE_SIZE } {
                 let start_offset = self.written_length;
                 self.write_buffer(storage)?;
                 if self.written_length - self.synced_length >= storage.options.sync_interval {
@@ -118,7 +113,7 @@ impl TableWriter {
 
     fn sample_outcome(&mut self, key: &[u8], entry: EncodedEntry<'_>) {
         if self.outcome_count & (self.sample_interval - 1) == 0 {
-            if self.samples.len() == MAX_SAMPLE_COUNT {
+            if self.samples.len() == MAX_OUTCOME_SAMPLE_COUNT {
                 self.samples = mem::take(&mut self.samples).into_iter().step_by(2).collect();
                 self.sample_interval *= 2;
             }

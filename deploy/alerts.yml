@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corruption in its log"
           description: Its messages name the file and the offset.
+      - alert: XalogIndexRepair
+        expr: xalog_damaged_index_tables > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses some keys while it repairs its index"
+          description: Check the device. A restart begins the repair again.
       - alert: XalogSlowSyncs
         expr: histogram_quantile(0.99, rate(xalog_sync_duration_seconds_bucket[5m])) > 0.05
         for: 10m

@@ -66,10 +66,10 @@ impl Node {
             drop(workspace);
             node.log.stage_payload(&mut payload).map(|()| Some(StagedRecord { payload, _guard: guard }))
         };
-        let result = self.run_disk_job(stage_record).await.ok_or_else(|| self.refuse_stopped())?;
+        let result = self.run_disk_job(stage_record).await.ok_or_else(|| self.lifetime.refuse_stopped())?;
         result.map_err(|error| {
             self.report_background_error(error.into());
-            self.refuse_stopped()
+            self.lifetime.refuse_stopped()
         })
     }
 }

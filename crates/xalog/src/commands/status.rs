@@ -74,6 +74,7 @@ fn list_notes(status: &NodeStatus) -> String {
         ("throttled", "throttled".into()),
         ("heuristic_branches", format!("heuristic decisions: {}", get_value("heuristic_branches"))),
         ("damaged_segments", format!("damaged segments: {}", get_value("damaged_segments"))),
+        ("damaged_index_tables", format!("index tables under repair: {}", get_value("damaged_index_tables"))),
         ("damaged_reads_total", format!("damaged reads: {}", get_value("damaged_reads_total"))),
     ];
     let notes: Vec<String> =

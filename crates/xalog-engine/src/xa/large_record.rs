@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use postcard::experimental::serialized_size;
 use tokio::sync::OwnedMutexGuard;
-use xalog_log::LargePayload;
+use xalog_log::{LargePayload, LogError};
 
 use crate::{
     format::records::{VALUE_CHECKSUM_SIZE, compute_value_checksum},
@@ -17,6 +17,9 @@ use crate::{
 const MAX_FIXED_METADATA_LENGTH: usize = 64;
 /// Bounds a counter's value, version and location, which are known only at the append.
 const MAX_COUNTER_STATE_LENGTH: usize = 64;
+/// Admission counts a staged record again, in the log and in the reserve, and the free space may not yet
+/// reflect the previous one. With room for fewer records, staging could cause a refusal.
+const MIN_FREE_SPACE_FACTOR: u64 = 4;
 
 pub struct StagedRecord {
     /// The values of the branch's puts.
@@ -63,8 +66,12 @@ impl Node {
                 return Ok(None);
             }
             let mut payload = Box::new(build_payload(&workspace, branch.id.as_key().len() + context_length));
+            let required_bytes = MIN_FREE_SPACE_FACTOR * workspace.byte_count as u64;
             drop(workspace);
-            node.log.stage_payload(&mut payload).map(|()| Some(StagedRecord { payload, _guard: guard }))
+            if node.space.get_free_bytes_for_values() >= required_bytes {
+                node.log.stage_payload(&mut payload)?;
+            }
+            Ok::<_, LogError>(Some(StagedRecord { payload, _guard: guard }))
         };
         let result = self.run_disk_job(stage_record).await.ok_or_else(|| self.lifetime.refuse_stopped())?;
         result.map_err(|error| {

@@ -78,6 +78,11 @@ impl World {
                 ..Stall::choose_randomly(random)
             });
         }
+        // The check of the recovery may wait for a repair, which needs space. Only after that check does
+        // a full disk's duration start.
+        plan.full_disk
+            .iter_mut()
+            .for_each(|disk| disk.start_delay = disk.start_delay.or(Some(Duration::ZERO)));
         self.run_plan(&plan)?;
         self.choose_power_loss();
         self.run_process(async |process, workload| {

@@ -28,7 +28,7 @@ const UNLIMITED_CAPACITY: u64 = 1 << 40;
 pub struct FullDisk {
     free_bytes: u64,
     /// `None` fills the disk before the process starts.
-    start_delay: Option<Duration>,
+    pub start_delay: Option<Duration>,
     duration: Duration,
 }
 

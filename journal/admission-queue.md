@@ -55,3 +55,31 @@ and it never falls below 1 MiB, half of the HTTP/2 window that each stream holds
 
 - A request of 64 KiB or more waits for its share of the 144 MiB being received, and the decisions behind it wait too. Senders that stall within such requests hold their shares for 10 s.
 - The cleaner's pressure follows the bound on log space, not the volume's free space.
+
+## Admission
+
+New work waits in one admission queue in the engine. Decisions, `Recover`, probes and a branch's later requests never enter it, and it pauses no stream.
+
+| Who waits | When | For |
+|---|---|---|
+| A new branch | Before it takes a lock | The write rate |
+| A new branch or a `Read` | At its first cache miss | One of 128 disk read slots |
+
+The write rate is unlimited until background work falls behind. It then falls exponentially from 2 GiB/s to 2 MiB/s as the backlog grows, and takes 250 ms to rise again.
+
+| Backlog | Slows new branches from | Stops them at |
+|---|---|---|
+| Log that a restart would replay | 144 MiB | 240 MiB |
+| Memtables, also on a full volume | 48 MiB | 72 MiB, where the cleaner waits too |
+| The log's files | The cleaner's limit | An excess as large as the free space |
+| Dead data | 8 times the free space | A full volume |
+| Index runs that await a merge | The moment that there are too many | About 500 ms later |
+| Unsynced log | | 32 MiB |
+
+Connections are served round-robin, and one gets at most half of the room that the others leave. A request gets `OVERLOADED` after waiting for 2 s, or at once if:
+
+- the queue is full: 8,192 requests, or an eighth of `--branch-memory` (at least 16 MiB), for each of the two resources;
+- nothing has been admitted for 2 s; or
+- its connection has 64 waiting requests, of which one has waited for 500 ms.
+
+A shorter `remaining_time_ms` replaces the 2 s. The refusal carries a `retry_after_us` of 25 to 750 ms, which grows with the queue's delay.

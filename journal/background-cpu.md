@@ -22,7 +22,7 @@ The flush did not gain. Its sort reads each key less often, but it now collects 
 
 | Change | Commit | Why |
 |---|---|---|
-| [A history of commits and overwrites](../docs/cleaner.md#segment-histories) for each segment | `651912e` | The earlier list of dead values saved lookups only for the dead. With the commits too, a survivor needs none either |
+| A history of commits and overwrites for each segment | `651912e` | The earlier list of dead values saved lookups only for the dead. With the commits too, a survivor needs none either |
 | The swap takes a shard's lock once for up to 16 rows | `651912e` | One cache miss on the lock instead of one a row |
 | A merge keeps entries encoded, and picks the next key with a loser tree | `ab8fe04`, `f85b467` | The heap's comparisons led its profile. Ascending keys come from one run for thousands of entries, and skip the tree |
 | The flush's sort skips the bytes that all keys share | `ab8fe04` | It reads each key three times instead of six |

@@ -146,3 +146,14 @@ sixteenth wait, and each retry began again.
 
 The queues cover one process, key locks, and a transaction's first call of up to 4,096 operations. Conflicts with other processes and with the rest of a
 scan's range fall back to `timeout-then-ordered`, under [load control](load-control.md). Wait-die has not been compared again with these changes.
+
+## Lock conflicts
+
+No node can see a deadlock across nodes. The default policy avoids them in these steps; docs/performance.md has the figures.
+
+1. **Key queues.** A transaction's first call waits in the coordinator, holding nothing, until no other transaction of that coordinator conflicts with it on a key. Readers share a key, an ascending scan counts as a read of its first key, and increments and `read_committed` reads do not queue. A key is freed when the decision is sent. After `lock_timeout` the call fails with the retryable `KeyTimeout`. A call of more than 4,096 operations does not queue.
+2. **The nodes' policy.** The call goes to its nodes in parallel. Under `run_with_retries`, the nodes end its waits and say when to retry, until `retry_timeout`. Otherwise a call with several participants waits for `parallel_lock_timeout`.
+
+If at least half of the branches of a one-shot first call only read, the prepares follow in a second round trip. Those branches then vote read-only, and hold their locks across no sync.
+
+`set_lock_policy` replaces all of this with `Parallel` or `Ordered` and a timeout of your own.

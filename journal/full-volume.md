@@ -78,3 +78,40 @@ dropped the floor at once, also while a victim only waited to be deleted. Delete
 stall must now last for 1 s.
 
 `a_process_that_takes_the_reserve_too_only_delays_decisions` passed 36 of 36 runs, six at a time on eight shared cores.
+
+## A full volume
+
+The node keeps a `reserve` file on each volume of the store, sized for one cleaning pass, three segments, a checkpoint and a merge of the index.
+Before a branch of 1 MiB or more is logged, the reserve grows to hold that record too, or the branch is refused.
+
+| Free space | Refused with `STORAGE_FULL` |
+|---|---|
+| At least a checkpoint, a merge and four new segments | Nothing |
+| Less, or the reserve is in use | Branches that store a value |
+| A new spare segment would leave too little for a cleaning pass, a merge and a checkpoint | All new branches. The two spare segments are left for decisions |
+
+The reserve shrinks by what one write needs, when that write fails for lack of space, and takes back the space of each removed
+file at once. A process that keeps filling the volume gets only what it writes in the moment between two such calls. If too little is left for a merge, and nothing
+can be cleaned for 1 s, deletes may use the merge's room. On a full volume cleaning passes and merges run one at a time. When the log enters its
+last segment, decisions wait for up to 1 s, once, so that the cleaner can free another.
+The node accepts values again by itself once the reserve has its largest size since the start, and the headroom is free.
+
+A read that finds no free file descriptor or memory gets `OVERLOADED`, and the cleaner and compaction repeat theirs.
+Opening a file for a write, or a directory for a sync, waits up to 60 s for a free descriptor.
+Any other failed write or sync stops the process, and is never retried.
+
+## On a full volume
+
+A pass adds an index entry for each survivor, and only a merge of the index removes the old one. With small rows a pass
+therefore loses space at first. The cleaner takes the first of these that applies, among the segments whose survivors fit.
+
+| Condition | Action |
+|---|---|
+| One more pass could leave no room for a merge | Merge the whole index. Meanwhile clean only segments that gain space at once |
+| A segment has 10% or more of dead data | Clean those with the highest share |
+| Even deletes are refused | Clean any segment with more than two dead blocks |
+| Tombstones that cannot be dropped exceed 0.5% of live data, or deletes are refused | Clean the segments with the lowest horizons |
+| A tenth of the index lies outside its oldest runs, or deletes are refused | Merge the whole index |
+
+Deletes that are scattered over a large store free space slowly, because each segment is copied for a small gain. Deleting
+rows that were written together is fast.

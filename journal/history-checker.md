@@ -72,3 +72,24 @@ Bugs planted one at a time in a scratch copy, each with one run of at most 40 fa
 | A `Recover` page repeats its first branch | `WrongListing` (36) |
 | The coordinator logs no commit and presumes abort | `PartialCommit`, `WrongResultReported` |
 | `fdatasync` does nothing | A node refused to start after a power loss |
+
+## The history checker
+
+A proxy records each request before the node receives it and each response after the node has sent it, so the order of events needs no clock. The checker uses only those messages and the outcomes that coordinators report. No fault excuses a wrong answer.
+
+| Violation | The history shows |
+|---|---|
+| `PreparedBranchLost`, `WrongListing` | A prepared branch is unknown, active, or not listed exactly once |
+| `UnrequestedDecision`, `WrongRelease` | A prepare, decision or release without a request; a release while in doubt |
+| `ActiveBranchSurvivedRestart` | A token from before a crash is accepted |
+| `RolledBackWriteVisible`, `UndecidedWriteVisible`, `UnwrittenValue` | A read returns a value that is not committed |
+| `CommittedWriteMissing` | A read returns a version older than an acknowledged commit |
+| `ConflictingLocks`, `SpuriousLockConflict` | Conflicting accesses overlap; a refusal names no conflicting holder |
+| `OutcomeChanged`, `OutcomeLost`, `WrongDecisionResponse` | Two outcomes, none after one, or a valid decision refused |
+| `FencedRequestExecuted`, `RequestExecutedTwice` | A replaced session's request, or a duplicate, took effect |
+| `PartialCommit`, `WrongResultReported`, `UnresolvedBranch` | Branches disagree with each other or with the reported result, or stay in doubt |
+| `LostUpdate`, `OwnWriteMissing`, `DependencyCycle` | The transactions are not strictly serializable |
+| `WrongCounterValue`, `BoundNotReserved`, `PrematureConditionFailure` | A counter is not the sum of its committed increments; a grant or a `CONDITION_FAILED` depends on an undecided one |
+| `UnexpectedResponse`, `ProcessFailure`, `IncompleteAudit` | A malformed response, `STALE_STORE` or `DATA_CORRUPTED`; an exit, or 90 s of unavailability; a missed node or key |
+
+Each has a test with a history that violates it.

@@ -79,3 +79,37 @@ Single runs at scale, on the overloaded machine: 2,690 small tables, more than t
 ## Testing
 
 The model test passed 1,500 seeds. To check the tests themselves, we removed nine guards one at a time: two in the row cache, two in the compare-and-swap, three in the deleted ranges, the directory sync, and the tombstone rule. A test failed each time.
+
+## Structure
+
+The first byte of a key is its key space: rows, heuristic decisions or outcomes. Each key space has its own runs, so a lookup or merge in one never reads another.
+
+| Part | What it is |
+|---|---|
+| Memtable | Hash tables in 256 locked shards. Scans keep its keys in order, so one that nobody scans pays nothing for that. A checkpoint freezes it, sorts it and writes it as one run per key space. |
+| Run | Tables with disjoint key ranges. A lookup visits runs from newest to oldest, and skips those whose ranges or filters exclude the key. |
+| Row cache | The current positions of recently read keys of up to 37 bytes, 65 bytes each. It grows with use, to 40% of the cache size. |
+| Value cache | Recently read values of up to 4.5 KiB, labelled with their positions, so it needs no invalidation. An update replaces its key's value. It grows to 20% of the cache size. The page cache holds the rest. |
+| Block cache | Roots, partitions and data blocks, in what those two leave free, but in at most 40% of the cache size if the whole heap is on huge pages. A block counts at its allocator size class. A hit takes no lock. |
+| Empty ranges | Up to 64 ranges of each key space in which no run has a key, until the next flush. A new key that follows its client's last one needs no search. |
+| Deleted ranges | Up to 256 ranges in which scans found only tombstones. From the third scan on, the consumed part of a queue or stack is skipped, in either direction. |
+
+Opening lists the directory once and reads no table. A cold lookup reads a root, a partition and a data block from the table that has the key, and the first two from each newer table whose range covers it. Roots take about 20 MiB of cache per billion keys (calculated), and usually stay there.
+
+A read can be non-blocking: it then uses only the caches and the page cache, or fails with `WouldBlock`, and the engine repeats it after loading the missing range, or on a thread that may block.
+
+## Compaction
+
+| Trigger | Merge |
+|---|---|
+| Newer runs together have as many entries as an older one, and they are at least four with it | Those runs |
+| The same for an oldest run of several tables, with any number of runs | The whole key space |
+| A fifth of a key space's entries are tombstones | The whole key space |
+| The cleaner needs space on a full volume | Every key space, whole |
+| A table's samples show that a third of its entries are released or expired outcomes | That table's run, rewriting only such tables |
+
+The number of runs, and of rewrites of an entry, grows with the logarithm of the key count. Overwritten entries take at most about as much space as live ones. A table that overlaps no other input and has nothing to drop is moved without a rewrite. A tombstone is dropped once no older run can hold its key.
+
+A merge reads whole partitions past the block cache, and copies entries without decoding them. Sorts and merges are fastest for keys of up to 31 bytes.
+
+A merge advances one output table (64 MiB) at a time and releases its inputs as it goes. It therefore needs about one table of extra space per input, plus the replaced tables that the last checkpoint or a backup still pins, and it resumes after a restart. The merge with the least remaining work goes first. If more than 24 runs of a key space wait, the engine slows new branches.

@@ -56,3 +56,19 @@ because waiters park, and a wake-up costs more than ten critical sections. One r
 | 0.01% lock a range | 8.2 | 57 | 4.6 |
 | 1% | 35 | 94 | 7.0 |
 | Every branch | 799 | 319 | 16 |
+
+## Locks
+
+Strict two-phase locking with shared, escrow and exclusive key locks and shared range locks gives serializability.
+
+- Waiters queue first in, first out for each key, and hold no thread. The queue is short. An upgrade goes to the front; a second
+  upgrade of the same key is refused at once, because the two would wait for each other.
+- Increments share an escrow lock, under which a counter keeps its committed value and its holders' reservations in memory. A commit computes,
+  appends and indexes the new absolute value under the counter's mutex. Prepare records and checkpoints hold that value, so no decision or restart reads it from a segment.
+- A scan locks exactly the range that its rows cover. If that conflicts, it waits on the one conflicting key and
+  tries again, so it delays no other key.
+- A branch's range locks are disjoint: a scan locks only what is not locked yet. The branch remembers the locked ranges in which it sees no row,
+  so its later scans skip what it has deleted.
+- A key lock touches one shared cache line. While scans are running, keys with a writer are also kept in order, in
+  partitions of the key space that split where they are contended (journal).
+- No node can see a deadlock across nodes, so every wait is bounded by `lock_timeout_ms`.

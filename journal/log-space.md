@@ -49,3 +49,21 @@ Using all of it was rejected: every small store would keep 300 MiB of garbage.
 | 2 GB live, after (8 GB) | 3,180 | 3,373 | 2.62 |
 
 The old code was not run at 400 MB on that VM, so the fall from 3.1 to 3.3 may include other changes.
+
+## When and what
+
+| Condition | Action |
+|---|---|
+| Dead data exceeds 39% of live data plus two segments, or four times the free space. While segments are under 26 MiB and the volume has room, up to 15% more is tolerated | Clean the segments with the highest share of dead bytes |
+| Tombstones that cannot be dropped exceed 3% of live data plus one segment | Write live lists for the segments with the lowest horizons |
+| The log's files, spares included, exceed live data by 46% plus 352 MiB, or by 39% plus 11 segments if that is more | Slow new branches, by the share of the free space that the excess takes |
+| `xalog clean` runs | Clean every segment with 10% or more of dead data, and any that `--segment` names |
+| A mirror could not stage more output | Wait for its next snapshot |
+
+Utilization only guides this choice, so it may be slightly off. Small outputs are absorbed by later passes. A pass reads at three times
+the log's write rate, and speeds up, with a second pass beside it, as dead data grows. Output is synced 1 MiB at a time, so that a
+log sync never queues behind more. While the log writes over 64 MiB/s, the cleaner, checkpoints and compaction also send their output to the device 128 KiB at a time, which pads the cleaner's by about 2%. Files are deleted and truncated 2 MiB at a time for the same reason: a volume that is mounted with `discard` holds
+up syncs while it frees blocks.
+
+A pass holds a record in memory twice while it copies it. Only one pass at a time reads a batch above 5 MiB, so the
+largest branches take about 130 MiB. A pass keeps no keys: it reads them back from its output to update the index, and waits while the memtables are at their limit.

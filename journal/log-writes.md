@@ -132,3 +132,11 @@ The host's load moves this figure between 170,000 and 290,000, so separate runs 
 - **Waiting for each piece slows the cleaner,** and the throttle then held requests for up to 290 ms. Without waiting, the write overlaps the cleaner's own work.
 - Spinning added nothing to the chosen variant, and costs CPU. The priorities need privileges.
 - **The fleet loses:** its median p50 rose from 10.1 to 12.1 ms, because its disk is limited by the number of requests. So the pieces start at a log rate of 64 MiB/s, four times a saturated fleet node's.
+
+## Segment sizes and recycling
+
+Head segments are zero-filled or recycled, so that a sync has no blocks to allocate. With mirrors, a file is recycled only if that leaves almost none of a mirror's file unused. Three files of removed segments are kept for that, and a busy log with
+small segments keeps up to six seconds of writes, at most 96 MiB. The cleaner's outputs reuse the surplus. Below about
+40 MB/s of log, the zero fill is paced at 1.5 times the write rate. Segments start at 4 MiB, and
+grow with the store and the write rate up to `--segment-size`. A record never spans segments; one that is
+larger than a segment extends an empty one, and the next manifest lists the new length.

@@ -202,7 +202,7 @@ xalog bench --workload workloads/fleet-uniform.toml --endpoints "$ENDPOINTS" --c
 ```
 
 Each run starts with new stores, and ends before they need cleaning. Rates are totals, of which one percent is rolled back on purpose. "In flight" is for each generator.
-A † marks figures from other VMs of these kinds, with 8-core generators and a coordinator that had no [window](../docs/coordinator.md#overload) or [send interval](../docs/rust-client.md).
+A † marks figures from other VMs of these kinds, with 8-core generators and a coordinator that had no [window](../docs/coordinator.md#contention-and-overload) or [send interval](../docs/rust-client.md).
 A ‡ marks figures from other VMs of these kinds, with a node and a coordinator that took more CPU time.
 
 ### Uniform keys at peak
@@ -259,7 +259,7 @@ reported as failed; the first was a planned rollback that was left to recovery.
 
 ### Overload
 
-A backlog [waits in the coordinator](../docs/coordinator.md#overload), and drains at the capacity minus the offered rate. These runs are on one 32-core AMD EPYC VM, beside other work and with one shared disk.
+A backlog [waits in the coordinator](../docs/coordinator.md#contention-and-overload), and drains at the capacity minus the offered rate. These runs are on one 32-core AMD EPYC VM, beside other work and with one shared disk.
 
 | Open loop | Thousands of bookings in each second | p99 back under 100 ms |
 |---|---|---|
@@ -299,7 +299,7 @@ Two goals are measured here, and **neither is fully met**:
 - Any workload should hold p99 of 25 ms at 750 bookings/s per node. On a quiet host, eleven of twelve do in all three runs; on a busy host, three do. [Long scans](#long-scans) do only on
   a quiet host, and only until updates have scattered the rows.
 
-[coordinator.md](../docs/coordinator.md#lock-conflicts) describes how transactions are scheduled, and [testing.md](../docs/testing.md#xalog-bench) the files and the report.
+[coordinator.md](../docs/coordinator.md#contention-and-overload) describes how transactions are scheduled, and [testing.md](../docs/testing.md#xalog-bench) the files and the report.
 Unless noted, all nodes and the generator share an otherwise idle 32-core AMD EPYC VM with one ext4 virtual disk, where an append and sync takes 0.18
 to 0.38 ms on a quiet host, and up to 0.9 ms on a busy one. Each row covers three runs of 2 to 5 s; a lone figure is typical of the three. Every audit passed, and no booking failed.
 
@@ -394,7 +394,7 @@ The last two rows are from a client that still copied each row.
 - **Range locks bound the bookings in flight, at about 100.** Two bookings share 9/8 nodes on average. On each, one's 2 updates meet the other's 400
   locked rows of 250,000, or the reverse: 9/8 × 2 × 2 × 400 / 250,000 is a conflict for 0.72% of all pairs. So a booking meets 0.7 conflicts with 100 in flight.
   Throughput was highest at 96, and 26 to 29% lower at 160 and 300. The bound is about 100 / latency, or 16,000 a second at 6 ms; CPU is reached first.
-- **Goodput holds under overload only through the [admission limit](../docs/coordinator.md#lock-conflicts).** With 2,000 in flight, eight coordinators commit 6,400 to 6,700 bookings a second †.
+- **Goodput holds under overload only through the [admission limit](../docs/coordinator.md#contention-and-overload).** With 2,000 in flight, eight coordinators commit 6,400 to 6,700 bookings a second †.
 
 These workloads have not been measured with the current code on separate machines. There a round trip of 3 to 7 ms gave even an almost idle cluster a
 p99 of 31 ms; see [separate machines](#nodes-on-separate-machines).
@@ -785,3 +785,13 @@ Median and range of three runs at commit `935d608`, which has 32 shards and no e
 | Insert during replay, one thread | 0.10 µs (0.10–0.14) | 0.14 µs (0.14–0.19) |
 | Scan of 20 rows, cached | 27 µs (26–51) | 51 µs (24–52) |
 | Push, pop and scan of a queue | 13 µs | 13 µs (11–14) |
+
+## Backup and restore
+
+A 1.76 GB store in the page cache of a virtual machine with 4 AMD EPYC cores, copied over loopback to the same ext4 virtual disk (0.2 ms a sync), three runs each:
+
+| Command | Time |
+|---|---|
+| `backup`, full | 1.2; 1.4; 1.6 s |
+| `backup`, repeated without changes (one run) | 0.19 s, 2.4 MiB copied |
+| `restore` | 1.1; 1.4; 2.7 s |

@@ -58,3 +58,20 @@ had a load average of 50 to 107, and reached only 4,000 to 13,000 bookings a sec
 
 So it costs 5 to 12% with the default cache, and 0 to 20% with a large one. No allocator function is among the 16 hottest, and never returning memory did not help (71.2, 66.4, 65.9).
 [A repeat](removals.md#the-allocator) on otherwise idle VMs, with each removed part alone, found about 5% and 3%.
+
+## Memory
+
+The runbook has the sizing rule. Its fixed part covers these:
+
+| Consumer | Bound |
+|---|---|
+| Active and frozen memtables | 72 MiB, and 16 to 32 bytes for each entry that is being flushed |
+| Unsynced log | 32 MiB |
+| The cleaner's marks | A sixteenth of `--cache-size`; what exceeds 16 MiB comes out of the cache |
+| Each of two cleaning passes | One batch, 8,192 lookups, and 4 bytes for each surviving row |
+| Each of two compactions | One partition of each run |
+| Evicted index blocks | Freed when the lookups that are running have ended or begin to wait for the disk |
+| Threads, and the allocator's partly used pages | No hard bound |
+
+Transparent huge pages save CPU time, but make the unused parts of a heap resident. So the heap uses them only with a `--cache-size` of 2 GiB or more, of which
+512 MiB then pays for the waste. With a smaller cache, freed memory returns to the operating system.

@@ -1,6 +1,6 @@
 # The protocol of a node with mirrors
 
-The full rules and their safety argument. [The manual](../docs/mirror.md) has what an operator needs, and [Failover](failover.md) what a group changes.
+The full rules and their safety argument. [The manual](../docs/replication.md) has what an operator needs, and [Failover](failover.md) what a group changes.
 
 ## Protocol
 

@@ -98,3 +98,18 @@ Goodput returned to the offered rate in each, but p99 was still 1.7 s at the end
 
 We suspected that waiters which keep their keys after 250 ms form convoys. Starting that clock only at a second wait for the same key changed nothing: 38.6 against 38.4 updates/s on the hottest key under a backlog,
 and 121 and 140 against 120 and 136 on `hot-keys.toml`. It was not committed.
+
+## Overload
+
+A backlog waits in the coordinator, where it holds no lock and takes no CPU. Throughput therefore stays near its peak, and the backlog drains at the
+capacity minus the offered rate. docs/performance.md has the figures.
+
+Each stream has a window: 64 requests, plus what the stream has recently served in `max_queue_delay`. With the default lock policy, a transaction's first call
+waits while one of its nodes has more requests queued than that, oldest first. Transactions on other nodes pass it. After `request_timeout` it fails with the retryable `Unavailable`.
+
+A request counts as queued until it or a later one has a response. Lock waits and slow syncs therefore close no window; a saturated node, network or coordinator thread does.
+
+On a single-threaded Tokio runtime that shares `key_queues` with others, set `global_queue_interval(1)`. Otherwise a saturated thread is slow to run a transaction that another thread has handed a key.
+
+The backlog of one hot key drains more slowly, at its bound minus its rate. The coordinator does not limit the size of a backlog; the caller does, by the
+number of transactions that it starts. Limit that number, or stay below 60% of a coordinator's peak rate: a saturated coordinator thread is slower with a backlog, and a backlog of disk reads closes no window and holds its locks on the node.

@@ -75,3 +75,38 @@ With both fixes, 36,000 operator schedules and 7,532 full mirrored schedules had
 | A discard as the one tolerated loss, `c1d1f9c` | The same failure model. The remaining mirror is verified, and no further loss is injected until all have caught up. 3,035 schedules had 51 discards and no violation; the planted discard of the only copy fails seed 197. A discard while the store is not redundant has no check of its own. |
 | Java's decision for an unreachable node, `23e0144` | Stricter about delivery, but nothing checked that an undelivered decision leaves the branch for recovery. A test does again, with the old timeout of 200 ms. |
 | The coordinator killed at `Executed` | Weaker: stream binding frees the keys, so it passed with `release_earlier_epochs` disabled. A new test with unbound branches then fails. |
+
+## The five promises
+
+The last column names the history checker's tests of each promise. The
+named tests run real processes and are in `crates/xalog/tests/promises.rs`.
+
+| | Promise | Test | Checks |
+|---|---|---|---|
+| 1 | A branch acknowledged as prepared survives any sequence of crashes, is always listed by `Recover`, and is never committed or rolled back by the node on its own. | `a_prepared_branch_survives_repeated_crashes_and_its_timeout` | `PreparedBranchLost`, `WrongListing`, `UnrequestedDecision` |
+| 2 | Committing an in-doubt branch applies all of its writes, and rolling it back removes all of them. A branch that is active at a crash is rolled back. | `a_decision_after_a_crash_applies_or_removes_every_write` | `CommittedWriteMissing`, `RolledBackWriteVisible`, `ActiveBranchSurvivedRestart` |
+| 3 | Until a branch is decided, its writes are invisible. Conflicting reads and writes wait or get a retryable refusal, and other keys stay available. | `an_in_doubt_branch_keeps_every_kind_of_lock_and_blocks_nothing_else`, `five_thousand_prepared_branches_are_locked_before_the_first_request` | `UndecidedWriteVisible`, `ConflictingLocks`, `SpuriousLockConflict` |
+| 4 | Commit and rollback are idempotent. A repeated decision returns the original outcome, and a conflicting one is refused. | `a_repeated_decision_returns_its_outcome_and_a_conflicting_one_is_refused` | `OutcomeChanged`, `OutcomeLost`, `WrongDecisionResponse`, `WrongRelease` |
+| 5 | An acknowledged commit is durable, and is visible to every later read on that node. | `acknowledged_commits_survive_a_crash_under_load` | `CommittedWriteMissing`, `OutcomeLost` |
+
+Promise 4 ends for an XID when its coordinator calls `ReleaseOutcomes`; both decisions are then refused.
+It also ends after `--outcome-retention`, if an operator sets that.
+
+## Further guarantees
+
+| Guarantee | Checked by |
+|---|---|
+| A transaction of the coordinator commits on all of its nodes or on none, and the application is told the true outcome or that it is unknown. Only an operator's heuristic decision can split it. | `PartialCommit`, `WrongResultReported`, `UnresolvedBranch`; `crates/xalog/tests/coordinator/` |
+| Committed transactions and `Read` calls are strictly serializable across nodes, scans included, provided that no branch is asked for its vote before its siblings have run their operations. `read_committed` reads are exempt. | `DependencyCycle`, `LostUpdate`, `OwnWriteMissing` |
+| A counter is the sum of its committed increments, and each commit keeps its bounds. `CONDITION_FAILED` never depends on an undecided increment. | `WrongCounterValue`, `BoundNotReserved`, `PrematureConditionFailure` |
+| Nothing is revealed before it is durable: a value or an outcome that any response has shown survives a crash. | `DependencyCycle`, `OutcomeLost` |
+| A duplicated, reordered or pre-crash `Execute` never runs twice in one branch, and no branch is prepared with only some of its operations. | `RequestExecutedTwice`, `CommittedWriteMissing` |
+| A heuristic decision is listed until `Forget`. | `WrongListing` |
+| No request on a stream of a transaction manager's earlier session takes effect after the handshake of a later one. A new stream of an earlier session is refused only while the later one is connected. | `FencedRequestExecuted` |
+| `log/` alone gives the same rows, in-doubt branches, locks and outcomes, even after cleaning. | The fault `index-loss`, and the audit of every local chaos run |
+| A branch in doubt holds its own bytes, not a segment or the log after it. | `stalled_branches_pin_only_their_own_bytes` |
+| A damaged or missing file gives right answers or an error that names it, never a shorter history. One case is ambiguous without a mirror. | `damage_to_any_file_gives_right_answers_or_an_error_that_names_it` |
+| A full volume with a supported file system refuses new values, and still serves restarts, reads, decisions and deletes, if it once had room for the reserve. | `a_full_volume_still_serves_decisions_and_deletes_and_then_recovers`, `scattered_deletes_free_a_volume_that_is_full_of_rows_of_any_size` |
+| An empty directory is never served as an empty store. An old copy of a disk answers `STALE_STORE` once any client presents a later point. | `serve_refuses_a_directory_without_a_store_and_creates_nothing`, `old_node_disk_is_marked_stale` |
+| A one-sync commit that the application was told of survives the loss of its coordinator and of that coordinator's disk. | `crates/xalog/tests/coordinator/takeover.rs`; `xalog-simulation --coordinated` |
+| A coordinator with an old or lost log never rolls back a branch whose sibling has committed. | `old_log_never_rolls_back_a_branch_whose_sibling_has_committed` |

@@ -124,3 +124,24 @@ took 3 to 5 ms with every branch shard locked. Three coordinators and the benchm
   and so more often queues behind the load's backlog.
 
 Not built: listing on a blocking thread, because pipelined listings would escape the budget for replies; and a connection for each probe, which would improve only the benchmark.
+
+## Checkpoints and restart
+
+A checkpoint briefly holds off appends, freezes the index's memtable and notes the log position. It waits until
+that position is durable, flushes the memtable, and atomically replaces one file. The file names the index
+tables and holds the in-doubt branches with their locks and record positions, the released ranges and the
+utilization of each segment.
+
+One is taken after 48 MiB of log or 24 MiB of memtable.
+Each branch that stays in doubt across two checkpoints takes 4 KiB off the 48 MiB, down to 24 MiB, and as large a share off the timers, so that it does not lengthen a restart.
+
+A restart lists the two directories, reads the checkpoint, replays the tail while it restores the locks, writes a marker,
+and only then serves. It reads no old segment and no old prepare record, and needs no free space. A write record
+names the segment of the value that it replaces, so the replay reads nothing from the index either.
+
+If a mean of 32 reads then wait for the disk, a log of up to 4 GiB is read sequentially into the page cache. A request thread loads a missing page through
+io_uring; where that is forbidden, or before Linux 5.19, the node logs a warning and uses threads, at a higher CPU cost.
+
+A damaged table is repaired while the node serves. If the checkpoint is missing, damaged or outdated, a start rebuilds the index in one
+parallel pass over the log, with an external sort in bounded memory. A checkpoint that is *newer* than the log shows that the
+log has lost records, and the node refuses to start.

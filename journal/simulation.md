@@ -63,3 +63,14 @@ a checkpoint something to free. Alternating the two bounds the space at risk to 
 The first run of 1,000,000 schedules never finished: 8 of its 10 threads were parked. After an injected read error
 the simulation closed the engine while an injected stall still held one of its tasks, and that one wait had no
 timeout. The stall now ends first, and the close has the same timeout as every other wait.
+
+## The disk model and the coordinated mode
+
+| Event | May happen | Never happens |
+|---|---|---|
+| Power loss | Any 512-byte sector of a 4 KiB block with unsynced writes is kept, dropped, torn or garbled. Unsynced lengths and directory entries are lost in any order | Damage to another block; half a rename; changes to one name out of order |
+| Process crash | A write stops after any byte | Loss of the page cache |
+| Failed sync | Its pages stay cached and clean, and no later sync writes them | |
+| Full volume | New blocks and files fail with `ENOSPC` | Failure to overwrite an allocated block |
+
+`--coordinated` runs the coordinator's protocol for one-sync transactions, and two resolvers, against three engines. Messages are lost, delayed and duplicated, processes pause and crash, the decision log returns old or empty, and an operator decides branches. Each booking must be atomic, as reported, and resolved within 3 s of the last fault. A short driver replaces the coordinator's streams, table and log file.

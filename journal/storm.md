@@ -103,3 +103,16 @@ The storm killed processes, so the kernel reset their connections at once. A mac
 It applies only under `run_with_retries`, where a wrong suspicion is invisible, and once for each transaction, because a large request can
 silence its own stream. An external transaction manager has the same problem and must solve it itself. The 200 ms show in the survivors' p99, which
 misses its target in that second. The cost of one timer for each call was not measured.
+
+## Silent and restarted nodes
+
+A transaction that waits for one node would keep its locks on the others, and delay transactions that never use that node.
+
+| The node | Transactions that also use other nodes |
+|---|---|
+| Is down | They fail at once. `run_with_retries` retries them when it has reconnected, and every 0.5 to 1 s until then. |
+| Has sent no response for 150 to 200 ms, not even to a probe, or is a group between leaders | Under `run_with_retries` they roll back, and are retried in the same way. Others wait for the connection to fail, which takes 6 s. |
+| Has restarted, and has no peers | Under `run_with_retries` with the default lock policy, the first call runs on that node first, and then on the others, where it bypasses the key queues and waits for a lock for at most 50 ms. That costs one more sync. At most two such calls run for each node at first, twice as many every 400 ms, and any number after 3 s. |
+
+The last rule ends after 3 s in which the node was at most twice as slow as the others, and after 60 s at the latest.
+docs/performance.md has the figures.

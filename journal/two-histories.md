@@ -42,3 +42,7 @@ Spin also found a loss that its failure model excludes: after a replacement, one
 ## For failover
 
 With three fixed members the membership never changes, so a deposed leader's tail passes the proof once both others have answered, which readmission needs anyway. A follower that an election did not hear needs the same proof, with the leader listed as a member: extend `History::find_mirror_conflict`. Discarding while one member is down needs a further proof, such as a record of each epoch's electors.
+
+## Points from before an accepted loss
+
+The node tells lost history points from later ones by their incarnation: after `accept-data-loss`, its counter continues from the seconds since 2026. A lost point refuses only its client, and a later one marks an old disk stale as usual.

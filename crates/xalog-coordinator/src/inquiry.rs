@@ -2,7 +2,7 @@
 //! `xalog transaction` all use it.
 //!
 //! A decision log may be an old copy, so the absence of a commit record proves nothing until the
-//! participants confirm it. `docs/coordinator.md` has the safety argument.
+//! participants confirm it. `journal/coordinator-recovery.md` has the safety argument.
 
 use std::fmt;
 

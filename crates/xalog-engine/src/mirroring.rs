@@ -1,4 +1,4 @@
-//! What mirrors and backups need from the engine. `docs/mirror.md` describes them.
+//! What mirrors and backups need from the engine. `docs/replication.md` describes them.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,5 +1,5 @@
 //! What copying a log needs from it: its tip, a hook in the writer, and raw batches.
-//! `docs/mirror.md` describes the protocol that uses them.
+//! `docs/replication.md` describes the protocol that uses them.
 
 use std::{
     collections::VecDeque,

@@ -1,6 +1,6 @@
 //! Copies of a store: groups with elections, synchronous mirrors, catch-up, backup and restore.
 //!
-//! `docs/mirror.md` describes replication, and `docs/backup.md` the rest.
+//! `docs/replication.md` describes replication, and `docs/backup.md` the rest.
 
 mod adoption;
 mod append_connection;

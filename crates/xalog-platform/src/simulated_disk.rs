@@ -1,4 +1,4 @@
-//! An in-memory disk with a page cache, whose faults follow from one seed. `docs/testing.md`
+//! An in-memory disk with a page cache, whose faults follow from one seed. `journal/simulation.md`
 //! lists what it assumes of a real one.
 //!
 //! ```

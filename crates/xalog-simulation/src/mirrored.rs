@@ -1,5 +1,5 @@
 //! Schedules of a node with one or two mirrors and a backup: crashes, partitions, and disks that
-//! come back old, empty or damaged. One copy at a time loses data, as `docs/mirror.md` assumes.
+//! come back old, empty or damaged. One copy at a time loses data, as `docs/replication.md` assumes.
 
 mod deployment;
 pub mod network;

@@ -16,13 +16,18 @@ use crate::{
     workload::Workload,
 };
 
-/// `docs/testing.md` defines each field.
+/// The output of `xalog bench --json`.
 #[derive(Debug, Serialize)]
 pub struct BenchReport {
+    /// Counts the bookings whose last commit acknowledgement arrived in the measured time.
     pub bookings_per_second: f64,
+    /// From the intended start to that acknowledgement or the failure, retries included.
     pub latency_ms: LatencySummary,
+    /// From the intended start to the last vote, when the caller learns of the commit.
     pub commit_point_latency_ms: LatencySummary,
+    /// Attempts after a booking's first.
     pub retry_count: u64,
+    /// Bookings that were refused, failed otherwise or never started, warm-up included.
     pub failed_count: u64,
     pub audit_passed: bool,
     pub mode: Mode,
@@ -33,30 +38,43 @@ pub struct BenchReport {
     pub process_count: usize,
     pub coordinator_count: usize,
     pub committed_count: u64,
+    /// Planned rollbacks, which no latency includes.
     pub rolled_back_count: u64,
     pub unstarted_count: u64,
     pub deadline_ms: f64,
+    /// Commits within `deadline_ms` of their intended start. `late_count` has the others.
     pub goodput_per_second: f64,
     pub late_count: u64,
+    /// Bookings that were given up after a retryable error.
     pub refused_count: u64,
     pub cold_key_refused_count: u64,
     pub refusal_latency_ms: Option<LatencySummary>,
     pub committed_latency_ms: LatencySummary,
     pub first_failure: Option<String>,
     pub branches_per_second: f64,
+    /// Committed updates of the most popular key, on the node where it has the most.
     pub hottest_key_updates_per_second: Option<f64>,
+    /// From the median hold time of an uncontended lock outside the run.
     pub idle_key_bound: Option<KeyBound>,
+    /// The same during the run.
     pub loaded_key_bound: Option<KeyBound>,
+    /// Of bookings without a key that has 0.1% or more of its node's choices. Counters do not count.
     pub cold_key_latency_ms: Option<LatencySummary>,
+    /// The parts of `latency_ms`: until the `start`, the last vote (`prepare`) and the last
+    /// acknowledgement (`commit`).
     pub stage_latency_ms: BTreeMap<&'static str, LatencySummary>,
     pub nodes: Option<UsageReport>,
     pub generator: UsageReport,
+    /// The whole device's I/O.
     pub disk: Option<DeviceUsage>,
     pub setup_seconds: f64,
     pub audit: AuditReport,
     pub machine: Machine,
     pub start_unix_ms: u64,
+    /// Intervals of 20 ms or more without a committed booking on a node, longest first. A booking on
+    /// several nodes ends a gap only if it was decided in it.
     pub commit_gaps: Vec<GapReport>,
+    /// From `start_unix_ms`: commits by their acknowledgement, latency and refusals by intended start.
     pub per_second: TimeSeries,
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{commit_gaps::CommitGaps, ledger::NodeLedger};
 
-/// The consecutive parts of a committed booking's latency. `docs/testing.md` defines them.
+/// The consecutive parts of a committed booking's latency. `BenchReport` defines them.
 pub const STAGE_NAMES: [&str; 3] = ["start", "prepare", "commit"];
 
 /// Microseconds, to two significant digits.

@@ -1,4 +1,4 @@
-//! The workload file format, described in `docs/testing.md`.
+//! The workload file format. [`Workload::validate`] has the range of each field.
 
 use std::{fmt::Debug, fs, ops::RangeInclusive, path::Path, str::FromStr};
 
@@ -12,19 +12,28 @@ const MAX_PERIOD_SECONDS: f64 = 86_400.0;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
+    /// Determines the rows and the bookings.
     pub seed: u64,
     pub node_count: usize,
+    /// Preloaded rows.
     pub keys_per_node: u64,
     /// Loads the rows out of key order, so that neighbours in the log are far apart in the index.
     #[serde(default)]
     pub scatters_rows: bool,
     pub key_bytes: usize,
+    /// Uniform lengths; the contents are incompressible.
     pub value_bytes: Bounds,
     pub nodes_per_booking: Bounds,
+    /// Skew of the node choice; 0 is uniform.
     pub node_zipf_theta: f64,
+    /// Skew of the key choice. Hot keys are scattered over the key space.
     pub key_zipf_theta: f64,
+    /// Share of the branches that only scan and read `reads + updates` rows.
     pub read_only_branch_ratio: f64,
+    /// Share of the bookings that are rolled back after their prepare.
     pub rollback_ratio: f64,
+    /// In doubt for the whole run, each with three rows outside the workload and an increment of the
+    /// most popular counter.
     pub stalled_branches_per_node: u64,
     pub branch: BranchMix,
     pub load: LoadShape,
@@ -44,12 +53,18 @@ pub struct Bounds {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BranchMix {
+    /// Reads under a shared lock.
     pub reads: usize,
+    /// `read_committed` reads, in read-only branches too.
     #[serde(default)]
     pub committed_reads: usize,
+    /// Read-modify-writes of preloaded rows.
     pub updates: usize,
+    /// Their keys ascend within each coordinator.
     pub inserts: usize,
+    /// Of rows that this run inserted, oldest first. Skipped while there is none.
     pub deletes: usize,
+    /// Each reads `scan_rows` preloaded rows from a chosen key.
     pub scans: usize,
     pub scan_rows: u32,
 }
@@ -60,6 +75,7 @@ pub struct BranchMix {
 pub struct CounterMix {
     pub count_per_node: u64,
     pub zipf_theta: f64,
+    /// Of distinct counters, by 1, with bounds that no run reaches.
     pub increments: usize,
 }
 

@@ -40,7 +40,7 @@ const LOCAL_CONNECT_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Load a workload's rows, run its bookings, and audit every row
 #[derive(Args)]
 pub struct Arguments {
-    /// The workload file; docs/testing.md describes its fields
+    /// The workload file; workloads/ has examples
     #[arg(long, value_name = "FILE")]
     workload: PathBuf,
     /// How long to measure, after the warm-up

@@ -16,16 +16,25 @@ An option marked † was rejected by argument, and not built.
 | [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |
 | [Cold reads](cold-reads.md) | io_uring loads the page cache: 53,100 reads/s | Blocking threads: 33,700; `O_DIRECT`† |
 | [Restart](restart.md) | A limit on cold reads, a delayed read-ahead, earlier checkpoints beside stalled branches | One FIFO queue of reads, whose goodput fell to zero |
-| [Mirrors](mirror.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
+| [Mirrors](mirror.md) and [their protocol](mirror-protocol.md) | A physical copy, pipelined on its own connection | One batch in flight; appends over gRPC; logical replication†; a Raft library† |
 | [A mirror's space](mirror-space.md) | A budget for the cleaner; discard only a redundant copy | Installing pass by pass†; always discarding†; pins on the node† |
 | [Reads on a mirrored node](mirror-reads.md) | An empty append that writes nothing | An empty record; a lease†; a gRPC call† |
 | [Two histories](two-histories.md) | Discard records only with a proof that they were never acknowledged | Timeline IDs†; three rules that Spin or the simulation refuted |
-| [Failover](failover.md), not built yet | Elections on the mirror protocol, with readmission after each restart; 22 model-checked rules | A Raft library†; etcd† |
+| [Failover](failover.md) | Elections on the mirror protocol, with readmission after each restart: about 0.5 s without a commit | A Raft library†; etcd† |
 | [The promise check](promise-check.md) | A node stores its epochs, so that a successor's promise shows its disk to be old | Only the highest epoch†; treating every later promise as a successor's† |
 | [Outcome retention](outcome-retention.md) | Expiry counts running time, with two offsets from the uptime | The wall clock; crediting an hour for each restart†; one persistent clock† |
 | [Hard-linked copies](hard-links.md) | The writer checks the link count before each batch: 1.2 to 1.3 µs | Refusing to start†; copying at startup† |
 | [Resumed transfers and unrelated files](resumption-and-unrelated-files.md) | A hash of the whole input; a command for one node marks no store stale | Length and modification time; resuming only in the same incarnation† |
 | [Verify, import and export](offline-tools.md) | One sequential pass; import divided by key hash | A random read for each row†; consecutive batches† |
+
+## Operations
+
+| Decision | Result | What lost |
+|---|---|---|
+| [Fleet backups](fleet-backup.md) | Hold votes, commits and releases while every log tip is read | Holding only decisions, which failed the audit; timestamps†; a resolver after the restore† |
+| [Roles](roles.md) | The subject's `OU`; deny by default; poll the files for renewals | An authority for each role†; lists of names†; SIGHUP† |
+| [Import formats](import-formats.md) | Resume by row count; one explicit type for numbers | A byte offset; inferring each row's type† |
+| [The rolling upgrade](upgrade.md) | Store by store; every wrong order is refused with its cause | Messages with their own version† |
 
 ## The node's request path
 
@@ -37,13 +46,15 @@ An option marked † was rejected by argument, and not built.
 | [Memory on a cold store](memory-bounds.md) | jemalloc, and limits on memtables, passes and evicted blocks | Plain mimalloc: 140 MiB beyond the live data |
 | [Memory](memory.md) | A pool of huge pages, since removed; the whole heap from a 2 GiB cache on | The whole heap at the default size: 617 MiB against a bound of 512 |
 | [Lock table](lock-table.md) | Buckets of one cache line; partitioned range locks | 32 shards; one mutex for all ranges |
-| [Lock policy](lock-policy.md) | One exclusive waiter for a key; refused writers get successive retry times | Unbounded queues; random backoff; refusals without a sync; sorted keys |
+| [Lock policy](lock-policy.md) | One exclusive waiter for a key; refused writers get successive retry times | Unbounded queues; random backoff; refusals without a sync; sorted keys; parked requests |
 | [Counters](escrow.md) | Escrow state inside the key's lock; the commit logs the absolute value | A table of counters†; tracking every counter during a replay† |
 | [Scans](scans.md) | Disjoint range locks and remembered gaps; one algorithm over bounds for both directions | A saved scan position; merging ranges in the lock table |
 | [Lock release](lock-release.md) | Before the commit's sync: 44 to 74% more updates of one key | After it, which is simpler |
 | [Flow control](flow-control.md) | Own gRPC framing, with memory budgets | tonic's framing, which exceeded a 1 GiB cap |
 | [Admission queue](admission-queue.md) | One short queue that refuses the excess, so that decisions pass throttled branches | Pausing the stream; one bound for all clients†; an estimated rate† |
-| [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU; sync polling | Skipping the inode write, which is not always durable |
+| [Forty nodes on one disk](shared-disk.md) | Reusing victims; an idle interrupt CPU | Skipping the inode write, which is not always durable; sync polling, which helped only there |
+| [Removals](removals.md) | A mechanism that gains less than the noise goes; jemalloc costs 3 to 5% of CPU | Spinning before a lock; the `cachestat` probe; eviction by heap address; a lazily ordered map |
+| [Structure](structure.md) | Components with their own types: the largest import circle fell from 45 files to 6 | New types alone, which enlarged it to 55; a separate type for the state machine† |
 
 ## Coordinator and clients
 
@@ -56,6 +67,8 @@ An option marked † was rejected by argument, and not built.
 | [Overload](overload.md) | A window for each stream | Counting unanswered requests, which blocks other keys |
 | [Rack storm](storm.md) | Restarted nodes first, with slow start; a retry after 200 ms without a response | The order alone; a short keepalive† |
 | [Separate machines](scale-out.md) | A send interval: 14 to 25% more | More coordinators |
+| [Batching the decision log](coordinator-batching.md) | One-sync commits are logged every 50 ms: 7,040 bookings/s on hot keys | A write for each commit: 5,710 |
+| [Clients of a group](client-failover.md) | Poll every member beside the open stream | Following hints in turn†; closing a silent stream†; connections to followers† |
 | [Coordinator CPU](coordinator-cpu.md) | The transaction decodes its responses | Prefetching, which was within the noise |
 | [Other workloads](wide-workloads.md) | Paced `Recover` scans; one read for adjacent values | Pages of 10,000 branches; one buffered extent |
 | [Java write buffering](java-deferred-locking.md) | Only writes to locked keys, unless deferred locking is on | Buffering every write by default, which permits write skew |

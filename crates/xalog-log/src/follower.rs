@@ -203,11 +203,7 @@ impl FollowerLog {
                     && batch.header.incarnation >= tip.incarnation
                     && batch.is_intact()
             })?;
-            tip = LogTip::new(
-                &batch.header,
-                batch.location,
-                tip.sequence + batch.parse_records().count() as u64,
-            );
+            tip = batch.compute_tip();
             tips.push(tip);
             bytes = &bytes[batch.bytes.len()..];
         }

@@ -18,6 +18,7 @@ use crate::{
     error::LogError,
     log::Log,
     manifest::Manifest,
+    reader::Batch,
     segment::{Location, SegmentId},
 };
 
@@ -48,6 +49,13 @@ impl LogTip {
     pub(crate) fn new(header: &BatchHeader, last_batch: Location, sequence: u64) -> Self {
         let next_batch = last_batch.skip_batch(header.get_batch_length(), header.ends_segment);
         Self { incarnation: header.incarnation, last_batch, next_batch, sequence }
+    }
+}
+
+impl Batch<'_> {
+    pub(crate) fn compute_tip(&self) -> LogTip {
+        let next_sequence = self.header.first_sequence + self.parse_records().count() as u64;
+        LogTip::new(&self.header, self.location, next_sequence.saturating_sub(1))
     }
 }
 
@@ -218,8 +226,21 @@ impl LogDirectory {
         end: Location,
         max_length: usize,
     ) -> Result<Vec<u8>, LogError> {
+        Ok(self.read_batches_and_tip(start, end, max_length)?.0)
+    }
+
+    /// [`Self::read_batches`], with the tip after the last of them.
+    pub fn read_batches_and_tip(
+        &self,
+        start: Location,
+        end: Location,
+        max_length: usize,
+    ) -> Result<(Vec<u8>, Option<LogTip>), LogError> {
         let mut reader = self.open_reader(start.segment)?;
-        let (mut bytes, mut location) = (Vec::new(), start);
+        if start.segment == end.segment {
+            reader.limit_length(end.offset);
+        }
+        let (mut bytes, mut location, mut tip) = (Vec::new(), start, None);
         while location < end && location.segment == start.segment && bytes.len() < max_length {
             let Some(batch) = reader.read_batch(location.offset)?.filter(|batch| batch.is_intact()) else {
                 let path = self.get_segment_path(start.segment);
@@ -227,8 +248,9 @@ impl LogDirectory {
             };
             bytes.extend_from_slice(batch.bytes);
             location = location.skip_batch(batch.bytes.len(), batch.header.ends_segment);
+            tip = Some(batch.compute_tip());
         }
-        Ok(bytes)
+        Ok((bytes, tip))
     }
 }
 

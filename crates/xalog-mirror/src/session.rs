@@ -199,19 +199,11 @@ impl Session<'_> {
             }
             pin.get_or_insert_with(|| SegmentPin::new(log.get_directory()));
             let (directory, end) = (log.get_directory().clone(), log.get_tip().next_batch);
-            let job =
-                move || Ok(directory.read_batches(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?);
-            let batches = run_blocking(&set.node.environment, job).await?;
-            // Only the last reply says where these batches end.
-            sender.lock().send_batches(batches.into(), sent_tip);
-            while !sender.lock().is_idle() {
-                confirmed_tip = tokio::select! {
-                    biased;
-                    tip = stream.receive_tip() => tip?,
-                    error = watch_mirror(link, &sender, confirmed_tip) => return error,
-                };
-            }
-            sender.lock().sent_tip = confirmed_tip;
+            let job = move || {
+                Ok(directory.read_batches_and_tip(sent_tip.next_batch, end, MAX_CHUNK_SIZE as usize)?)
+            };
+            let (batches, tip) = run_blocking(&set.node.environment, job).await?;
+            sender.lock().send_batches(batches.into(), tip.unwrap_or(sent_tip));
         }
     }
 

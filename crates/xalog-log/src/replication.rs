@@ -7,10 +7,12 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::{
     batch::{BLOCK_SIZE, BatchHeader},
@@ -31,6 +33,7 @@ pub const ACCEPTED_LOSS_PROPERTY: &str = "accepted_loss";
 pub const MAX_UNCONFIRMED_BATCH_COUNT: usize = 32;
 /// The same for their bytes, which bounds the memory of a replicator's queue.
 pub const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
+const WRITE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The last batch of a log. An incarnation writes each location once, so two logs that have a batch
 /// of the same incarnation at the same location are identical up to there.
@@ -105,6 +108,8 @@ pub(crate) struct UnconfirmedBatches {
     byte_count: usize,
     /// May be ahead of the local sync by one batch.
     confirmed_tip: Option<LogTip>,
+    /// See [`Log::stop_writing`].
+    is_stopped: bool,
 }
 
 impl UnconfirmedBatches {
@@ -113,7 +118,9 @@ impl UnconfirmedBatches {
     }
 
     pub fn is_full(&self) -> bool {
-        self.batches.len() >= MAX_UNCONFIRMED_BATCH_COUNT || self.byte_count >= MAX_UNCONFIRMED_BYTES
+        self.is_stopped
+            || self.batches.len() >= MAX_UNCONFIRMED_BATCH_COUNT
+            || self.byte_count >= MAX_UNCONFIRMED_BYTES
     }
 
     /// Returns whether the batch is unconfirmed. If not, it is durable.
@@ -157,6 +164,15 @@ impl Log {
         if let Some(sequence) = durable_sequence {
             self.0.durable.advance_to(sequence);
         }
+    }
+
+    /// Returns the final tip. The records that are not being written yet never will be.
+    pub async fn stop_writing(&self) -> LogTip {
+        self.0.state.lock().unconfirmed.is_stopped = true;
+        while self.0.state.lock().is_writing && !self.0.is_closing() {
+            sleep(WRITE_POLL_INTERVAL).await;
+        }
+        self.get_tip()
     }
 
     pub fn get_replicator(&self) -> Option<&dyn Replicator> {

@@ -227,6 +227,8 @@ pub struct MirrorSet {
     pub state: Watched<SetState>,
     /// Held while a group replaces a member.
     pub replacement_lock: tokio::sync::Mutex<()>,
+    /// Shared while a mirror installs a checkpoint, which delays its vote. A leadership transfer excludes that.
+    pub installation_lock: tokio::sync::RwLock<()>,
 }
 
 impl MirrorSet {
@@ -281,6 +283,7 @@ impl MirrorSet {
             engine,
             state,
             replacement_lock: Default::default(),
+            installation_lock: Default::default(),
         });
         set.spawn_task(set.clone().report_confirmations());
         set.spawn_task(set.clone().report_epoch_rounds());

@@ -59,8 +59,16 @@ impl Transfer {
     }
 
     pub async fn copy_snapshot(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
-        let destination = &self.links[0].1;
-        let files = destination.list_missing_files(&snapshot).await?;
+        self.copy_files(&snapshot, progress).await?;
+        self.install_snapshot(snapshot).await
+    }
+
+    pub async fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+        self.links[0].1.call(Request::Install(Box::new(snapshot))).await.map(drop)
+    }
+
+    pub async fn copy_files(&self, snapshot: &Snapshot, progress: &TransferProgress) -> Result<()> {
+        let files = self.links[0].1.list_missing_files(snapshot).await?;
         progress.completed_bytes.store(0, Ordering::Relaxed);
         progress.total_bytes.store(files.iter().map(|file| file.length).sum(), Ordering::Relaxed);
         let files = Mutex::new(files.into_iter());
@@ -73,7 +81,7 @@ impl Transfer {
             Ok::<(), MirrorError>(())
         }))
         .await?;
-        destination.call(Request::Install(Box::new(snapshot))).await.map(drop)
+        Ok(())
     }
 
     /// `token` is that of a [`MirrorError::DiscardNeeded`] from [`Self::copy_snapshot`].

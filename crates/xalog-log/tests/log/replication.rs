@@ -131,3 +131,18 @@ async fn a_marker_follows_only_confirmed_batches() {
     log.close().await;
     assert_eq!(replicator.list_tips().len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_batch_follows_the_tip_at_which_writing_stopped() {
+    let (log, replicator, scheduler) = start_log(false);
+    let hold = scheduler.hold_point("log.before_sync");
+    append_and_settle(&log, 100).await;
+    let (tip, ()) = tokio::join!(log.stop_writing(), async {
+        append_and_settle(&log, 100).await;
+        hold.release();
+    });
+    log.confirm_batches(tip);
+    append_and_settle(&log, 100).await;
+    log.close().await;
+    assert_eq!((replicator.list_tips(), log.get_tip(), log.get_durable_sequence()), (vec![tip], tip, 1));
+}

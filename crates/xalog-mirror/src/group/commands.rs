@@ -13,6 +13,20 @@ use crate::{
 
 /// For the successor to catch up while the leader still serves, and again for its election.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// For the successor to confirm the last batch. No request completes meanwhile.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A leader that has stopped writing must step down, even if the operator's call is cancelled.
+struct StepDownGuard<'a> {
+    member: &'a GroupMember,
+    successor_id: u64,
+}
+
+impl Drop for StepDownGuard<'_> {
+    fn drop(&mut self) {
+        self.member.election.modify(|election| election.transfer_leadership(self.successor_id));
+    }
+}
 
 impl GroupMember {
     pub(super) async fn run_command(&self, request: Request) -> Result<Vec<MirrorSummary>> {
@@ -70,6 +84,7 @@ impl GroupMember {
         }) {
             return Ok(());
         }
+        let installation_guard = timeout(TRANSFER_TIMEOUT, set.installation_lock.write()).await;
         let (tip, required_address) = (set.get_tip(), address.map(str::to_owned));
         let find_successor = move |state: &SetState| {
             let is_eligible = |(address, mirror): &(&String, &MirrorState)| {
@@ -87,8 +102,16 @@ impl GroupMember {
             let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
             fail!(Refused, "{subject} an admitted follower that keeps up; see `xalog mirrors`")
         };
+        // A batch that the successor lacked would be a diverged tail here, which only a snapshot replaces.
+        let step_down_guard = StepDownGuard { member: self, successor_id: id };
+        let drain_log = async {
+            let tip = Some(set.engine.get_log().stop_writing().await);
+            let has_tip = move |mirror: &MirrorState| mirror.id == id && mirror.confirmed_tip >= tip;
+            set.state.wait_until(move |state| state.mirrors.values().any(has_tip)).await;
+        };
+        let _ = timeout(DRAIN_TIMEOUT, drain_log).await;
+        drop((step_down_guard, installation_guard));
         drop(set);
-        self.election.modify(|election| election.transfer_leadership(id));
         let election = self.election.wait_until(|election| election.find_leader().is_some());
         let _ = timeout(TRANSFER_TIMEOUT, election).await;
         Ok(())

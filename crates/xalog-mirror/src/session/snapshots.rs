@@ -118,7 +118,9 @@ impl Session<'_> {
     async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
         let (pin, snapshot) = self.set.store.pin_snapshot().await?;
         self.wait_for_confirmation(snapshot.tip).await;
-        transfer.copy_snapshot(snapshot, &TransferProgress::default()).await?;
+        transfer.copy_files(&snapshot, &TransferProgress::default()).await?;
+        let _guard = self.set.installation_lock.read().await;
+        transfer.install_snapshot(snapshot).await?;
         self.renew_cleaning_budget(link, pin.segments.get_manifest()).await
     }
 

@@ -94,6 +94,14 @@ impl EncodedBranches {
     }
 }
 
+/// What a standby had replayed after its checkpoint. It slows no branch, or a failover would last until
+/// the new leader's first checkpoint.
+#[derive(Clone, Copy, Default)]
+pub struct InheritedBacklog {
+    pub log_bytes: u64,
+    pub memtable_bytes: usize,
+}
+
 /// What the node remembers of the checkpoint that a restart would use.
 pub struct PublishedCheckpoint {
     /// `None` after a rebuild, until the first checkpoint.
@@ -104,6 +112,7 @@ pub struct PublishedCheckpoint {
     /// Branches that were prepared at the previous checkpoint too, or at the start of this process.
     pub stalled_count: u64,
     pub time: Instant,
+    pub inherited_backlog: InheritedBacklog,
     /// Only releases that are durable may discard outcomes from the index.
     pub released: Arc<ReleasedRanges>,
     /// Keeps the checkpoint's tables on disk.
@@ -170,7 +179,9 @@ impl Checkpointer {
 
     /// The cost of a restart now, in whole checkpoint intervals.
     fn get_backlog_factor(&self, store: StoreView<'_>) -> f64 {
-        self.get_replay_bytes(store) as f64 / store.options.get_checkpoint_log_bytes().max(1) as f64
+        let inherited_bytes = self.get_published().inherited_backlog.log_bytes;
+        self.get_replay_bytes(store).saturating_sub(inherited_bytes) as f64
+            / store.options.get_checkpoint_log_bytes().max(1) as f64
     }
 
     /// 0 where new branches begin to be slowed, and 1 where they stop.
@@ -181,8 +192,9 @@ impl Checkpointer {
 
     /// Likewise for the last checkpoint interval below the memory limit of the memtables.
     pub fn compute_memtable_pressure(&self, store: StoreView<'_>) -> f64 {
-        let excess_bytes =
-            store.state.index.get_memtable_bytes() as f64 - store.options.get_max_memtable_bytes() as f64;
+        let inherited_bytes = self.get_published().inherited_backlog.memtable_bytes;
+        let excess_bytes = store.state.index.get_memtable_bytes() as f64
+            - store.options.get_max_memtable_bytes().saturating_add(inherited_bytes) as f64;
         1.0 + excess_bytes / store.options.checkpoint_memtable_bytes.max(1) as f64
     }
 
@@ -297,6 +309,7 @@ impl Checkpointer {
             file_length: bytes.len() as u64,
             stalled_count,
             time: Instant::now(),
+            inherited_backlog: InheritedBacklog::default(),
             released,
             index_pin,
         });

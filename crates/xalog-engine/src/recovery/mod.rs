@@ -26,7 +26,10 @@ use xalog_platform::{Environment, file_system::ReadMode};
 
 use crate::{
     admission::AdmissionQueue,
-    checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, PublishedCheckpoint},
+    checkpoint::{
+        CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer, EncodedBranches, InheritedBacklog,
+        PublishedCheckpoint,
+    },
     error::StoreError,
     format::{
         keys::HEURISTIC_SPACE,
@@ -226,12 +229,16 @@ fn assemble_node(
     };
     let stale_reason =
         log.get_manifest().properties.get(STALE_PROPERTY).cloned().map_or_else(OnceLock::new, OnceLock::from);
+    // The cache is still empty, so the memtable may take half of its memory.
+    let memtable_bytes =
+        if standby_bytes > 0 { state.index.get_memtable_bytes().min(options.cache_size / 2) } else { 0 };
     let published = PublishedCheckpoint {
         position: checkpoint_position,
         log_bytes: 0,
         file_length: checkpoint_length,
         stalled_count: state.branches.lock_each_shard().map(|shard| shard.prepared.len() as u64).sum(),
         time: Instant::now(),
+        inherited_backlog: InheritedBacklog { log_bytes: standby_bytes, memtable_bytes },
         released: state.read_released().clone(),
         index_pin,
     };

@@ -323,3 +323,17 @@ async fn a_standby_forgets_a_discarded_tail() {
     let (report, _) = pair.compare_promotion_with_recovery().await;
     assert_eq!(report.standby_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_tail_delays_no_branch_until_the_first_checkpoint() {
+    let Pair { scheduler, environment, standby, log, options, mut leader, .. } =
+        create_pair_with_long_tail(get_small_options()).await;
+    let _hold = scheduler.hold_point("checkpoint.before_cut");
+    let (promotion, progress) = (Some(standby.stop_for_promotion(log)), RecoveryProgress::default());
+    leader.engine =
+        Engine::open_promoted(environment, Path::new(DATA_DIRECTORY), options, &progress, promotion).unwrap();
+    sleep(SETTLING_TIME).await;
+    leader.start("new", vec![put("key", "value")], Completion::Commit).await.unwrap();
+    let status = leader.engine.get_status();
+    assert_eq!((status.checkpoint_count, status.is_throttled), (0, false));
+}

@@ -1,6 +1,6 @@
 //! Phase two: logs a decision and delivers it.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use tokio::{
     sync::oneshot,
@@ -13,7 +13,7 @@ use crate::{
     Decision, TransactionError,
     branch_handle::BranchStatus,
     decision_log::Record,
-    messages::Acknowledgement,
+    messages::{Acknowledgement, build_decision_request},
     protocol::branches::BranchSet,
     table::{Participant, Phase, Progress},
 };
@@ -27,8 +27,12 @@ pub enum Delivery {
     Pending,
 }
 
-/// A rollback is neither logged nor remembered: a scan finds whatever this call does not reach.
-pub(crate) async fn roll_back_branches(mut branch_set: Box<BranchSet>) -> Result<Delivery, TransactionError> {
+/// A rollback is neither logged nor remembered: a scan finds whatever this call does not reach. Until
+/// `resend_timeout`, one that a group's leader has not answered is sent to its successor.
+pub(crate) async fn roll_back_branches(
+    mut branch_set: Box<BranchSet>,
+    resend_timeout: Duration,
+) -> Result<Delivery, TransactionError> {
     if branch_set.coordinator.get_shared().is_closed() {
         return Ok(Delivery::Pending);
     }
@@ -38,8 +42,17 @@ pub(crate) async fn roll_back_branches(mut branch_set: Box<BranchSet>) -> Result
     let shared = branch_set.coordinator.get_shared();
     let (mut delivery, mut has_conflict) = (Delivery::Complete, false);
     let mut stores_to_scan = Vec::new();
-    while let Some((tag, response)) = responses.receive_response().await {
+    let start_time = Instant::now();
+    while let Some((tag, mut response)) = responses.receive_response().await {
         let store = branch_set.get_store(tag as usize);
+        let client = &branch_set.get_stream(tag as usize).decision_client;
+        if response.as_ref().is_err_and(|error| error.is_retryable() && client.is_group())
+            && let Some(remaining_time) = resend_timeout.checked_sub(start_time.elapsed())
+        {
+            let request = build_decision_request(Decision::Rollback, shared.id.encode_xid(branch_set.id));
+            let resend = client.resend_after_failover(|| client.send_request(request.clone()));
+            response = Box::pin(timeout(remaining_time, resend)).await.unwrap_or(response);
+        }
         match Acknowledgement::from_response(response) {
             Ok(Acknowledgement::Plain) => continue,
             Ok(Acknowledgement::Heuristic) => {}
@@ -96,7 +109,8 @@ impl PreparedTransaction {
     }
 
     pub async fn rollback(self) -> Result<Delivery, TransactionError> {
-        roll_back_branches(self.0).await
+        let delivery_timeout = self.0.coordinator.get_shared().options.delivery_timeout;
+        roll_back_branches(self.0, delivery_timeout).await
     }
 
     /// Leaves the branches in doubt, with their locks, until the next epoch rolls them back.

@@ -131,7 +131,7 @@ impl Transaction {
     /// After a failed call this returns `Pending`: that call sent the rollback without waiting.
     pub async fn rollback(mut self) -> Result<Delivery, TransactionError> {
         match self.branch_set.take() {
-            Some(branch_set) => roll_back_branches(branch_set).await,
+            Some(branch_set) => roll_back_branches(branch_set, Duration::ZERO).await,
             None => Ok(Delivery::Pending),
         }
     }

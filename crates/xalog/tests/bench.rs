@@ -73,7 +73,7 @@ impl TestBench {
     fn spawn_bench(&self, arguments: &str) -> Child {
         let mut command = Command::new(EXECUTABLE);
         command.args(["bench", "--json", "--warm-up=0s", "--workload"]).arg(self.get_workload_path());
-        if !self.cluster.nodes.is_empty() {
+        if !self.cluster.get_endpoints().is_empty() {
             command.args(["--endpoints", &self.cluster.get_endpoints().join(",")]);
         }
         command.args(arguments.split(' ')).current_dir(&self.directory);
@@ -367,6 +367,36 @@ async fn rows_that_no_benchmark_wrote_are_left_alone() {
     dataset.session.put_value(b"xb/key", b"mine").await.unwrap();
     assert!(dataset.load_rows().await.unwrap_err().to_string().contains("xb/key"));
     assert_eq!(dataset.session.get_value(b"xb/key").await.unwrap().unwrap(), b"mine");
+}
+
+#[test]
+fn bench_starts_groups_and_reuses_them() {
+    let bench = TestBench::start(0);
+    for _ in 0..2 {
+        read_passing_report(bench.spawn_bench("--failover --directory run --duration 500ms --concurrency 8"));
+    }
+    assert!(bench.directory.path().join("run/node-1-member-2/log/replica").exists());
+}
+
+#[test]
+fn no_booking_fails_in_a_failover_and_the_report_has_its_gap() {
+    let mut bench = TestBench::start(0);
+    let options = ClusterOptions::new(EXECUTABLE, bench.directory.path(), 2);
+    bench.cluster = LocalCluster::start(&ClusterOptions { has_failover: true, ..options }).unwrap();
+    fs::write(bench.get_workload_path(), WORKLOAD.replace("rollback_ratio = 0.1", "rollback_ratio = 0.5"))
+        .unwrap();
+    let mut process = bench.spawn_bench("--duration 4s --deadline 60s --concurrency 32");
+    // The first progress line of the load.
+    wait_for_line(&mut process, "     ");
+    let group = &mut bench.cluster.groups[1];
+    let leader_index = group.wait_for_redundancy().unwrap();
+    group.members[leader_index].kill().unwrap();
+
+    let report = read_passing_report(process);
+    assert_eq!(report["failed_count"], 0, "{}", report["first_failure"]);
+    // No member starts an election sooner.
+    let is_failover = |gap: &Value| gap["node_index"] == 1 && gap["duration_ms"].as_f64() > Some(250.0);
+    assert!(report["commit_gaps"].as_array().unwrap().iter().any(is_failover), "{report}");
 }
 
 #[test]

@@ -13,8 +13,8 @@ use crate::{
 
 /// For the successor to catch up while the leader still serves, and again for its election.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For the successor to confirm the last batch. No request completes meanwhile.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
 struct StepDownGuard<'a> {

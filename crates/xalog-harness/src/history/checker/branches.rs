@@ -113,8 +113,8 @@ impl<'h> Branches<'h> {
             }
         }
         branches.all.iter_mut().for_each(Branch::summarize_observations);
-        branches.infer_commits(history);
         branches.apply_releases(history);
+        branches.infer_commits(history);
         branches.all.iter_mut().for_each(|branch| branch.find_completed_steps(report));
         branches
     }
@@ -150,7 +150,7 @@ impl<'h> Branches<'h> {
     }
 
     /// A commit whose response was lost, and whose outcome nobody asked for, took effect if one of
-    /// its values was read.
+    /// its values was read, or if nothing else can have ended a prepared branch that was then released.
     fn infer_commits(&mut self, history: &'h History) {
         let mut read_values: HashSet<&[u8]> = HashSet::new();
         for exchange in &history.exchanges {
@@ -171,7 +171,8 @@ impl<'h> Branches<'h> {
         for branch in self.all.iter_mut().filter(|branch| branch.is_indeterminate()) {
             let is_read =
                 |kind: &Kind| matches!(kind, Kind::Put(put) if read_values.contains(&put.value[..]));
-            if branch.list_operations().any(is_read) {
+            let has_ended = branch.prepared_at != NEVER && branch.release_acknowledged_at != NEVER;
+            if (has_ended && branch.rollback_requested_at == NEVER) || branch.list_operations().any(is_read) {
                 branch.outcome = Some(State::Committed);
             }
         }

@@ -824,3 +824,16 @@ fn read_committed_holds_no_lock_and_is_not_serializable() {
     check_refusal(get("a"), &[]);
     check_refusal(get_committed("a"), &[SpuriousLockConflict]);
 }
+
+#[test]
+fn unanswered_commit_of_a_released_branch_must_have_taken_effect() {
+    let check_read = |result, expected| {
+        let release = ReleaseOutcomesRequest { format_id: 1, start_id: "y".into(), end_id: "z".into() };
+        let mut script = start_with_prepared_branch();
+        script.commit("x").prepare("y", vec![delete("a")]).send(create_commit("y"));
+        script.call(Request::ReleaseOutcomes(release), Response::ReleaseOutcomes(Default::default()));
+        script.read(get("a"), result).expect(expected);
+    };
+    check_read(create_empty_result(), &[]);
+    check_read(create_value("1"), &[CommittedWriteMissing]);
+}

@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
+use xalog_client::split_endpoint;
 use xalog_proto::Xid;
 
 use super::{
     ChaosOptions, ChaosReport, FaultKind, HISTORY_FILE_NAME, MaintenanceActivity, Nodes, RESOLUTION_TIMEOUT,
     audit::read_node_contents,
-    direct_load::{ROLES, run_direct_client},
+    direct_load::{ROLES, Role, run_direct_client},
     faults::{Target, inject_fault},
     mirror_faults::restart_with_empty_disk,
     operations::OperationGenerator,
@@ -113,10 +114,13 @@ impl Run<'_> {
         let shutdown = CancellationToken::new();
         let mut clients = Vec::new();
         for (node, endpoint) in self.system.endpoints.iter().enumerate() {
-            for role in ROLES {
+            // The others leave a replaced leader at once, and so would hardly notice a stale read.
+            let members = split_endpoint(endpoint).filter(|address| address != endpoint);
+            let member_readers = members.flat_map(|address| [(address, Role::Reader); 2]);
+            for (endpoint, role) in ROLES.map(|role| (&**endpoint, role)).into_iter().chain(member_readers) {
                 let client_id = self.system.next_client_id.fetch_add(1, Ordering::Relaxed);
                 let generator = OperationGenerator::new(self.options.seed, client_id);
-                let client = run_direct_client(endpoint.clone(), role, generator, shutdown.clone());
+                let client = run_direct_client(endpoint.into(), role, generator, shutdown.clone());
                 clients.push((node, self.runtime.spawn(client)));
             }
         }

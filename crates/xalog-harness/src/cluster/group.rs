@@ -1,11 +1,11 @@
 //! Three `xalog serve --peer` processes that keep one store.
 
 use std::{
-    thread,
+    fs, thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::runtime::Builder;
 use xalog_client::{AdminClient, ClientOptions};
@@ -64,13 +64,22 @@ impl LocalGroup {
 
 impl LocalNode {
     /// Member `j` of store `i` uses the directory of node `i` with the suffix `-member-j`, and the port
-    /// `first_port + 3 i + j`.
+    /// `first_port + 3 i + j`. A later run reuses the port, because the group has stored its addresses.
     pub fn create_member(options: &ClusterOptions, store_index: usize, member_index: usize) -> Result<Self> {
         let suffix = format!("-member-{member_index}");
         let mut directory = options.data_directories[store_index].clone().into_os_string();
         directory.push(&suffix);
         let port_index = store_index * MEMBER_COUNT + member_index;
-        Self::reserve_port(options, port_index, &format!("node-{store_index}{suffix}"), directory.into())
+        let name = format!("node-{store_index}{suffix}");
+        let port_path = options.log_directory.join(format!("{name}.port"));
+        if let Some(port) = fs::read_to_string(&port_path).ok().and_then(|text| text.parse().ok()) {
+            let options = ClusterOptions { first_port: Some(port), ..options.clone() };
+            return Self::reserve_port(&options, 0, &name, directory.into());
+        }
+        let member = Self::reserve_port(options, port_index, &name, directory.into())?;
+        fs::write(&port_path, member.address.port().to_string())
+            .with_context(|| format!("cannot write {port_path:?}"))?;
+        Ok(member)
     }
 
     /// Takes effect at the next start. `addresses` may include `own_address`.

@@ -322,7 +322,17 @@ impl BranchSet {
         };
         let requests = (0..handle_count).map(send_prepare).collect();
         self.admission.release_shared_keys(self.coordinator.get_shared());
-        self.collect_responses(requests, &mut []).await
+        let Err(mut error) = self.collect_responses(requests, &mut []).await else { return Ok(()) };
+        // A lost response to `Prepare` holds no results, so the commit goes on if every vote proves to be final.
+        let is_response_lost =
+            matches!(&error, TransactionError::Node { source, .. } if source.is_outcome_unknown());
+        if is_response_lost
+            && self.may_be_committed()
+            && Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Commit
+        {
+            return Ok(());
+        }
+        Err(error)
     }
 
     /// Returns at the first failure, so that the other branches give up their locks at once.

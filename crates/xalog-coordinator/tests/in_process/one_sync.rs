@@ -299,3 +299,19 @@ impl Transport for PausedTransport {
         Some(pause_lock.read_owned().then(move |_| client.send_request(request)).boxed())
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commit_succeeds_although_the_response_with_its_only_read_only_vote_is_lost() {
+    let cluster = Cluster::start(1).await;
+    let (coordinator, node) = (cluster.open_coordinator().await, &cluster.nodes[0]);
+    let mut transaction = begin_retried(&coordinator).await;
+    let xid = transaction.get_xid();
+    let branch = Branch { node_index: 0, operations: vec![operation::get("key")] };
+    transaction.execute_branches(vec![branch]).await.unwrap();
+    node.proxy.set_flow(Flow::ResponsesHeld);
+    let lose_response = async {
+        wait_until(async || node.get_state(&xid).await == Some(ReadOnly)).await;
+        node.proxy.set_flow(Flow::Closed);
+    };
+    tokio::join!(transaction.commit(), lose_response).0.unwrap();
+}

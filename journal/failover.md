@@ -124,7 +124,7 @@ These decisions were made by argument; the alternatives were not built.
 | A leader with a stalled sync steps down only if a follower has that batch and the followers are a quorum | Any slow sync | A disk that is slow for all would cause elections in a loop. |
 | A directory that has followed the group discards its tail, unless its headers show that a discarded record was confirmed | Record each epoch's voters | A common member ID proves an unbroken chain of elections, because `accept-data-loss` makes a new ID. The check catches a wrong `admit-member`, except for fewer than 33 batches before a crash. |
 
-**The VM generation ID** is not readable on Linux: the `vmgenid` driver only reseeds the kernel's generator, and its uevent was reverted. The [VMClock device](https://uapi-group.org/specifications/specs/vmclock/) has an equivalent counter. A member reads it before each reply to a peer and at each tick, and exits if it has changed. This is tested with a file in place of the device, not with a hypervisor. A restored leader runs for up to one tick, and the systemd unit's `PrivateDevices` hides the device.
+**The VM generation ID** is not readable on Linux: the `vmgenid` driver only reseeds the kernel's generator, and its uevent was reverted. The [VMClock device](https://uapi-group.org/specifications/specs/vmclock/) has an equivalent counter. A member reads it before each reply to a peer and at each tick, and exits if it has changed. This is tested with a file in place of the device, not with a hypervisor. A restored leader runs for up to one tick. The systemd unit binds the device into its private `/dev`, allows it and makes it readable; that was checked against systemd's manual and with `systemd-analyze verify`, but not run.
 
 ## The simulation
 
@@ -139,7 +139,7 @@ These decisions were made by argument; the alternatives were not built.
 
 A test on real processes found another, which is safe and so passes the simulation: after a transfer, the old leader deposed its successor with a pre-vote that was a tick old.
 
-It catches the nine `group-*` planted bugs. `JOIN_WITNESS` needed a scripted sequence of ten faults, and `READMISSION_CATCH_UP` an invariant of its own. Two more survived 12,000 schedules and were removed, so only Spin covers their rules: the pre-vote repeats `VERSION_CHECK`, and a new member that has caught up almost replaces `RETAINED_LOG`.
+It catches the nine `group-*` planted bugs. `JOIN_WITNESS` needed a scripted sequence of ten faults, and `READMISSION_CATCH_UP` an invariant of its own. Two more survived 12,000 schedules: the pre-vote repeats `VERSION_CHECK`, and a new member that has caught up almost replaces `RETAINED_LOG`. They are the `directed-*` planted bugs, which the fixed schedules of `group/directed_tests.rs` catch.
 
 ## Measurements
 

@@ -1,6 +1,8 @@
 //! Schedules of a group of three members that elect their leader. Any member may crash, pause or be cut
 //! off at any time. One at a time loses data, until it is admitted again, as `docs/replication.md` assumes.
 
+#[cfg(test)]
+mod directed_tests;
 mod faults;
 mod machine;
 

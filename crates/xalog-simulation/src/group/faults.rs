@@ -118,7 +118,7 @@ pub struct Group {
     trace_start_time: Option<Instant>,
 }
 
-fn format_address(index: usize) -> String {
+pub fn format_address(index: usize) -> String {
     format!("member-{index}")
 }
 

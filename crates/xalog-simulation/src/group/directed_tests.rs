@@ -1,0 +1,139 @@
+//! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
+
+use std::time::Duration;
+
+use futures::{StreamExt, channel::mpsc};
+use rand::Rng;
+use tokio::time::{sleep, timeout};
+use xalog_engine::Engine;
+use xalog_mirror::{
+    MirrorError,
+    group::MEMBER_COUNT,
+    protocol::{Link, ReplicaStatus, Request},
+};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+
+use super::{LIVENESS_TIMEOUT, POLL_INTERVAL, faults::format_address, machine::MemberProcess};
+use crate::{
+    World,
+    mirrored::network::{Host, Network},
+};
+
+const SEED_COUNT: u64 = 8;
+const LEADER_INDEX: usize = 0;
+const RETAINED_INDEX: usize = 1;
+const REMOVED_INDEX: usize = 2;
+const NEW_INDEX: usize = 3;
+
+/// Three admitted members, and an empty directory at [`NEW_INDEX`].
+struct Fixture {
+    seed: u64,
+    network: Network,
+    processes: Vec<MemberProcess>,
+    leader_engine: Engine,
+}
+
+impl Fixture {
+    async fn start(seed: u64, world: &mut World) -> Self {
+        let (network, (sender, mut leaderships)) = (Network::new(seed), mpsc::unbounded());
+        let start_member = |index| {
+            let disk = if index == LEADER_INDEX { world.disk.clone() } else { SimulatedDisk::new(seed) };
+            let host = Host::start(&format_address(index), &disk, world.random.random(), world.delays);
+            let peers = (0..MEMBER_COUNT).filter(|other| *other != index).take(MEMBER_COUNT - 1);
+            let peers = peers.map(format_address).collect();
+            MemberProcess::start(host, &network, peers, world.options.clone(), sender.clone())
+        };
+        let processes = (0..=NEW_INDEX).map(start_member).collect();
+        let fixture =
+            Self { seed, network, processes, leader_engine: leaderships.select_next_some().await.engine };
+        for index in 0..MEMBER_COUNT {
+            fixture.wait_for_admission(index).await;
+        }
+        fixture
+    }
+
+    async fn wait_for_admission(&self, index: usize) {
+        while !self.processes[index].member.get_report().is_admitted {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn connect_member(&self, index: usize, epoch: u64) -> Link {
+        Link::new(self.processes[index].member.create_peer(), epoch)
+    }
+
+    async fn get_status(&self, index: usize) -> ReplicaStatus {
+        self.connect_member(index, 0).call_for_status(Request::GetStatus).await.unwrap()
+    }
+
+    fn isolate_member(&self, index: usize) {
+        let links = (0..=NEW_INDEX).flat_map(|other| [[index, other], [other, index]]);
+        self.network.0.lock().cut_links = links.map(|link| link.map(format_address).into()).collect();
+    }
+
+    async fn start_replacement(&self) {
+        let [old_address, new_address] = [REMOVED_INDEX, NEW_INDEX].map(format_address);
+        let request = Request::ReplaceMember { old_address, new_address };
+        self.connect_member(LEADER_INDEX, 0).call(request).await.unwrap();
+    }
+}
+
+fn run_schedule(schedule: impl AsyncFn(Fixture)) {
+    for seed in 0..SEED_COUNT {
+        let mut world = World::new(seed);
+        world.create_store().unwrap();
+        let run_seed = async { schedule(Fixture::start(seed, &mut world).await).await };
+        let result = build_runtime().block_on(async { timeout(LIVENESS_TIMEOUT, run_seed).await });
+        assert!(result.is_ok(), "seed {seed} has not finished within {LIVENESS_TIMEOUT:?} of simulated time");
+    }
+}
+
+/// `VERSION_CHECK`. The candidate got its pre-vote before the replacement, and its `Vote` arrives after it.
+#[test]
+fn removed_member_gets_no_vote_for_its_old_membership() {
+    run_schedule(async |fixture| {
+        let candidate = fixture.get_status(REMOVED_INDEX).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        fixture.start_replacement().await;
+        fixture.wait_for_admission(NEW_INDEX).await;
+
+        let voter = fixture.get_status(RETAINED_INDEX).await;
+        let epoch = xalog_log::Incarnation::generate_id(voter.promised_epoch, 0);
+        let (link, store_id) = (fixture.connect_member(RETAINED_INDEX, epoch), voter.store_id.unwrap());
+        let reply = link.call_for_status(Request::Vote { store_id, membership: candidate.membership }).await;
+        assert!(
+            matches!(reply, Err(MirrorError::Refused(_))),
+            "violation in seed {}: the leader and the new member are a quorum, and so is this vote: {reply:?}",
+            fixture.seed
+        );
+        let reply = link.call_for_status(Request::Vote { store_id, membership: voter.membership }).await;
+        assert_eq!(reply.unwrap().promised_epoch, epoch, "the current membership gets the vote");
+    });
+}
+
+/// `RETAINED_LOG`. Otherwise the leader would be the only member with an acknowledged record.
+#[test]
+fn replacement_waits_until_the_retained_follower_has_every_acknowledged_record() {
+    run_schedule(async |fixture| {
+        let (engine, leader) = (&fixture.leader_engine, &fixture.processes[LEADER_INDEX].member);
+        let is_replaced = || !leader.list_member_addresses().contains(&format_address(REMOVED_INDEX));
+        fixture.isolate_member(RETAINED_INDEX);
+        let sequence = engine.request_batch();
+        engine.get_log().wait_until_durable(sequence).await.unwrap();
+        let has_record =
+            async |index| fixture.get_status(index).await.tip.is_some_and(|tip| tip.sequence >= sequence);
+
+        fixture.start_replacement().await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(has_record(NEW_INDEX).await && !has_record(RETAINED_INDEX).await);
+        assert!(
+            !is_replaced(),
+            "violation in seed {}: the only follower that confirmed record {sequence} was removed",
+            fixture.seed
+        );
+
+        fixture.network.0.lock().cut_links.clear();
+        fixture.wait_for_admission(NEW_INDEX).await;
+        assert!(has_record(RETAINED_INDEX).await);
+    });
+}

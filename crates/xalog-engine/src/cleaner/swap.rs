@@ -90,13 +90,15 @@ impl<'a> Swapper<'a> {
         while let Some(group) = split_off_group(&mut relocations) {
             self.store.environment.yield_at("cleaner.before_swap").await;
             self.wait_for_memtable_capacity().await;
+            let mut is_retry = false;
             superseded_bytes += loop {
                 self.store.check_running()?;
-                match self.swap_group(group) {
+                match self.swap_group(group, is_retry) {
                     // The output is listed, so the pass must end. Rows that the failed attempt swapped
                     // count as superseded, which affects only the choice of victims.
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
                         tracing::warn!(%error, "the cleaner will repeat a read");
+                        is_retry = true;
                         sleep(STORAGE_FULL_RETRY_INTERVAL).await;
                     }
                     result => break result?,
@@ -114,9 +116,9 @@ impl<'a> Swapper<'a> {
         }
     }
 
-    fn swap_group(&mut self, group: &[Relocation]) -> Result<i64, StoreError> {
+    fn swap_group(&mut self, group: &[Relocation], is_retry: bool) -> Result<i64, StoreError> {
         match &group[0] {
-            Relocation::Rows(_) => self.swap_rows(group),
+            Relocation::Rows(_) => self.swap_rows(group, is_retry),
             Relocation::Prepare { vote, source, destination, .. }
                 if self.move_in_doubt_branch(vote, *source, *destination) =>
             {
@@ -133,7 +135,9 @@ impl<'a> Swapper<'a> {
         }
     }
 
-    fn swap_rows(&mut self, group: &[Relocation]) -> Result<i64, StoreError> {
+    /// A retry compares every row with the index. A write to a row that the failed attempt has swapped names
+    /// the output, so [`Overwrites`] lacks it.
+    fn swap_rows(&mut self, group: &[Relocation], is_retry: bool) -> Result<i64, StoreError> {
         let records = group.iter().filter_map(|relocation| match relocation {
             Relocation::Rows(record) => Some(record.read_rows(self.store.log).map(|rows| (record, rows))),
             Relocation::Prepare { .. } => None,
@@ -155,7 +159,7 @@ impl<'a> Swapper<'a> {
                 let replacement = Replacement { key, expected: Entry { value, ..new }, new };
                 if dead_locations.contains(&(record.source_segment, offset)) {
                     superseded_bytes += get_row_size(key, length);
-                } else if unlocated_keys.may_contain(key) {
+                } else if is_retry || unlocated_keys.may_contain(key) {
                     unlocated.push(replacement);
                 } else {
                     located.push(replacement);

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
+use xalog_engine::EngineOptions;
+use xalog_log::SegmentId;
 use xalog_platform::simulated_disk::{Fault, FaultEffect, IoKind};
-use xalog_proto::{Completion::Commit, ErrorCode};
+use xalog_proto::{
+    Completion::{Commit, Prepare},
+    ErrorCode,
+};
 
 use crate::support::*;
 
@@ -85,4 +90,37 @@ async fn check_swap_with_exhausted_reads(path_substring: &'static str, is_expect
     let node = node.lose_power().await;
     assert_eq!(node.read_value("kept").await, Some("old".into()));
     assert_eq!(node.read_value("replaced").await, Some("new".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_swap_does_not_revert_writes_to_the_rows_that_its_first_attempt_moved() {
+    let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+    let keys = ["deleted", "kept", "overwritten", "unlocated"];
+    node.start("load", keys.map(|key| put(key, "old")).into(), Commit).await.unwrap();
+    node.overwrite_other_keys(0, 200_000).await;
+    // A branch that outlives a restart does not name the offset that it replaces, so the swap reads a table.
+    node.start("restored", vec![put("unlocated", "new")], Prepare).await.unwrap();
+    let node = node.lose_power().await;
+    let mut hold = node.scheduler.hold_point("cleaner.after_publish");
+    let cleaning = tokio::spawn({
+        let engine = node.engine.clone();
+        async move { engine.clean_segments(vec![SegmentId::from_head_number(0)]).await }
+    });
+    hold.wait_until_reached().await;
+    node.commit("restored").await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    (0..1000).for_each(|_| exhaust_next_read(&node, ".table"));
+    hold.release();
+    tokio::time::sleep(Duration::from_millis(1050)).await;
+    node.start("~late", vec![delete("deleted"), put("overwritten", "new")], Commit).await.unwrap();
+    node.engine.write_checkpoint().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(!cleaning.is_finished(), "{:?}", cleaning.await);
+    node.disk.cancel_faults();
+    cleaning.await.unwrap().unwrap();
+
+    let node = node.lose_power().await;
+    for (key, expected_value) in keys.into_iter().zip([None, Some("old"), Some("new"), Some("new")]) {
+        assert_eq!(node.read_value(key).await, expected_value.map(Vec::from), "key {key}");
+    }
 }

@@ -79,7 +79,7 @@ pub struct LiveListReader {
 
 impl LiveListReader {
     /// Reads the first block of each sealed segment among `segments`, and all of those with lists. The caller
-    /// must go on to parse `segments`, which reports a damaged first record.
+    /// must go on to parse `segments`, which reports a damaged first record, and to call [`Self::has_read_list`].
     pub fn open(
         directory: &Arc<LogDirectory>,
         segments: impl Iterator<Item = SegmentId>,
@@ -105,6 +105,11 @@ impl LiveListReader {
         }
         let records = Arc::new(records);
         Ok(Self { directory: directory.clone(), records, loaded_segment: None, live_offsets: Vec::new() })
+    }
+
+    /// False if [`Self::open`] missed `list`, because the first record of its segment was damaged at that time.
+    pub fn has_read_list(&self, list: &LiveList) -> bool {
+        self.records.get(&list.segment).is_some_and(|record| record.horizon >= list.horizon)
     }
 
     /// Whether `entry` must stay out of the index, because the record that replaced it may be gone.

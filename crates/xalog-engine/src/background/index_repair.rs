@@ -171,7 +171,7 @@ async fn repair_from_log(
     checkpointer.trigger.request_run().await?;
     let end = checkpointer.get_published().position.expect("a checkpoint was just published");
     store.environment.yield_at("repair.after_checkpoint").await;
-    let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end)?;
+    let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end).await?;
     store.environment.yield_at("repair.after_sort").await;
     // The new tables may point at another copy of a value than the lost entries did.
     store.state.segments.lock().forget_liveness();
@@ -179,7 +179,7 @@ async fn repair_from_log(
 }
 
 /// Returns a temporary index of the lost keys of `plan`, as of the record at `end`.
-fn read_lost_entries(
+async fn read_lost_entries(
     store: StoreView<'_>,
     index_directory: &Path,
     plan: &RepairPlan,
@@ -205,6 +205,7 @@ fn read_lost_entries(
         store.state.segments.lock().retired.is_empty(),
         "a repaired table could point at a retired segment"
     );
+    store.environment.yield_at("repair.before_scan").await;
     let is_needed =
         |segment: &SegmentId| plan.has_lost_keys() && (!segment.is_head() || *segment <= end.batch.segment);
     let check_cancelled = || Ok(store.check_running()?);

@@ -172,6 +172,9 @@ impl RecordCollector<'_> {
                     self.add_decision(&decision, sequence)?;
                 }
             }
+            LogRecord::LiveList(list) if !self.live_lists.has_read_list(&list) => {
+                return Err(record.to_error("an earlier read of this live list found damage").into());
+            }
             LogRecord::LiveList(list) => highest_sequence = list.horizon.saturating_sub(1),
             LogRecord::Summary(summary) => {
                 self.sort.segments.lock().segments.entry(segment).or_default().summary = summary

@@ -138,6 +138,35 @@ async fn a_released_decision_stays_while_a_segment_with_a_live_list_holds_its_pr
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_index_repair_revives_no_row_if_a_damaged_live_list_is_restored_while_it_runs() {
+    let node = create_store_with_eager_lists().await;
+    node.commit("cold").await.unwrap();
+    node.start("delete", vec![delete("small")], Commit).await.unwrap();
+    node.start("bound", vec![put("~", "")], Commit).await.unwrap();
+    turn_over_hot_segments(&node).await;
+    node.engine.close().await;
+    let index_paths = node.disk.list_files("/data/index");
+    index_paths
+        .iter()
+        .filter(|path| !path.ends_with("checkpoint"))
+        .for_each(|path| node.disk.delete_file(path));
+    let node = TestNode::open(node.disk, get_small_options());
+    let mut hold = node.scheduler.hold_point("repair.before_scan");
+    let flip_first_records = || {
+        let offset = xalog_log::batch::BATCH_HEADER_SIZE as u64;
+        list_sealed_segments(&node).iter().for_each(|path| node.disk.flip_bit(path, offset, 0));
+    };
+    flip_first_records();
+    hold.wait_until_reached().await;
+    // As a mirror does after the scrubber has found the damage.
+    flip_first_records();
+    hold.release();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(node.read_value("small").await, None);
+    assert_eq!(node.read_value("large").await, Some(vec![1; 500_000]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_row_that_is_deleted_during_the_sweep_for_its_live_list_keeps_its_tombstone() {
     let node = create_store_with_eager_lists().await;
     node.commit("cold").await.unwrap();

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use xalog_engine::{
     Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError, mirroring::StorePin,
+    ownership::is_table_file_name,
 };
 use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file};
 use xalog_platform::Environment;
@@ -75,7 +76,16 @@ impl OpenStore {
         let files = self.files.clone();
         let handler = move |call: Call| match call.request {
             Request::ReadFile { name, offset, length } => {
-                Ok((Response::Done, files.read_chunk(&name, offset, length)?))
+                let chunk = match files.read_chunk(&name, offset, length) {
+                    // A pinned table that is missing is damaged, and is sent like an unreadable one.
+                    Err(MirrorError::Store(StoreError::Log(error)))
+                        if is_table_file_name(&name) && !error.is_resource_exhausted() =>
+                    {
+                        vec![0; length as usize].into()
+                    }
+                    result => result?,
+                };
+                Ok((Response::Done, chunk))
             }
             _ => fail!(Refused, "this is a node, but the request is for a mirror"),
         };
@@ -101,6 +111,13 @@ impl OpenStore {
                 None => sleep(PIN_RETRY_DELAY).await,
             }
         }
+    }
+
+    /// A snapshot without an index would make a mirror delete its own, including its copy of the lost table.
+    pub async fn pin_snapshot_for_mirror(&self) -> Result<(StorePin, Snapshot)> {
+        let (pin, mut snapshot) = self.pin_snapshot().await?;
+        pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
+        Ok((pin, snapshot))
     }
 
     /// A failover must not take back a record of the backup, and a replaced node must make none.

@@ -69,7 +69,26 @@ pub struct SnapshotSummary {
     pub has_checkpoint: bool,
 }
 
+fn list_table_entries(checkpoint: &CheckpointHeader) -> Vec<FileEntry> {
+    let identities = checkpoint.index.list_file_identities().into_iter();
+    identities
+        .map(|(name, length, checksum)| FileEntry { name, length, version: (checksum.into(), length) })
+        .collect()
+}
+
 impl Snapshot {
+    /// Adds the index of `checkpoint`, if [`StoreFiles::describe_store`] has left it out.
+    pub fn add_incomplete_index(&mut self, checkpoint: &[u8]) -> Result<(), LogError> {
+        if self.checkpoint.is_none() {
+            self.files.extend(list_table_entries(&metadata_file::decode(
+                checkpoint,
+                Path::new(CHECKPOINT_FILE_NAME),
+            )?));
+            self.checkpoint = Some(checkpoint.to_vec());
+        }
+        Ok(())
+    }
+
     pub fn summarize(&self) -> SnapshotSummary {
         SnapshotSummary {
             store_id: self.identity.store_id,
@@ -163,15 +182,11 @@ impl StoreFiles {
 
     /// Lists the checkpoint's tables that exist with the right length, and whether those are all.
     pub fn list_tables(&self, checkpoint: &CheckpointHeader) -> (Vec<FileEntry>, bool) {
-        let identities = checkpoint.index.list_file_identities();
-        let expected_count = identities.len();
-        let tables: Vec<FileEntry> = identities
-            .into_iter()
-            .filter(|(name, length, _)| {
-                self.get_length(&self.index_directory.join(name)).ok() == Some(*length)
-            })
-            .map(|(name, length, checksum)| FileEntry { name, length, version: (checksum.into(), length) })
-            .collect();
+        let mut tables = list_table_entries(checkpoint);
+        let expected_count = tables.len();
+        tables.retain(|table| {
+            self.get_length(&self.index_directory.join(&table.name)).ok() == Some(table.length)
+        });
         let is_complete = tables.len() == expected_count;
         (tables, is_complete)
     }

@@ -319,6 +319,46 @@ async fn a_damaged_index_table_is_taken_from_the_mirror_whose_copy_is_intact() {
     assert!(read_log().contains("cannot restore an index table") && !read_log().contains("from the log"));
 }
 
+#[tokio::test]
+async fn a_mirror_keeps_its_index_when_the_node_loses_a_table() {
+    let (mut node, _) = start_cluster(1, 1);
+    let [node_index, mirror_index] =
+        [&node.process, &node.process.mirrors[0]].map(|process| process.data_directory.join("index"));
+    let read_checkpoint = |directory: &Path| fs::read(directory.join("checkpoint")).ok();
+    for key in ["first", "second"] {
+        try_put(&node.create_client(), key, "value").await.unwrap();
+        if key == "second" {
+            fs::remove_file(node_index.join("00000001.table")).unwrap();
+        }
+        node.run_command(&["checkpoint"]).assert_success();
+        let is_mirrored = async || read_checkpoint(&mirror_index) == read_checkpoint(&node_index);
+        wait_until("the mirror has the node's checkpoint", is_mirrored).await;
+    }
+    let client = node.crash_and_restart();
+    let read_log = || fs::read_to_string(&node.process.log_path).unwrap();
+    wait_until("the table is restored", async || read_log().contains("restored a damaged index table")).await;
+    assert_eq!(try_get(&client, "first").await.unwrap().as_deref(), Some("value"));
+}
+
+#[tokio::test]
+async fn a_prepared_increment_survives_a_rebuild_that_finds_its_counter_damaged() {
+    let (mut node, _) = start_cluster(1, 1);
+    let (client, value) = (node.create_client(), *b"counter1");
+    let create_increment = |delta| vec![operation::increment("key", delta, None, None)];
+    try_put(&client, "key", "counter0").await.unwrap();
+    prepare_branch(&client, "in-doubt", create_increment(5)).await;
+    create_branch(&client, "later").execute_and_commit(create_increment(1)).await.unwrap();
+    // Damage to the last batch would count as a torn write.
+    try_put(&client, "other", "").await.unwrap();
+    node.process.kill().unwrap();
+    let path = node.process.data_directory.join("log/head-000000000000.segment");
+    damage_file(&path, fs::read(&path).unwrap().windows(8).position(|bytes| bytes == value).unwrap());
+    fs::remove_dir_all(node.process.data_directory.join("index")).unwrap();
+    let client = node.crash_and_restart();
+    client.commit(create_commit("in-doubt")).await.unwrap();
+    assert_eq!(try_get(&client, "key").await.unwrap().as_deref(), Some("counter6"));
+}
+
 fn find_value_offset(path: &Path) -> Option<usize> {
     fs::read(path).ok()?.windows(12).position(|bytes| bytes == b"recognizable")
 }

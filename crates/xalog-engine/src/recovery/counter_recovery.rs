@@ -49,6 +49,7 @@ impl HeldCounters {
         branches: &[PreparedBranch],
         index: &Index,
         directory: &LogDirectory,
+        has_mirrors: bool,
     ) -> Result<Self, StoreError> {
         let mut counters = Self::default();
         branches.iter().for_each(|branch| counters.add_holder(&branch.vote));
@@ -61,7 +62,11 @@ impl HeldCounters {
             };
             if entry.version != committed.version {
                 let stored = read_stored_value(directory, key, entry.value, ReadMode::Blocking);
-                if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored {
+                // A mirror would later restore the value without the increments that commit meanwhile. So with
+                // mirrors the start fails, and is repeated with a mirror's copy.
+                if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored
+                    && !has_mirrors
+                {
                     tracing::error!(%error, "a counter that prepared branches hold is damaged");
                     *committed = CommittedValue::DAMAGED;
                     continue;

@@ -116,7 +116,7 @@ pub(crate) fn rebuild_state(
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
     Ok(RecoveredState {
-        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory)?,
+        counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_mirrors)?,
         state: State::new(index, segments, filter.released, BranchTable::from_prepared(prepared)),
         checkpoint_position: None,
         replayed_bytes: 0,

@@ -39,7 +39,7 @@ impl Session<'_> {
         tracing::info!(address = self.address, "sending a snapshot to a mirror");
         let transfer = self.connect_transfer(Pace::CATCH_UP)?;
         loop {
-            let (pin, snapshot) = self.set.store.pin_snapshot().await?;
+            let (pin, snapshot) = self.set.store.pin_snapshot_for_mirror().await?;
             self.overwrite_copy(link, &transfer, &snapshot).await?;
             self.renew_cleaning_budget(link, &snapshot.manifest).await?;
             // The store must not come to depend on a new mirror whose next snapshot may not fit.
@@ -116,7 +116,7 @@ impl Session<'_> {
     }
 
     async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
-        let (pin, snapshot) = self.set.store.pin_snapshot().await?;
+        let (pin, snapshot) = self.set.store.pin_snapshot_for_mirror().await?;
         self.wait_for_confirmation(snapshot.tip).await;
         transfer.copy_files(&snapshot, &TransferProgress::default()).await?;
         let _guard = self.set.installation_lock.read().await;

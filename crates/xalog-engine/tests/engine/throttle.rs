@@ -40,14 +40,19 @@ async fn check_log_bound(point: &'static str, free_segment_count: u64) {
             node.disk.set_capacity(node.disk.get_used_bytes() + free_segment_count * SEGMENT_SIZE);
         }
         refusal = overwrite_key(index).await.err();
+        let max_segment_count = 13 + if hold.is_some() { free_segment_count / 2 } else { 0 };
+        let byte_count = measure_segment_files(&node);
+        assert!(
+            byte_count <= max_segment_count * SEGMENT_SIZE,
+            "the log has {byte_count} bytes after branch {index}"
+        );
         if refusal.is_some() {
             break;
         }
     }
     assert_eq!(refusal.map(|error| error.code()), Some(ErrorCode::Overloaded));
     let segment_count = measure_segment_files(&node).div_ceil(SEGMENT_SIZE);
-    let expected_counts = free_segment_count / 2..=13 + free_segment_count / 2;
-    assert!(expected_counts.contains(&segment_count), "the log has {segment_count} segments");
+    assert!(segment_count >= free_segment_count / 2, "the log has {segment_count} segments");
     assert!(hold.take().is_some_and(|hold| hold.is_reached()));
     overwrite_key(3000).await.unwrap();
 }

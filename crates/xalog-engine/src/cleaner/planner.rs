@@ -1,6 +1,6 @@
 //! Applies the policy to the segment table, and claims the segments of the work that it chooses.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::atomic::Ordering};
 
 use xalog_log::{Manifest, SegmentId};
 
@@ -10,7 +10,9 @@ use super::{
     plan::{PassPlan, PassStart},
     policy::{Candidate, CleaningMode, Policy, compute_allowed_dead_bytes, compute_max_log_bytes},
     sweep::SweepPlan,
-    tuning::{MIN_PACE_FACTOR, MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK},
+    tuning::{
+        FREE_BYTES_PER_RETIRED_BYTE, MIN_PACE_FACTOR, MIN_PACED_WRITE_RATE, UNPACED_RATIO, UNPACED_SLACK,
+    },
     usage::{SpaceUsage, get_min_horizon, measure_segments},
 };
 use crate::{
@@ -85,14 +87,19 @@ impl Cleaner {
         };
         table.collect_changes(shards);
         let has_other_work = table.has_busy_segments();
-        // A pass takes space, and only the checkpoint after it frees any. So on a full volume they
-        // alternate; otherwise outputs could take the space that the checkpoint needs.
-        if volume.is_some() && (!table.retired.is_empty() || has_other_work) {
+        let (manifest, free_bytes) = (store.log.get_manifest(), store.space.get_free_bytes_for_values());
+        let retired_lengths = table.retired.iter().filter_map(|segment| manifest.segments.get(segment));
+        let awaits_removal = mode == CleaningMode::Normal
+            && retired_lengths.map(|length| u64::from(*length)).sum::<u64>()
+                > free_bytes / FREE_BYTES_PER_RETIRED_BYTE;
+        // A pass takes space, and only the checkpoint after it frees any. So on a nearly full volume they
+        // alternate; otherwise outputs could fill it, or take the space that the checkpoint needs.
+        if awaits_removal || (volume.is_some() && (!table.retired.is_empty() || has_other_work)) {
+            checkpointer.is_removal_urgent.store(true, Ordering::Relaxed);
             checkpointer.trigger.wake_workers();
             return None;
         }
 
-        let manifest = store.log.get_manifest();
         let retired: BTreeSet<SegmentId> = table.retired.iter().copied().collect();
         for segment in manifest.segments.range(..first_replayed).map(|(segment, _)| *segment) {
             // A head segment that holds only markers has no entry yet.
@@ -103,8 +110,7 @@ impl Cleaner {
         let (candidates, space, busy_dead_bytes) =
             list_candidates(&table, &manifest, &start.filter, first_replayed);
         let (output_size, slack_bytes) = (store.log.get_target_segment_size(), store.options.log_slack_bytes);
-        let (live_bytes, free_bytes) = (space.live_bytes, store.space.get_free_bytes_for_values());
-        let dead_bytes = space.dead_bytes + busy_dead_bytes;
+        let (live_bytes, dead_bytes) = (space.live_bytes, space.dead_bytes + busy_dead_bytes);
         let policy = Policy {
             mode,
             space,

@@ -244,8 +244,9 @@ pub fn compute_allowed_dead_bytes(
     free_bytes: u64,
 ) -> u64 {
     let tolerated_bytes = compute_tolerated_bytes(live_bytes, segment_size, slack_bytes, free_bytes);
+    let spare_bytes = free_bytes.saturating_sub(OVERHEAD_SEGMENT_COUNT as u64 * segment_size);
     ((DEAD_RATIO * live_bytes as f64) as u64 + tolerated_bytes)
-        .min(free_bytes.saturating_mul(MAX_DEAD_BYTES_PER_FREE_BYTE))
+        .min(spare_bytes.saturating_mul(MAX_DEAD_BYTES_PER_FREE_BYTE))
 }
 
 /// The size of the log's files above which new branches are slowed.

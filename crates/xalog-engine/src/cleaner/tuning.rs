@@ -10,6 +10,8 @@ pub const DEAD_RATIO: f64 = 0.39;
 pub const MAX_TOLERATED_RATIO: f64 = 0.15;
 /// It also starts when dead data exceeds this multiple of the free space, and new branches slow from twice that.
 pub const MAX_DEAD_BYTES_PER_FREE_BYTE: u64 = 4;
+/// With less free space than this for each byte of retired victims, the next pass waits for their removal.
+pub const FREE_BYTES_PER_RETIRED_BYTE: u64 = 4;
 /// The lowest horizons are advanced when they keep more tombstones than this share of live data.
 pub const PINNED_RATIO: f64 = 0.03;
 pub const FULL_MODE_PINNED_RATIO: f64 = 0.005;

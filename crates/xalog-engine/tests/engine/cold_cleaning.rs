@@ -183,3 +183,16 @@ async fn a_row_that_is_deleted_during_the_sweep_for_its_live_list_keeps_its_tomb
     turn_over_hot_segments(&node).await;
     assert_eq!(node.rebuild().await.read_value("small").await, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_without_room_for_the_usual_dead_data_is_cleaned_before_it_refuses_a_write() {
+    let node = create_cold_store().await;
+    let status = node.engine.get_status();
+    // The headroom is about as large as the reserve.
+    node.disk.set_capacity(node.disk.get_used_bytes() + status.reserve_bytes + status.live_bytes * 35 / 100);
+    for branch_index in 0..1000 {
+        let puts = (0..10).map(|index| put(&format_key((branch_index * 10 + index) * 7), [1; 770]));
+        commit_in_two_phases(&node, &format!("update/{branch_index}"), puts).await;
+    }
+    assert!(node.engine.get_status().cleaned_segment_count > 0);
+}

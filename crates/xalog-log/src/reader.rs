@@ -13,7 +13,7 @@ use crate::{
     record::Record,
     replication::LogTip,
     segment::{Location, SegmentId},
-    tuning::{MIN_EXACT_READ_SIZE, PREFETCH_DISTANCE, PREFETCH_SIZE, READ_SIZE},
+    tuning::{BACKGROUND_READ_SIZE, MIN_EXACT_READ_SIZE, PREFETCH_DISTANCE, PREFETCH_SIZE, READ_SIZE},
 };
 
 pub struct Batch<'a> {
@@ -97,6 +97,8 @@ pub struct SegmentReader {
     buffer_offset: usize,
     buffered_length: usize,
     prefetched_end: usize,
+    /// Reads [`BACKGROUND_READ_SIZE`] at a time, and nothing ahead.
+    pub(crate) is_background: bool,
     /// For [`Self::read_next_batch`]; `None` after the last batch.
     next_offset: Option<u32>,
 }
@@ -114,6 +116,7 @@ impl SegmentReader {
             buffer_offset: 0,
             buffered_length: 0,
             prefetched_end: 0,
+            is_background: false,
             next_offset: Some(0),
         })
     }
@@ -150,16 +153,16 @@ impl SegmentReader {
             let new_length = new_length.min(self.file_length - offset);
             self.buffer.resize(new_length.max(self.buffer.len()), 0);
             (self.buffer_offset, self.buffered_length) = (offset, 0);
-            if read_size == READ_SIZE {
+            if read_size == READ_SIZE && !self.is_background {
                 self.prefetch_range(offset + kept_length, offset + new_length + PREFETCH_DISTANCE);
             }
-            self.file
-                .read_at(
-                    &mut self.buffer[kept_length..new_length],
-                    (offset + kept_length) as u64,
-                    ReadMode::Blocking,
-                )
-                .with_path(IoAction::Read, &self.path)?;
+            let chunk_size = if self.is_background { BACKGROUND_READ_SIZE } else { new_length };
+            let chunk_offsets = ((offset + kept_length) as u64..).step_by(chunk_size);
+            for (chunk, offset) in
+                self.buffer[kept_length..new_length].chunks_mut(chunk_size).zip(chunk_offsets)
+            {
+                self.file.read_at(chunk, offset, ReadMode::Blocking).with_path(IoAction::Read, &self.path)?;
+            }
             self.buffered_length = new_length;
         }
         Ok(Some(offset - self.buffer_offset))

@@ -213,7 +213,10 @@ impl LogDirectory {
     ) -> Result<Option<u32>, LogError> {
         let end_offset = if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX };
         match self.open_reader(segment) {
-            Ok(mut reader) => reader.find_damage(offset, end_offset),
+            Ok(mut reader) => {
+                reader.is_background = true;
+                reader.find_damage(offset, end_offset)
+            }
             Err(error) if error.is_resource_exhausted() => Err(error),
             Err(_) => Ok(Some(offset)),
         }

@@ -25,11 +25,17 @@ pub struct SegmentScanner<'a> {
     directory: &'a LogDirectory,
     /// Only one thread at a time buffers a batch above [`MAX_SMALL_BATCH_LENGTH`].
     large_batch_lock: Mutex<()>,
+    is_background: bool,
 }
 
 impl<'a> SegmentScanner<'a> {
     pub fn new(directory: &'a LogDirectory) -> Self {
-        Self { directory, large_batch_lock: Mutex::default() }
+        Self { directory, large_batch_lock: Mutex::default(), is_background: false }
+    }
+
+    /// For a log that is being written, whose syncs must not queue behind the scan.
+    pub fn new_background(directory: &'a LogDirectory) -> Self {
+        Self { is_background: true, ..Self::new(directory) }
     }
 
     /// Calls `visitor` on each record of `segment`, up to `end` if that lies in it. All of those must be
@@ -43,6 +49,7 @@ impl<'a> SegmentScanner<'a> {
         // Declared before the reader, whose buffer keeps its size to the end of the segment.
         let mut large_batch_guard = None;
         let mut reader = self.directory.open_reader(segment)?;
+        reader.is_background = self.is_background;
         let mut head: Option<ScannedHead> = None;
         loop {
             if reader.peek_batch_length()? > MAX_SMALL_BATCH_LENGTH {

@@ -82,5 +82,8 @@ pub const PREFETCH_SIZE: usize = 256 << 10;
 /// More than the longest tail that checkpoints permit. A replay reads the rest as it goes.
 pub const MAX_PREFETCHED_BYTES: u64 = 320 << 20;
 pub const REPLAY_STEP_BYTES: u32 = 4 << 20;
+/// A repair or a scrub has one read of this size in flight on each thread. With read-ahead, syncs
+/// queued behind megabytes; see `journal/index-repair.md`.
+pub const BACKGROUND_READ_SIZE: usize = 128 << 10;
 /// A longer batch holds one large record.
 pub const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;

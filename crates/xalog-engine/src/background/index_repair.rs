@@ -209,7 +209,7 @@ async fn read_lost_entries(
     let is_needed =
         |segment: &SegmentId| plan.has_lost_keys() && (!segment.is_head() || *segment <= end.batch.segment);
     let check_cancelled = || Ok(store.check_running()?);
-    let (scanner, mut collectors) = (SegmentScanner::new(store.log), sort.create_collectors());
+    let (scanner, mut collectors) = (SegmentScanner::new_background(store.log), sort.create_collectors());
     run_jobs(
         &mut collectors,
         store.log.list_segments().into_iter().filter(is_needed),

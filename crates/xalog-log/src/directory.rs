@@ -190,8 +190,9 @@ impl LogDirectory {
     }
 
     pub(crate) fn unlock(&self) {
-        // The next owner of the directory deletes them.
+        // The next owner of the directory deletes them, and may reuse their names.
         self.pins.lock().files.clear();
+        self.recyclable_files.lock().take_all_files();
         self.lock.lock().take();
     }
 

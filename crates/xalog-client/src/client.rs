@@ -14,11 +14,11 @@ use crate::{
     request_table::PendingRequest,
     response_codec::create_malformed_response_error,
     send_queue::MAX_REQUEST_ID_SIZE,
+    tuning::CONNECTION_POLL_INTERVAL,
 };
 
 /// Keeps the sum of a time and any `request_timeout` representable.
-const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
-const CONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+pub const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Closes the connection, after its pending requests, when the last `Client` is dropped.
 struct ConnectionOwner(Arc<Connection>);

@@ -34,17 +34,11 @@ use crate::{
     response_codec::{ReceivedMessage, ResponseCodec},
     send_pacer::SendPacer,
     send_queue::encode_message,
+    tuning::{DEADLINE_RESOLUTION, HANDSHAKE_TIMEOUT, MAX_RESPONSE_GROUP_SIZE, MIN_RECONNECT_BACKOFF},
 };
 
-const MIN_RECONNECT_BACKOFF: Duration = Duration::from_millis(5);
-/// Shortest time between two scans for expired requests.
-const DEADLINE_RESOLUTION: Duration = Duration::from_millis(5);
-/// Longer than the time for which a recovering node holds a request.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const HANDSHAKE_FAILURE: &str = "the handshake failed";
 const MULTIPLEX_PATH: &str = "/xalog.v1.ResourceManager/Multiplex";
-/// Responses that have arrived together are delivered in groups of this size, whose cache misses overlap.
-const MAX_RESPONSE_GROUP_SIZE: usize = 64;
 
 pub(crate) enum Phase {
     /// No background task runs.

@@ -9,7 +9,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use tokio::{
@@ -23,16 +22,11 @@ use crate::{
     connection::{Connection, Phase},
     members::Leader,
     request_table::PendingRequest,
+    tuning::{
+        FAILURE_CHECK_INTERVAL, MAX_CHECK_COUNT, MEMBER_REFRESH_INTERVAL, PROBE_CHECK_COUNT,
+        STREAM_PROBE_TIMEOUT,
+    },
 };
-
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A probe is sent after this many checks without any response.
-const PROBE_CHECK_COUNT: u32 = 2;
-/// A node is unresponsive after this many. Checks are counted, and not time, so that a pause of this
-/// process is no evidence.
-const MAX_CHECK_COUNT: u32 = 4;
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
@@ -69,7 +63,7 @@ impl Connection {
     fn send_probe(self: &Arc<Self>) -> ResponseSet {
         let (request, mut responses) =
             (Request::GetStoreInfo(GetStoreInfoRequest::default()), ResponseSet::default());
-        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let deadline = Instant::now() + STREAM_PROBE_TIMEOUT;
         let pending = PendingRequest { inbox: responses.add_request(), tag: 0, deadline };
         self.enqueue_request(&request, request.encoded_len(), pending, false);
         responses
@@ -83,7 +77,7 @@ impl Connection {
         // The checks in a row that have found this `response_count` and an unanswered request.
         let (mut check_count, mut response_count) = (0u32, 0);
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(FAILURE_CHECK_INTERVAL).await;
             let state = self.state.lock();
             if state.response_count != response_count || matches!(state.phase, Phase::Down(_)) {
                 (check_count, response_count) = (0, state.response_count);
@@ -124,7 +118,7 @@ impl Connection {
         loop {
             self.members.wait_until_group().await;
             // A new leader counts as unresponsive until it has answered the handshake.
-            sleep(CHECK_INTERVAL).await;
+            sleep(FAILURE_CHECK_INTERVAL).await;
             self.failure_detector.wait_for_state(true).await;
             let store_id = self.get_store_id();
             tokio::select! {

@@ -28,10 +28,11 @@ mod retry;
 mod send_pacer;
 mod send_queue;
 mod transport;
+mod tuning;
 
 pub use admin::AdminClient;
 pub use branch::Branch;
-pub use client::{Client, ResponseFuture, StreamProgress};
+pub use client::{Client, MAX_REQUEST_TIMEOUT, ResponseFuture, StreamProgress};
 pub use error::{ClientError, describe_status};
 pub use members::{find_leader_address, split_endpoint};
 pub use options::{ClientOptions, HandshakeHook};

@@ -19,15 +19,8 @@ use xalog_proto::{
 use crate::{
     ClientError, ClientOptions,
     error::{decode_refusal, describe_status},
+    tuning::{MEMBER_PROBE_TIMEOUT, MIN_POLL_INTERVAL, POLL_INTERVAL_DIVISOR, STORE_CHECK_TIMEOUT},
 };
-
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// The poll interval is the search's duration so far divided by this, so it lengthens an outage by 5%.
-const POLL_INTERVAL_DIVISOR: u32 = 20;
-/// The next probe then opens a new connection, instead of waiting for TCP's retransmission backoff.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Longest wait for a configured address that the leader does not list, before the store is pinned.
-const STORE_CHECK_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The addresses in `endpoint`: `HOST:PORT`, or the members of one store joined by `+`.
 pub fn split_endpoint(endpoint: &str) -> impl Iterator<Item = &str> {
@@ -162,7 +155,8 @@ impl MemberSet {
             if let Some(delay) = delay {
                 sleep(delay).await;
             }
-            let result = timeout(PROBE_TIMEOUT, self.probe_member(&address, &mut channel, store_id)).await;
+            let result =
+                timeout(MEMBER_PROBE_TIMEOUT, self.probe_member(&address, &mut channel, store_id)).await;
             let result = result.unwrap_or_else(|_| {
                 channel = None;
                 Err(ClientError::NotSent { endpoint: address.as_str().into(), reason: "no response".into() })

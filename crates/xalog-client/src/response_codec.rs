@@ -13,10 +13,7 @@ use tonic::{
 };
 use xalog_proto::{MultiplexResponse, Response};
 
-use crate::ClientError;
-
-/// A longer response is decoded on arrival, which saves a copy.
-const MAX_ENCODED_LENGTH: usize = 2 << 10;
+use crate::{ClientError, tuning::MAX_ENCODED_RESPONSE_LENGTH};
 
 pub type ResponseResult = Result<Response, ClientError>;
 
@@ -120,7 +117,7 @@ impl Decoder for ResponseCodec {
 impl ReceivedMessage {
     fn from_bytes(bytes: Bytes) -> Result<Self, DecodeError> {
         let ResponseHeader { request_id, synced_position, error } = ResponseHeader::decode(&bytes[..])?;
-        let reply = if error.is_some() || bytes.len() > MAX_ENCODED_LENGTH {
+        let reply = if error.is_some() || bytes.len() > MAX_ENCODED_RESPONSE_LENGTH {
             Reply::Decoded(Box::new(decode_response(bytes)))
         } else {
             Reply::Encoded(bytes)
@@ -144,7 +141,7 @@ mod tests {
 
     #[test]
     fn refusals_and_long_responses_are_decoded_on_arrival() {
-        for (token_length, is_encoded) in [(0, true), (100, true), (MAX_ENCODED_LENGTH, false)] {
+        for (token_length, is_encoded) in [(0, true), (100, true), (MAX_ENCODED_RESPONSE_LENGTH, false)] {
             let response = Response::Execute(ExecuteResponse {
                 branch_token: vec![1; token_length],
                 ..Default::default()
@@ -162,7 +159,7 @@ mod tests {
 
     #[test]
     fn the_rows_of_a_long_response_share_its_buffer() {
-        let rows = vec![KeyValue { key: "key".into(), value: vec![1; MAX_ENCODED_LENGTH].into() }];
+        let rows = vec![KeyValue { key: "key".into(), value: vec![1; MAX_ENCODED_RESPONSE_LENGTH].into() }];
         let response =
             Response::Read(ReadResponse { results: vec![OperationResult { rows, ..Default::default() }] });
         let bytes =

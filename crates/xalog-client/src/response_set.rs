@@ -9,10 +9,11 @@ use std::{
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::response_codec::{Reply, ResponseResult, decode_response};
+use crate::{
+    response_codec::{Reply, ResponseResult, decode_response},
+    tuning::INLINE_RESPONSE_BYTES,
+};
 
-/// Holds the votes of four branches with a few operations each.
-const INLINE_CAPACITY: usize = 208;
 /// A tag and a length, which follow each response in `InboxState::encoded`.
 const TRAILER_LENGTH: usize = 8;
 
@@ -23,7 +24,7 @@ struct InboxState {
     /// Dropping a waker can drop a transaction, which then sends requests. So only the set's owner
     /// drops it, and never a stream that has locked its requests.
     waker: Option<Waker>,
-    encoded: SmallVec<[u8; INLINE_CAPACITY]>,
+    encoded: SmallVec<[u8; INLINE_RESPONSE_BYTES]>,
     decoded: Vec<(u32, ResponseResult)>,
 }
 

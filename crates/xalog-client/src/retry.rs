@@ -5,11 +5,10 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xalog_proto::ExecuteRequest;
 
-use crate::ClientError;
-
-/// For errors without advice.
-const MIN_BACKOFF: Duration = Duration::from_millis(1);
-const MAX_BACKOFF: Duration = Duration::from_millis(100);
+use crate::{
+    ClientError,
+    tuning::{MAX_RETRY_BACKOFF, MIN_RETRY_BACKOFF},
+};
 
 /// One attempt at work that is retried until a deadline.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +42,7 @@ impl Attempt {
 
     /// Becomes the next attempt and returns the delay before it, or `None` if that ends after the deadline.
     pub fn schedule_retry(&mut self, advised_delay: Option<Duration>) -> Option<Duration> {
-        let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << self.retry_count.min(16)));
+        let backoff = MAX_RETRY_BACKOFF.min(MIN_RETRY_BACKOFF * (1 << self.retry_count.min(16)));
         let delay = advised_delay.unwrap_or_else(|| backoff.mul_f64(rand::random_range(0.5..1.0)));
         (delay < self.get_remaining_time()).then(|| self.retry_count += 1).map(|()| delay)
     }

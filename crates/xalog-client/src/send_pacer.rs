@@ -8,14 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The interval is what the round trip exceeds this by.
-const MAX_UNPACED_ROUND_TRIP: Duration = Duration::from_millis(10);
-/// Tokio's timers cannot keep a shorter interval, so there is none.
-const MIN_INTERVAL: Duration = Duration::from_millis(2);
-/// Longer samples count as this, which bounds the interval at 30 ms.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(40);
-/// The weight of a sample in the moving average is the reciprocal of this.
-const AVERAGE_SAMPLE_COUNT: u32 = 8;
+use crate::tuning::{MAX_ROUND_TRIP, MAX_UNPACED_ROUND_TRIP, MIN_SEND_INTERVAL, ROUND_TRIP_SAMPLE_COUNT};
 
 #[derive(Default)]
 pub(crate) struct SendPacer {
@@ -31,7 +24,7 @@ impl SendPacer {
     pub fn record_write(&mut self, first_request_id: u64, now: Instant) {
         self.sample.get_or_insert((first_request_id, now));
         let interval = self.round_trip.saturating_sub(MAX_UNPACED_ROUND_TRIP);
-        self.next_write_time = (interval >= MIN_INTERVAL).then(|| now + interval);
+        self.next_write_time = (interval >= MIN_SEND_INTERVAL).then(|| now + interval);
     }
 
     /// Any later request ends the sample too, because the measured one may be waiting for a lock.
@@ -39,7 +32,7 @@ impl SendPacer {
         if let Some((_, write_time)) = self.sample.take_if(|(first_id, _)| request_id >= *first_id) {
             let round_trip = (get_time() - write_time).min(MAX_ROUND_TRIP);
             self.round_trip =
-                (self.round_trip * (AVERAGE_SAMPLE_COUNT - 1) + round_trip) / AVERAGE_SAMPLE_COUNT;
+                (self.round_trip * (ROUND_TRIP_SAMPLE_COUNT - 1) + round_trip) / ROUND_TRIP_SAMPLE_COUNT;
         }
     }
 }

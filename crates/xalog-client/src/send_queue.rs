@@ -7,15 +7,14 @@ use std::{collections::VecDeque, iter};
 use prost::encoding::{decode_varint, uint64};
 use xalog_proto::Request;
 
+use crate::tuning::{FULL_CHUNK_LENGTH, MIN_CHUNK_CAPACITY};
+
 /// A compression flag and a big-endian length.
 const PREFIX_LENGTH: usize = 5;
 /// The field number of `MultiplexRequest.request_id`. Its key takes one byte.
 const REQUEST_ID_FIELD: u32 = 1;
 /// The most that `request_id` adds to the size of a `Request`.
 pub(crate) const MAX_REQUEST_ID_SIZE: usize = 11;
-/// A chunk of this length takes no more requests, so that a stalled stream leaves the rest unsent.
-const FULL_CHUNK_LENGTH: usize = 32 << 10;
-const MIN_CHUNK_CAPACITY: usize = 4 << 10;
 
 /// Ordered by request ID. Each chunk holds one or more whole messages.
 #[derive(Default)]

@@ -6,12 +6,10 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::{BoxError, Service, ServiceExt, service_fn};
 use xalog_tls::{Socket, TlsContext, connect_handshake};
 
-use crate::{ClientError, ClientOptions};
-
-/// HTTP/2 receive window: responses that the node may send before this client reads them.
-const RECEIVE_WINDOW_SIZE: u32 = 8 << 20;
-/// A node makes one system call for each frame, and the default is 16 KiB.
-const MAX_FRAME_SIZE: u32 = 256 << 10;
+use crate::{
+    ClientError, ClientOptions,
+    tuning::{MAX_FRAME_SIZE, RECEIVE_WINDOW_SIZE},
+};
 
 type Stream = TokioIo<Box<dyn Socket>>;
 

@@ -41,6 +41,7 @@ mod tuning;
 pub use error::{OpenError, OutcomeConflict, TransactionError};
 pub use id::{CoordinatorId, FORMAT_ID, ParseIdError, StoreKey};
 pub use inquiry::Decision;
+pub use messages::build_decision_request;
 pub use options::CoordinatorOptions;
 pub use protocol::{
     branches::{Branch, BranchResults, LockPolicy},

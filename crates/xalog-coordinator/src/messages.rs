@@ -13,14 +13,11 @@ pub(crate) fn send_probe(client: &Client) -> ResponseFuture<GetStoreInfoResponse
     client.get_store_info(GetStoreInfoRequest::default())
 }
 
-pub(crate) fn build_decision_request(decision: Decision, xid: Xid) -> Request {
+/// An unconditional `Commit` or `Rollback` that is not heuristic.
+pub fn build_decision_request(decision: Decision, xid: Xid) -> Request {
     match decision {
         Decision::Commit => Request::Commit(CommitRequest { xid: Some(xid), heuristic_reason: None }),
-        Decision::Rollback => Request::Rollback(RollbackRequest {
-            xid: Some(xid),
-            heuristic_reason: None,
-            ..Default::default()
-        }),
+        Decision::Rollback => Request::Rollback(RollbackRequest { xid: Some(xid), ..Default::default() }),
     }
 }
 

@@ -7,10 +7,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use xalog_index::{Entry, Value};
 use xalog_log::{
-    Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId,
+    Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId,
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE},
 };
-use xalog_platform::file_system::ReadMode;
 
 use crate::format::records::{LiveList, LogRecord, SegmentSummary};
 
@@ -50,11 +49,8 @@ fn read_live_list(
     location: Location,
     length: usize,
 ) -> Result<Option<LiveList>, LogError> {
-    let (path, mut bytes) = (directory.get_segment_path(location.segment), vec![0; length]);
-    directory.read_at(location, &mut bytes, ReadMode::Blocking).map_err(|error| match error {
-        ReadError::Failed(error) => error,
-        error => LogError::from_corruption(&path, location.offset, format!("{error:?}")),
-    })?;
+    let path = directory.get_segment_path(location.segment);
+    let bytes = directory.read_listed_bytes(location, length)?;
     match Record::parse(&bytes, location, &path).and_then(|record| record.decode()) {
         Ok(LogRecord::LiveList(list)) => Ok(Some(list)),
         _ => Ok(None),

@@ -1,5 +1,6 @@
-//! The tuning constants of the request path. [`crate::Limits`] has those that a caller can set. The lock
-//! policy and the admission queue keep theirs beside the formulas that combine them.
+//! The tuning constants of the request path. [`crate::Limits`] has those that a caller can set.
+
+use std::time::Duration;
 
 // Branches
 
@@ -62,3 +63,52 @@ pub const MAX_RECOVER_PAGE_SIZE: usize = 10_000;
 pub const MAX_RECOVER_PAGE_BYTES: usize = 3 << 20;
 /// Encoded bytes of a listed branch beyond its XID, context and reason.
 pub const RECOVER_ENTRY_OVERHEAD: usize = 32;
+
+// The admission queue; see `journal/admission-queue.md`
+
+/// For each resource. One client gets at most half of what the others leave, as it does of the bytes.
+pub const MAX_ADMISSION_WAITER_COUNT: usize = 8192;
+/// Approximate memory of a waiting request beyond its operations: its task, future and timer.
+pub const WAITER_OVERHEAD: usize = 4096;
+/// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
+pub const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+/// A client with [`MIN_PIPELINE_LENGTH`] waiters gets no more while its oldest has waited this long.
+pub const MAX_PIPELINE_DELAY: Duration = Duration::from_millis(500);
+pub const MIN_PIPELINE_LENGTH: usize = 64;
+/// The range of `retry_after_us`, before a jitter of 50%.
+pub const MIN_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
+pub const MAX_OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Enough to keep the disk busy.
+pub const DISK_READ_SLOT_COUNT: usize = 128;
+/// Memory of the writes that are admitted, but that their request threads have not run yet. Without this
+/// bound, a busy thread would accumulate them and then start them all at once.
+pub const MAX_STARTING_BYTES: usize = 2 << 20;
+/// Between refills of the write rate while writes wait. It is the resolution of timers.
+pub const DISPATCH_INTERVAL: Duration = Duration::from_millis(1);
+
+// The write rate of new branches
+
+/// No new branch starts while the log holds more than this that is not durable.
+pub const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// Bytes per second at a pressure of 0, and just below 1. The rate is exponential between them, because
+/// the throughput of disks differs by orders of magnitude.
+pub const MAX_WRITE_RATE: f64 = (2u64 << 30) as f64;
+pub const MIN_WRITE_RATE: f64 = (2 << 20) as f64;
+/// The bucket holds what the rate yields in this time.
+pub const BURST_DURATION: Duration = Duration::from_millis(5);
+/// Pressure takes this long to fall from 1 to 0. A backlog shrinks in large steps, as when a checkpoint is
+/// published, and the waiting and retried branches must not all start at that moment.
+pub const RAMP_DURATION: Duration = Duration::from_millis(250);
+/// Compaction reports only whether it is behind, so its pressure rises by this much at each update. The
+/// monitor updates every 10 ms under pressure.
+pub const COMPACTION_PRESSURE_STEP: f64 = 0.02;
+
+// The lock policy; see `journal/lock-policy.md`
+
+/// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
+/// oldest holder has had its lock for this long, they pass that request instead.
+pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
+/// Every decision wakes all waiting increments, so their number bounds its work.
+pub const MAX_ESCROW_WAITER_COUNT: usize = 16;
+/// Bounds the work of one request. A waiter further back is not replaced.
+pub const MAX_WAITER_SEARCH_LENGTH: usize = 64;

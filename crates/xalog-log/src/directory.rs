@@ -395,6 +395,23 @@ impl LogDirectory {
         Ok(file)
     }
 
+    /// [`Self::read_at`] for a segment that must stay listed during the read. Blocks.
+    pub fn read_listed_bytes(&self, location: Location, length: usize) -> Result<Vec<u8>, LogError> {
+        let mut bytes = vec![0; length];
+        match self.read_at(location, &mut bytes, ReadMode::Blocking) {
+            Ok(()) => Ok(bytes),
+            Err(ReadError::Failed(error)) => Err(error),
+            Err(error) => {
+                let reason = format!("a read of {length} bytes failed with {error:?}");
+                Err(LogError::from_corruption(
+                    &self.get_segment_path(location.segment),
+                    location.offset,
+                    reason,
+                ))
+            }
+        }
+    }
+
     /// Reads synced bytes. Success proves that the file was not recycled before the read ended, so a
     /// reader needs no pin.
     pub fn read_at(&self, location: Location, buffer: &mut [u8], mode: ReadMode) -> Result<(), ReadError> {

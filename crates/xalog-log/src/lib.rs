@@ -34,7 +34,9 @@ pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use large_payload::LargePayload;
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
-pub use manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId};
+pub use manifest::{
+    IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId, get_epoch_counter,
+};
 pub use pin::SegmentPin;
 pub use queue::Appended;
 pub use reader::{Batch, SegmentReader};

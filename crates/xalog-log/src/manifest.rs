@@ -58,10 +58,15 @@ pub struct Manifest {
     pub properties: BTreeMap<String, String>,
 }
 
+/// The high half of an incarnation ID, which is also an epoch. The low half is random.
+pub fn get_epoch_counter(incarnation_id: u64) -> u64 {
+    incarnation_id >> 32
+}
+
 impl Incarnation {
     /// Returns an ID whose counter follows that of `previous_id`.
     pub fn generate_id(previous_id: u64, random: u64) -> u64 {
-        ((previous_id >> 32) + 1) << 32 | random >> 32
+        (get_epoch_counter(previous_id) + 1) << 32 | random >> 32
     }
 }
 

@@ -72,7 +72,11 @@ async fn copy_from_mirror(
         Transfer::new(Pace::CATCH_UP, connect)?.overwrite_copy(snapshot, &node.progress).await?;
     }
     if replica.get_tip() < Some(best_tip) {
-        fail!(Unreachable, "the copy from mirror {address} is not complete yet");
+        fail!(
+            Unreachable,
+            "the copy from mirror {address} is not complete yet: it lacks record {}",
+            best_tip.sequence
+        );
     }
     Ok(())
 }

@@ -13,7 +13,6 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     task::{Context, Poll, Waker},
-    time::Duration,
 };
 
 use bytes::{BufMut, BytesMut};
@@ -42,14 +41,8 @@ use crate::{
         encode_reply,
     },
     protocol::{Call, CallSender, Peer, Reply},
+    tuning::{APPEND_BUFFER_SIZE, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT},
 };
-
-/// The kernel probes a silent connection this often, and closes one that acknowledges nothing for the
-/// timeout. That detects a machine that has restarted or is cut off.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(6);
-/// The initial size of each buffer. One read takes all batches that usually arrive during a sync.
-const BUFFER_SIZE: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum ConnectionKind {
@@ -105,7 +98,7 @@ type Frames = Framed<Box<dyn Socket>, FrameCodec>;
 
 fn create_frames(socket: Box<dyn Socket>) -> Frames {
     let codec = LengthDelimitedCodec::builder().max_frame_length(MAX_MESSAGE_SIZE).new_codec();
-    Framed::with_capacity(socket, FrameCodec(codec), BUFFER_SIZE)
+    Framed::with_capacity(socket, FrameCodec(codec), APPEND_BUFFER_SIZE)
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {

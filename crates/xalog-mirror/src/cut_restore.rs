@@ -18,12 +18,12 @@ use crate::{
     replica::Replica,
     state::{ReplicaState, Role},
     transfer::TransferProgress,
+    tuning::CONCURRENT_DECISION_COUNT,
 };
 
 /// Manifest properties that name a cut, once it is copied and once its branches are decided.
 const COPIED_CUT_PROPERTY: &str = "copied-cut";
 const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
-const CONCURRENT_DECISION_COUNT: usize = 1024;
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {

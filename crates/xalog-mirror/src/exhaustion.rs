@@ -1,15 +1,12 @@
 //! Waits for file descriptors or memory, whose lack says nothing about a file.
 
-use std::time::Duration;
-
 use tokio::time::{Instant, sleep};
 use xalog_engine::StoreError;
 
-use crate::error::{MirrorError, Result};
-
-const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// As long as the log waits for a file descriptor.
-const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::{
+    error::{MirrorError, Result},
+    tuning::{EXHAUSTION_RETRY_INTERVAL, EXHAUSTION_TIMEOUT},
+};
 
 /// Repeats `attempt` while it fails for lack of file descriptors or memory, up to [`EXHAUSTION_TIMEOUT`].
 pub async fn retry_while_exhausted<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
@@ -33,6 +30,8 @@ pub async fn retry_while_exhausted<T, F: Future<Output = Result<T>>>(attempt: im
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use std::{path::Path, sync::Arc};
 
     use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};

@@ -1,8 +1,6 @@
 //! Tells a dropped mirror that it is no longer a member. Until it knows, it looks like a complete
 //! copy to `promote`, to an empty directory and to an old disk of the node.
 
-use std::time::Duration;
-
 use tokio::time::sleep;
 use xalog_engine::Engine;
 
@@ -11,9 +9,8 @@ use crate::{
     node::MirroredNode,
     protocol::{Link, Request},
     state::{Member, Membership},
+    tuning::REMOVAL_RETRY_DELAY,
 };
-
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Keeps trying for as long as `engine` runs. `membership` does not list `member`.
 pub fn spawn_removal_notifier(node: &MirroredNode, engine: &Engine, member: Member, membership: Membership) {
@@ -23,7 +20,7 @@ pub fn spawn_removal_notifier(node: &MirroredNode, engine: &Engine, member: Memb
         while let Err(MirrorError::Unreachable(_)) =
             notify_removal(&link, &task_engine, &member, &membership).await
         {
-            sleep(RETRY_DELAY).await;
+            sleep(REMOVAL_RETRY_DELAY).await;
         }
     });
 }

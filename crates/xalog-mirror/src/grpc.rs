@@ -28,6 +28,7 @@ use crate::{
     authorization::{authorize_request, get_permitted_roles},
     error::{MirrorError, Result},
     protocol::{Call, CallSender, Peer, Reply, Response, Transport},
+    tuning::MAX_FRAME_SIZE,
 };
 
 mod generated {
@@ -36,7 +37,6 @@ mod generated {
 
 /// A snapshot holds a whole checkpoint, which lists every prepared branch.
 pub(crate) const MAX_MESSAGE_SIZE: usize = i32::MAX as usize;
-const MAX_FRAME_SIZE: u32 = 1 << 20;
 const VERSION_ADVICE: &str =
     "a node, its mirrors and the commands that manage or copy them must run the same release";
 

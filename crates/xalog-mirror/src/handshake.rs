@@ -1,7 +1,7 @@
 //! How a session begins: a running node decides whether it may use the directory that now answers at a
 //! mirror's address, and obtains its promise.
 
-use xalog_log::LogTip;
+use xalog_log::{LogTip, get_epoch_counter};
 
 use crate::{
     error::{Result, fail},
@@ -90,7 +90,7 @@ impl MirrorSet {
         if let Some(other_id) = status.store_id.filter(|other_id| *other_id != store_id) {
             fail!(Refused, "it belongs to store {other_id}, not to store {store_id}");
         }
-        if status.promised_epoch >> 32 > epoch >> 32 {
+        if get_epoch_counter(status.promised_epoch) > get_epoch_counter(epoch) {
             fail!(
                 Superseded,
                 "it follows a node of epoch {}, which replaces epoch {epoch}",

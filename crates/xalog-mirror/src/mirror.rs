@@ -9,23 +9,20 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    StreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLock;
 use tokio::sync::SetOnce;
 use xalog_engine::{Promotion, StoreError};
-use xalog_log::{IoAction, LogError, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, StoreId};
+use xalog_log::{IoAction, LogError, LogTip, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
 
 use crate::{
     error::{MirrorError, Result, fail},
     exhaustion::retry_while_exhausted,
     history::check_discarded_tail,
+    merged_calls::answer_merged_calls,
     node::MirroredNode,
-    protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, concatenate_batches, run_blocking},
+    protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
     replica::Replica,
     space_guard::SpaceGuard,
     state::{Membership, MembershipVersion, ReplicaState, Role},
@@ -163,7 +160,7 @@ impl Mirror {
     }
 
     /// Blocks.
-    pub fn handle(&self, call: Call) -> Reply {
+    pub fn handle_call(&self, call: Call) -> Reply {
         self.check_open()?;
         self.dispatch(call).map_err(MirrorError::into_remote)
     }
@@ -183,11 +180,7 @@ impl Mirror {
             Request::GetStatus => self.get_status(),
             Request::Promise { store_id, base_version, membership, required_tip } => {
                 self.update_state(|state| {
-                    // A member that voted for the loser of an election follows its winner.
-                    let is_new_epoch = epoch >> 32 > state.promised_epoch >> 32
-                        || (state.role == Role::Member
-                            && epoch >> 32 == state.promised_epoch >> 32
-                            && epoch >> 32 > state.membership.version.0 >> 32);
+                    let is_new_epoch = is_new_epoch(state, epoch);
                     if !is_new_epoch {
                         check_epoch(state, epoch)?;
                     }
@@ -202,7 +195,7 @@ impl Mirror {
                     fail!(Refused, "this directory is not a member");
                 }
                 // `SINGLE_VOTE`
-                if epoch >> 32 <= state.promised_epoch >> 32 {
+                if get_epoch_counter(epoch) <= get_epoch_counter(state.promised_epoch) {
                     fail!(Refused, "it has promised epoch {}", state.promised_epoch);
                 }
                 let max_version = membership.version;
@@ -212,13 +205,21 @@ impl Mirror {
             Request::Admit { tip, process_id, version } => self.update_state(|state| {
                 check_epoch(state, epoch)?;
                 if self.replica.get_tip() < Some(tip) || !state.membership.contains_id(state.id) {
-                    fail!(Refused, "the mirror is not a member that has caught up");
+                    fail!(
+                        Refused,
+                        "the mirror is not a member that has caught up to record {}",
+                        tip.sequence
+                    );
                 }
                 // `READMISSION_NONCE`
                 if state.role == Role::Member
                     && (process_id, version) != (self.process_id, state.membership.version)
                 {
-                    fail!(Refused, "it has restarted, or has another membership");
+                    let own_version = state.membership.version;
+                    fail!(
+                        Refused,
+                        "it has restarted, or its membership version {own_version:?} is not {version:?}"
+                    );
                 }
                 state.is_admitted = true;
                 Ok(())
@@ -256,7 +257,11 @@ impl Mirror {
         }
         // `VERSION_CHECK`
         if state.membership.version > max_version {
-            fail!(Refused, "the mirror knows of a later change of the store's mirrors");
+            fail!(
+                Refused,
+                "the mirror knows of a later change of the store's mirrors: version {:?}, not {max_version:?}",
+                state.membership.version
+            );
         }
         match (state.membership.has_elections, membership.has_elections) {
             (false, true) if self.process_id.is_none() => {
@@ -329,9 +334,9 @@ impl Peer for MirrorPeer {
             // An append blocks the thread of its connection, which has nothing else to do until
             // the reply is sent. That saves two thread wake-ups in every commit.
             if matches!(call.request, Request::Append { .. }) {
-                return mirror.handle(call);
+                return mirror.handle_call(call);
             }
-            run_blocking(&environment, move || mirror.handle(call)).await
+            run_blocking(&environment, move || mirror.handle_call(call)).await
         })
     }
 
@@ -340,38 +345,12 @@ impl Peer for MirrorPeer {
     }
 }
 
-/// The appends that arrive during one sync share the next.
-pub(crate) fn answer_merged_calls(
-    peer: Arc<dyn Peer>,
-    calls: BoxStream<'static, Call>,
-) -> BoxStream<'static, Reply> {
-    let answer_calls = move |(call, call_count)| {
-        let reply = peer.call(call);
-        async move { stream::repeat(reply.await).take(call_count) }
-    };
-    let merged_calls = calls.ready_chunks(MAX_UNCONFIRMED_BATCH_COUNT).map(merge_appends);
-    merged_calls.flat_map(stream::iter).then(answer_calls).flatten().boxed()
-}
-
-/// Whether both calls are appends of one epoch, and `next` starts where `call` ends, in the same segment.
-fn is_contiguous(call: &Call, next: &Call) -> bool {
-    let get_start = |call: &Call| match call.request {
-        Request::Append { previous, .. } => Some(previous.next_batch),
-        _ => None,
-    };
-    get_start(call).zip(get_start(next)).is_some_and(|(start, next_start)| {
-        (call.epoch, start.segment) == (next.epoch, next_start.segment)
-            && start.offset as usize + call.data.len() == next_start.offset as usize
-    })
-}
-
-/// Turns each run of contiguous appends into one call. Returns each call with the number that it replaces.
-fn merge_appends(calls: Vec<Call>) -> Vec<(Call, usize)> {
-    let merge_run = |run: &[Call]| {
-        let data = concatenate_batches(run.iter().map(|call| call.data.clone()).collect());
-        (Call { data, ..run[0].clone() }, run.len())
-    };
-    calls.chunk_by(is_contiguous).map(merge_run).collect()
+/// A member that voted for the loser of an election follows its winner, whose epoch has the same counter.
+fn is_new_epoch(state: &ReplicaState, epoch: u64) -> bool {
+    let [counter, promised_counter, membership_counter] =
+        [epoch, state.promised_epoch, state.membership.version.0].map(get_epoch_counter);
+    counter > promised_counter
+        || (state.role == Role::Member && counter == promised_counter && counter > membership_counter)
 }
 
 fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
@@ -379,7 +358,7 @@ fn check_epoch(state: &ReplicaState, epoch: u64) -> Result<()> {
     if epoch == promised_epoch && epoch != 0 {
         return Ok(());
     }
-    if epoch >> 32 > promised_epoch >> 32 || epoch == 0 {
+    if get_epoch_counter(epoch) > get_epoch_counter(promised_epoch) || epoch == 0 {
         fail!(Refused, "the mirror has not promised epoch {epoch}");
     }
     fail!(Superseded, "the mirror follows a node of epoch {promised_epoch}, which replaces epoch {epoch}")

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Weak, atomic::Ordering},
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -14,24 +13,22 @@ use tokio::{
     time::sleep,
 };
 use xalog_engine::{Engine, StoreError};
-use xalog_log::{EpochRounds, LogTip, MAX_UNCONFIRMED_BYTES, Manifest, Replicator, SegmentId};
+use xalog_log::{EpochRounds, LogTip, Manifest, Replicator, SegmentId};
 
 use crate::{
     append_stream::AppendSender,
     condition::Watched,
     error::{MirrorError, Result, fail},
     former_mirror::spawn_removal_notifier,
-    node::{MirroredNode, OpenStore},
+    node::MirroredNode,
+    open_store::OpenStore,
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
     space_policy::CleaningBudget,
     split_brain::require_accepted_risk,
     startup::Statuses,
     state::{Member, Membership, MembershipVersion, ReplicaState},
+    tuning::{MAX_QUEUE_BYTES, MEMBERSHIP_RETRY_DELAY},
 };
-
-/// A mirror that lags further is sent batches from the disk.
-const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
-pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct MirrorState {
@@ -468,7 +465,7 @@ impl MirrorSet {
             {
                 self.engine.get_log().fail_with(error);
             }
-            return sleep(RETRY_DELAY * 10).await;
+            return sleep(MEMBERSHIP_RETRY_DELAY).await;
         }
         self.node.has_formed_group.store(planned.membership.has_elections, Ordering::Release);
         *stored = planned;

@@ -2,20 +2,15 @@
 //! the operator's changes of mirrors.
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock, Weak, atomic::AtomicBool},
-    time::Duration,
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
-use xalog_engine::{
-    Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError, mirroring::StorePin,
-    ownership::is_table_file_name,
-};
+use tokio::time::{Instant, sleep};
+use xalog_engine::{Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError};
 use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file};
 use xalog_platform::Environment;
 
@@ -24,172 +19,18 @@ use crate::{
     former_mirror::spawn_removal_notifier,
     history::History,
     mirror_set::MirrorSet,
+    open_store::OpenStore,
     protocol::{
-        Call, Link, LocalPeer, MirrorPhase, MirrorSummary, Peer, Reply, Request, Response, Transport,
-        run_blocking,
+        Call, Link, MirrorPhase, MirrorSummary, Peer, Reply, Request, Response, Transport, run_blocking,
     },
     replica::Replica,
-    snapshot::{Snapshot, StoreFiles},
+    snapshot::StoreFiles,
     split_brain::require_accepted_risk,
     startup::{Agreement, AwaitedMirror, Startup, Statuses},
     state::{ReplicaState, Role},
     transfer::TransferProgress,
+    tuning::{STARTUP_POLL_INTERVAL, STARTUP_WAIT_TIMEOUT},
 };
-
-/// A backup that reads nothing for this long loses its snapshot.
-const LEASE_DURATION: Duration = Duration::from_secs(60);
-/// How long a backup or a new mirror waits for a node that is starting.
-const STARTUP_WAIT: Duration = Duration::from_secs(5);
-const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
-const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-
-/// One incarnation of the store.
-pub struct OpenStore {
-    pub engine: Engine,
-    files: Arc<StoreFiles>,
-    state: ReplicaState,
-    /// Unset while this incarnation has had no mirror, and so pays nothing for one.
-    set: OnceLock<Weak<MirrorSet>>,
-    /// The pins of running backups, with the times at which they expire.
-    leases: Mutex<BTreeMap<u64, (StorePin, Instant)>>,
-    /// Locked while the state file is written.
-    is_closed: Mutex<bool>,
-}
-
-impl OpenStore {
-    pub fn get_directory_id(&self) -> u64 {
-        self.state.id
-    }
-
-    /// A write that is late must not replace a promise that this process has made since, as a follower.
-    pub async fn write_state(self: &Arc<Self>, state: ReplicaState) -> Result<()> {
-        let store = self.clone();
-        let job = move || match *store.is_closed.lock() {
-            true => Err(LogError::Closed.into()),
-            false => Ok(state.write(&store.files.environment, &store.files.data_directory)?),
-        };
-        run_blocking(&self.files.environment, job).await
-    }
-
-    /// Reads the store's files. The caller pins them.
-    pub fn connect(&self) -> Link {
-        let files = self.files.clone();
-        let handler = move |call: Call| match call.request {
-            Request::ReadFile { name, offset, length } => {
-                let chunk = match files.read_chunk(&name, offset, length) {
-                    // A pinned table that is missing is damaged, and is sent like an unreadable one.
-                    Err(MirrorError::Store(StoreError::Log(error)))
-                        if is_table_file_name(&name) && !error.is_resource_exhausted() =>
-                    {
-                        vec![0; length as usize].into()
-                    }
-                    result => result?,
-                };
-                Ok((Response::Done, chunk))
-            }
-            _ => fail!(Refused, "this is a node, but the request is for a mirror"),
-        };
-        Link::new(LocalPeer::create(&self.files.environment, handler), 0)
-    }
-
-    pub async fn pin_snapshot(&self) -> Result<(StorePin, Snapshot)> {
-        loop {
-            let (engine, files) = (self.engine.clone(), self.files.clone());
-            let job = move || {
-                let Some(pin) = engine.pin_store()? else { return Ok(None) };
-                let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
-                let snapshot = files.describe_store(
-                    log.get_identity(),
-                    manifest,
-                    log.get_tip(),
-                    pin.checkpoint.clone(),
-                )?;
-                Ok(Some((pin, snapshot)))
-            };
-            match run_blocking(&self.files.environment, job).await? {
-                Some(pinned) => return Ok(pinned),
-                None => sleep(PIN_RETRY_DELAY).await,
-            }
-        }
-    }
-
-    /// A snapshot without an index would make a mirror delete its own, including its copy of the lost table.
-    pub async fn pin_snapshot_for_mirror(&self) -> Result<(StorePin, Snapshot)> {
-        let (pin, mut snapshot) = self.pin_snapshot().await?;
-        pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
-        Ok((pin, snapshot))
-    }
-
-    /// A failover must not take back a record of the backup, and a replaced node must make none.
-    async fn confirm_tip(&self, tip: LogTip) -> Result<()> {
-        let sequence = if self.set.get().is_some() { self.engine.request_batch() } else { tip.sequence };
-        Ok(self.engine.get_log().wait_until_durable(sequence).await?)
-    }
-
-    async fn open_lease(self: &Arc<Self>) -> Result<Response> {
-        let (pin, snapshot) = self.pin_snapshot().await?;
-        self.confirm_tip(snapshot.tip).await?;
-        let lease = self.files.environment.scheduler.generate_random();
-        self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
-        let store = Arc::downgrade(self);
-        tokio::spawn(async move {
-            let get_expiry = || {
-                let store = store.upgrade()?;
-                let mut leases = store.leases.lock();
-                leases.retain(|_, (_, expiry)| *expiry > Instant::now());
-                leases.get(&lease).map(|(_, expiry)| *expiry)
-            };
-            while let Some(expiry) = get_expiry() {
-                sleep_until(expiry).await;
-            }
-        });
-        Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
-    }
-
-    /// Renews the lease.
-    fn with_pin<T>(&self, lease: u64, action: impl FnOnce(&mut StorePin) -> T) -> Result<T> {
-        let mut leases = self.leases.lock();
-        let Some((pin, expiry)) = leases.get_mut(&lease) else {
-            fail!(Unreachable, "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}")
-        };
-        *expiry = Instant::now() + LEASE_DURATION;
-        Ok(action(pin))
-    }
-
-    fn renew_lease(&self, lease: u64) -> Result<()> {
-        self.with_pin(lease, |_| ())
-    }
-
-    fn hold_commits(&self, lease: u64, timeout: Duration) -> Result<()> {
-        if timeout > MAX_HOLD_TIMEOUT {
-            fail!(
-                Refused,
-                "the hold timeout is {timeout:?}, which exceeds the limit of {MAX_HOLD_TIMEOUT:?}"
-            );
-        }
-        self.with_pin(lease, |pin| pin.commit_hold = Some(self.engine.hold_commits(timeout)))
-    }
-
-    /// The pin keeps every later head segment, so only the tip is read under the hold, without any I/O.
-    async fn take_cut(&self, lease: u64) -> Result<Response> {
-        let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
-        let (identity, tip) = (self.engine.get_log().get_identity(), self.engine.get_log().get_tip());
-        let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
-            fail!(Unreachable, "the node resumed commits before the cut; try again, or raise --hold-timeout")
-        };
-        let (manifest, checkpoint) =
-            self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
-        let files = self.files.clone();
-        let job = move || files.describe_store(identity, manifest, tip, checkpoint);
-        let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
-        self.confirm_tip(tip).await?;
-        Ok(Response::Cut { snapshot, hold_duration })
-    }
-
-    fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
-        self.set.get()?.upgrade()
-    }
-}
 
 #[derive(Default)]
 struct StartupState {
@@ -301,12 +142,7 @@ impl MirroredNode {
     /// Follows the closing of the engine. Returns the last synced tip of its log.
     pub(crate) async fn close_store(&self) -> Option<LogTip> {
         let store = self.store.lock().take()?;
-        let job = move || {
-            *store.is_closed.lock() = true;
-            store.leases.lock().clear();
-            store.engine.get_log().get_tip()
-        };
-        self.environment.run_blocking(job).await
+        self.environment.run_blocking(move || store.close()).await
     }
 
     pub(crate) async fn recover_engine(
@@ -338,15 +174,8 @@ impl MirroredNode {
         for member in &state.former_members {
             spawn_removal_notifier(self, engine, member.clone(), state.membership.clone());
         }
-        let files = Arc::new(StoreFiles::new(&self.environment, &self.data_directory));
-        let store = Arc::new(OpenStore {
-            engine: engine.clone(),
-            files,
-            state,
-            set: OnceLock::new(),
-            leases: Mutex::default(),
-            is_closed: Mutex::new(false),
-        });
+        let files = StoreFiles::new(&self.environment, &self.data_directory);
+        let store = OpenStore::new(engine.clone(), files, state);
         if !store.state.membership.members.is_empty() {
             self.start_mirror_set(&store, &statuses);
         }
@@ -516,11 +345,11 @@ impl MirroredNode {
         Ok(())
     }
 
-    async fn handle(self: Arc<Self>, call: Call) -> Reply {
-        let deadline = Instant::now() + STARTUP_WAIT;
+    async fn handle_call(self: Arc<Self>, call: Call) -> Reply {
+        let deadline = Instant::now() + STARTUP_WAIT_TIMEOUT;
         let needs_store = matches!(call.request, Request::OpenSnapshot | Request::AddMirror { .. });
         while needs_store && self.store.lock().is_none() && Instant::now() < deadline {
-            sleep(Duration::from_millis(20)).await;
+            sleep(STARTUP_POLL_INTERVAL).await;
         }
         let store = self.store.lock().clone();
         let require_store =
@@ -534,7 +363,7 @@ impl MirroredNode {
             Request::OpenSnapshot => return Ok((require_store()?.open_lease().await?, Bytes::new())),
             Request::HoldCommits { timeout } => require_store()?.hold_commits(call.epoch, timeout)?,
             Request::TakeCut => return Ok((require_store()?.take_cut(call.epoch).await?, Bytes::new())),
-            Request::CloseSnapshot => drop(require_store()?.leases.lock().remove(&call.epoch)),
+            Request::CloseSnapshot => require_store()?.close_lease(call.epoch),
             request @ Request::ReadFile { .. } => {
                 let store = require_store()?;
                 store.renew_lease(call.epoch)?;
@@ -557,6 +386,6 @@ struct NodePeer(Arc<MirroredNode>);
 impl Peer for NodePeer {
     fn call(&self, call: Call) -> BoxFuture<'static, Reply> {
         let node = self.0.clone();
-        Box::pin(async move { node.handle(call).await.map_err(MirrorError::into_remote) })
+        Box::pin(async move { node.handle_call(call).await.map_err(MirrorError::into_remote) })
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use xalog_engine::mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, STALE_PROPERTY};
-use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId};
+use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
 
 use crate::{
@@ -117,7 +117,7 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
     }
     let clock_counter =
         (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
-    let counter = clock_counter.max((directory.get_manifest().get_incarnation_floor() >> 32) + 1);
+    let counter = clock_counter.max(get_epoch_counter(directory.get_manifest().get_incarnation_floor()) + 1);
     directory.set_property(ACCEPTED_LOSS_PROPERTY, Some(&counter.to_string()))?;
     directory.set_property(STALE_PROPERTY, None)?;
     if let Some(mut state) = state {

@@ -2,7 +2,7 @@
 
 mod snapshots;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,20 +13,15 @@ use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 use crate::{
     append_stream::{AppendSender, AppendStream},
     error::{MirrorError, Result, fail},
-    mirror_set::{MirrorSet, MirrorState, RETRY_DELAY, SetState},
+    mirror_set::{MirrorSet, MirrorState, SetState},
     protocol::{Link, Request, concatenate_batches, run_blocking},
     snapshot::MAX_CHUNK_SIZE,
     state::Membership,
+    tuning::{
+        CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
+        SESSION_RETRY_DELAY,
+    },
 };
-
-/// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
-/// A mirror answers a heartbeat only between appends, so this also limits one sync.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
-/// Further behind than this, parallel copies of whole files are faster than the stream of batches.
-const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 
 impl MirrorSet {
     /// Returns when the mirror is dropped or this node is superseded.
@@ -125,7 +120,7 @@ impl Session<'_> {
             Some((segment, replicator)) if !replicator.repair_segment(segment).await => {
                 sleep(CHECKPOINT_INTERVAL).await
             }
-            _ => sleep(RETRY_DELAY).await,
+            _ => sleep(SESSION_RETRY_DELAY).await,
         }
     }
 
@@ -278,11 +273,11 @@ impl Session<'_> {
         let version = membership.version;
         let is_published =
             move |state: &SetState| state.list_members().all(|(_, mirror)| mirror.stored_version >= version);
-        let _ = timeout(RETRY_DELAY, self.set.state.wait_until(is_published)).await;
+        let _ = timeout(SESSION_RETRY_DELAY, self.set.state.wait_until(is_published)).await;
         let error = self.set.ask_witness(self.address, membership).await.err();
         self.update(|mirror| mirror.witness_error = error.as_ref().map(ToString::to_string));
         if error.is_some() {
-            sleep(RETRY_DELAY).await;
+            sleep(SESSION_RETRY_DELAY).await;
         }
         error.is_none()
     }

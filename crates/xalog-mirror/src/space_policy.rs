@@ -3,11 +3,10 @@
 
 use xalog_log::{Manifest, SegmentId};
 
-use crate::mirror_set::{MirrorState, SetState};
-
-/// The cleaner's output may take one byte in this many of a mirror's free space. Batches may take half
-/// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
-const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
+use crate::{
+    mirror_set::{MirrorState, SetState},
+    tuning::FREE_BYTES_PER_OUTPUT_BYTE,
+};
 
 /// How much the cleaner may write after the last snapshot that a mirror installed. The mirror must
 /// stage all of it before the next snapshot frees anything.

@@ -1,7 +1,7 @@
 //! Before a mirrored node opens its engine: it hears from every mirror, obtains their promises, and adopts
 //! the most recent copy of the log.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -17,10 +17,8 @@ use crate::{
     replica::Replica,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
+    tuning::{FIRST_STARTUP_WARNING_DELAY, STARTUP_RETRY_DELAY, STARTUP_WARNING_INTERVAL},
 };
-
-const RETRY_DELAY: Duration = Duration::from_millis(100);
-const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The mirrors' statuses by address.
 pub type Statuses = BTreeMap<String, ReplicaStatus>;
@@ -50,7 +48,7 @@ pub struct Startup<'a> {
 impl Startup<'_> {
     /// Retries while a mirror is unreachable or incomplete. The operator may drop it meanwhile.
     pub async fn reach_agreement(mut self) -> Result<Agreement> {
-        let mut next_warning_time = Instant::now() + RETRY_DELAY * 5;
+        let mut next_warning_time = Instant::now() + FIRST_STARTUP_WARNING_DELAY;
         loop {
             match self.attempt_startup().await {
                 Err(MirrorError::Unreachable(reason) | MirrorError::Superseded(reason)) => {
@@ -62,9 +60,9 @@ impl Startup<'_> {
                             "waiting for a mirror; if it was promoted, stop this node; otherwise see \"A mirror is down\" \
  in docs/runbook.md"
                         );
-                        next_warning_time = Instant::now() + WARNING_INTERVAL;
+                        next_warning_time = Instant::now() + STARTUP_WARNING_INTERVAL;
                     }
-                    sleep(RETRY_DELAY).await;
+                    sleep(STARTUP_RETRY_DELAY).await;
                 }
                 result => return result,
             }

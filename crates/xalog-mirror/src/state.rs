@@ -7,8 +7,7 @@ use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME};
 use xalog_log::{IoAction, IoContext, LogError, StoreId, metadata_file};
 use xalog_platform::Environment;
 
-/// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
-const MAX_FORMER_MEMBER_COUNT: usize = 8;
+use crate::tuning::MAX_FORMER_MEMBER_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {

@@ -9,11 +9,8 @@ use crate::{
     error::{MirrorError, Result},
     protocol::{Link, Request},
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot},
+    tuning::TARGET_CHUNK_COUNT,
 };
-
-/// Chunks grow beyond their minimum size to keep a transfer at about this many, so a mirror whose
-/// checkpoint falls behind gets more bandwidth.
-const TARGET_CHUNK_COUNT: u64 = 512;
 
 /// Bytes of the latest transfer.
 #[derive(Debug, Default)]

@@ -14,6 +14,8 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "
 
 /// The largest encoded request that a node accepts: a 64 MiB branch with its framing.
 pub const MAX_REQUEST_SIZE: usize = 72 << 20;
+/// The longest `global_transaction_id` and the longest `branch_qualifier`, as XA specifies.
+pub const MAX_XID_PART_LENGTH: usize = 64;
 /// The call metadata that pins the store ID, as 32 hexadecimal digits.
 pub const STORE_ID_METADATA: &str = "xalog-store-id";
 /// The trailer in which a failed call carries its [`Error`].
@@ -26,6 +28,21 @@ impl Scan {
             self.end_key = resume_key;
         } else {
             self.start_key = resume_key;
+        }
+    }
+}
+
+impl operation::Kind {
+    /// `None` for a scan.
+    pub fn get_key(&self) -> Option<&[u8]> {
+        match self {
+            Self::Get(get) => Some(&get.key),
+            Self::Put(put) => Some(&put.key),
+            Self::Delete(delete) => Some(&delete.key),
+            Self::Increment(increment) => Some(&increment.key),
+            Self::Add(add) => Some(&add.key),
+            Self::Check(check) => Some(&check.key),
+            Self::Scan(_) => None,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What clients and operators see of a group's member.
 
+use xalog_log::get_epoch_counter;
 use xalog_mirror::group::{GroupMember, LeaderHint, MemberReport, MemberRole};
 use xalog_proto::{Error, ErrorCode, NodeState, Response};
 
@@ -38,7 +39,7 @@ pub(crate) fn list_member_metrics(member: &GroupMember) -> Vec<Metric> {
     list_metrics! {
         member_leader = u8::from(report.role == MemberRole::Leader), "1 if this member leads its group";
         member_admitted = u8::from(report.is_admitted), "1 if this member counts in elections and confirms records";
-        member_epoch = report.promised_epoch >> 32, "Counter of the epoch that this member leads or follows";
+        member_epoch = get_epoch_counter(report.promised_epoch), "Counter of the epoch that this member leads or follows";
         member_last_record = report.last_sequence, "Sequence number of the last synced record";
         elections_total = report.election_count, "Elections that this process has started";
     }

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
 use tokio_util::sync::CancellationToken;
 use xalog_engine::Environment;
+use xalog_log::get_epoch_counter;
 use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 use xalog_tls::TlsContext;
 
@@ -65,7 +66,7 @@ async fn get_metrics(State((mirror, tls)): State<(Arc<Mirror>, Option<TlsContext
     let mut metrics = list_metrics! {
         mirror_admitted = u8::from(status.is_admitted), "1 if this mirror is a member that has caught up";
         mirror_last_record = status.tip.map_or(0, |tip| tip.sequence), "Sequence number of the last synced record";
-        mirror_epoch = status.promised_epoch >> 32, "Counter of the incarnation that this mirror follows";
+        mirror_epoch = get_epoch_counter(status.promised_epoch), "Counter of the incarnation that this mirror follows";
     };
     metrics.extend(tls.iter().flat_map(list_tls_metrics));
     encode_collector(MetricList(metrics))

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
+use xalog_log::get_epoch_counter;
 use xalog_platform::simulated_scheduler::build_runtime;
 use xalog_proto::ErrorCode;
 
@@ -76,7 +77,11 @@ async fn supervise_machines(group: &RefCell<Group>) -> Result<()> {
 /// Checks, until `deposed` stops, that it acknowledges nothing that `successor` lacks.
 async fn check_deposed_leader(deposed: Leadership, successor: Leadership) -> Result<()> {
     let (epoch, log) = (deposed.get_epoch(), successor.engine.get_log());
-    ensure!(epoch >> 32 != successor.get_epoch() >> 32, "epoch counter {} has two leaders", epoch >> 32);
+    ensure!(
+        get_epoch_counter(epoch) != get_epoch_counter(successor.get_epoch()),
+        "epoch counter {} has two leaders",
+        get_epoch_counter(epoch)
+    );
     let check_history = || {
         let sequence = deposed.engine.get_durable_sequence();
         let is_contained = log.get_manifest().contains_point(epoch, sequence, log.get_durable_sequence());

@@ -1,11 +1,9 @@
 //! Parses the ID of a global transaction from an XID as xalog, Narayana or PostgreSQL prints it.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use xalog_proto::Xid;
+use xalog_proto::{MAX_XID_PART_LENGTH, Xid};
 
 use crate::narayana;
-
-const MAX_GLOBAL_ID_LENGTH: usize = 64;
 
 /// The `gid` that PostgreSQL's JDBC driver gives a prepared transaction: the format ID and the two other
 /// parts in Base64, with underscores between them.
@@ -33,9 +31,9 @@ pub fn parse_transaction_xid(text: &str) -> Result<Xid, String> {
         )?
     };
     match xid.global_transaction_id.len() {
-        1..=MAX_GLOBAL_ID_LENGTH => Ok(xid.to_transaction_xid()),
+        1..=MAX_XID_PART_LENGTH => Ok(xid.to_transaction_xid()),
         length => {
-            Err(format!("the global transaction ID has {length} bytes; expected 1 to {MAX_GLOBAL_ID_LENGTH}"))
+            Err(format!("the global transaction ID has {length} bytes; expected 1 to {MAX_XID_PART_LENGTH}"))
         }
     }
 }

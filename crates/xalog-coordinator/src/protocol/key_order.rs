@@ -4,19 +4,11 @@
 //! the same. Only which of several failing operations is reported can differ.
 
 use smallvec::SmallVec;
-use xalog_proto::{Operation, OperationResult, operation::Kind};
+use xalog_proto::{Operation, OperationResult};
 
 /// Returns `None` for an operation that is not confined to one key.
 fn get_key(operation: &Operation) -> Option<&[u8]> {
-    match operation.kind.as_ref()? {
-        Kind::Get(get) => Some(&get.key),
-        Kind::Put(put) => Some(&put.key),
-        Kind::Delete(delete) => Some(&delete.key),
-        Kind::Increment(increment) => Some(&increment.key),
-        Kind::Add(add) => Some(&add.key),
-        Kind::Check(check) => Some(&check.key),
-        Kind::Scan(_) => None,
-    }
+    operation.kind.as_ref()?.get_key()
 }
 
 /// For each operation as sent, the caller's index. Empty if the order is unchanged.

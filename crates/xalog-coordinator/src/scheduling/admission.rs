@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
+use xalog_client::MAX_REQUEST_TIMEOUT;
 
 use crate::{
     TransactionError,
@@ -12,9 +13,6 @@ use crate::{
     shared::Shared,
     store::Stream,
 };
-
-/// Keeps the sum of a time and any `request_timeout` representable.
-const MAX_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// What a transaction on several nodes does about an unresponsive one. While it waits, it keeps its locks on the
 /// other nodes. A wrong suspicion costs one retry, so only retried transactions react; see `journal/storm.md`.
@@ -145,7 +143,8 @@ impl Admission {
                 return Ok(deadline.is_some());
             };
             let request_timeout = shared.options.request_timeout;
-            let deadline = *deadline.get_or_insert_with(|| Instant::now() + request_timeout.min(MAX_WAIT));
+            let deadline =
+                *deadline.get_or_insert_with(|| Instant::now() + request_timeout.min(MAX_REQUEST_TIMEOUT));
             let grant = window.enqueue_waiter((priority, self.id), handles.len() as u64, deadline);
             // After the enqueuing, so that a node which stops responding meanwhile interrupts the wait.
             self.avoid_unresponsive_nodes(shared, handles)?;

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use crate::{
-    admission::write_rate::MAX_UNSYNCED_BYTES, node::Node, request_error::RequestError,
-    state::branches::ActiveBranch,
+    node::Node, request_error::RequestError, state::branches::ActiveBranch, tuning::MAX_UNSYNCED_BYTES,
 };
 
 impl Node {

@@ -22,28 +22,16 @@ use xalog_proto::ErrorCode;
 
 use super::{
     fair_queue::{EntryId, FairQueue},
-    write_rate::{Backlog, MAX_UNSYNCED_BYTES, WriteRateLimiter},
+    write_rate::{Backlog, WriteRateLimiter},
 };
-use crate::request_error::RequestError;
-
-/// For each resource. One client gets at most half of what the others leave, as it does of the bytes.
-const MAX_WAITER_COUNT: usize = 8192;
-/// Approximate memory of a waiting request beyond its operations: its task, future and timer.
-const WAITER_OVERHEAD: usize = 4096;
-/// Well below a client's usual timeout, so that an admitted request is still awaited when it ends.
-const MAX_WAIT: Duration = Duration::from_secs(2);
-/// A client with [`MIN_PIPELINE_LENGTH`] waiters gets no more while its oldest has waited this long.
-const MAX_PIPELINE_DELAY: Duration = Duration::from_millis(500);
-const MIN_PIPELINE_LENGTH: usize = 64;
-/// The range of `retry_after_us`, before a jitter of 50%.
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
-/// Enough to keep the disk busy.
-const DISK_READ_SLOT_COUNT: usize = 128;
-/// Memory of the writes that are admitted, but that their request threads have not run yet. Without this
-/// bound, a busy thread would accumulate them and then start them all at once.
-const MAX_STARTING_BYTES: usize = 2 << 20;
-const DISPATCH_INTERVAL: Duration = Duration::from_millis(1);
+use crate::{
+    request_error::RequestError,
+    tuning::{
+        DISK_READ_SLOT_COUNT, DISPATCH_INTERVAL, MAX_ADMISSION_WAIT, MAX_ADMISSION_WAITER_COUNT,
+        MAX_OVERLOAD_RETRY_DELAY, MAX_PIPELINE_DELAY, MAX_STARTING_BYTES, MAX_UNSYNCED_BYTES,
+        MIN_OVERLOAD_RETRY_DELAY, MIN_PIPELINE_LENGTH, WAITER_OVERHEAD,
+    },
+};
 
 /// What the queue knows about one request.
 #[derive(Clone, Copy)]
@@ -55,7 +43,8 @@ pub struct AdmissionTicket {
 
 impl AdmissionTicket {
     pub fn new(client: &str, remaining_time: Option<Duration>) -> Self {
-        let max_wait = remaining_time.map_or(MAX_WAIT, |remaining_time| remaining_time.min(MAX_WAIT));
+        let max_wait = remaining_time
+            .map_or(MAX_ADMISSION_WAIT, |remaining_time| remaining_time.min(MAX_ADMISSION_WAIT));
         Self { client_id: FixedState::default().hash_one(client), max_wait }
     }
 }
@@ -93,7 +82,7 @@ impl WaitList {
     /// Returns the reason why the request of `ticket` may not wait. The last waiter may exceed `max_bytes`.
     fn check_limits(&self, ticket: &AdmissionTicket, max_bytes: usize) -> Result<(), String> {
         let (total, own) = (self.waiters.get_size(), self.waiters.get_client_size(ticket.client_id));
-        if own.entry_count + total.entry_count >= MAX_WAITER_COUNT
+        if own.entry_count + total.entry_count >= MAX_ADMISSION_WAITER_COUNT
             || own.byte_count + total.byte_count >= max_bytes
         {
             return Err(format!(
@@ -177,8 +166,9 @@ impl QueueState {
         let expected_wait = self.get_list(resource).estimate_wait(ticket.client_id);
         // Clients follow the delay exactly, so requests that are refused together need different ones.
         self.retry_jitter = (self.retry_jitter + std::f64::consts::SQRT_2).fract();
-        let retry_delay =
-            expected_wait.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY).mul_f64(0.5 + self.retry_jitter);
+        let retry_delay = expected_wait
+            .clamp(MIN_OVERLOAD_RETRY_DELAY, MAX_OVERLOAD_RETRY_DELAY)
+            .mul_f64(0.5 + self.retry_jitter);
         let mut refusal = RequestError::new(ErrorCode::Overloaded, format!("{cause}; {reason}"));
         refusal.error.retry_after_us = retry_delay.as_micros() as u32;
         refusal

@@ -7,11 +7,8 @@ use xalog_proto::ExecuteRequest;
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
     node::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
+    tuning::COMPACTION_PRESSURE_STEP,
 };
-
-/// Compaction reports only whether it is behind, so its pressure rises by this much at each update. The
-/// monitor updates every 10 ms under pressure.
-const COMPACTION_PRESSURE_STEP: f64 = 0.02;
 
 impl Node {
     pub fn start_admission(self: &Arc<Self>) {

@@ -3,21 +3,9 @@
 //! The rate is a function of the backlog alone. So the backlog settles where the rate equals what the
 //! background work sustains, and no throughput has to be estimated. See `journal/admission-queue.md`.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
 
-/// No new branch starts while the log holds more than this that is not durable.
-pub const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
-/// Bytes per second at a pressure of 0, and just below 1. The rate is exponential between them, because
-/// the throughput of disks differs by orders of magnitude.
-const MAX_RATE: f64 = (2u64 << 30) as f64;
-const MIN_RATE: f64 = (2 << 20) as f64;
-/// The bucket holds what the rate yields in this time.
-const BURST_DURATION: Duration = Duration::from_millis(5);
-/// Pressure takes this long to fall from 1 to 0. A backlog shrinks in large steps, as when a checkpoint is
-/// published, and the waiting and retried branches must not all start at that moment.
-const RAMP_DURATION: Duration = Duration::from_millis(250);
+use crate::tuning::{BURST_DURATION, MAX_UNSYNCED_BYTES, MAX_WRITE_RATE, MIN_WRITE_RATE, RAMP_DURATION};
 
 /// How far one kind of background work is behind.
 #[derive(Clone, Copy, Default)]
@@ -100,6 +88,6 @@ impl WriteRateLimiter {
         if self.pressure >= 1.0 || self.unsynced_bytes > MAX_UNSYNCED_BYTES {
             return 0.0;
         }
-        MAX_RATE * (MIN_RATE / MAX_RATE).powf(self.pressure)
+        MAX_WRITE_RATE * (MIN_WRITE_RATE / MAX_WRITE_RATE).powf(self.pressure)
     }
 }

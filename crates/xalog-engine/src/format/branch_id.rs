@@ -3,11 +3,10 @@
 use std::{cmp::Ordering, fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use xalog_proto::Xid;
+use xalog_proto::{MAX_XID_PART_LENGTH, Xid};
 
 use crate::{format::keys::OUTCOME_SPACE, request_error::RequestError};
 
-pub(crate) const MAX_PART_LENGTH: usize = 64;
 /// The key space and the format ID.
 const PREFIX_LENGTH: usize = 5;
 
@@ -27,7 +26,7 @@ impl BranchId {
             &length,
         ];
         // A release bound may be one byte longer than an ID.
-        let (mut bytes, mut length) = ([0; PREFIX_LENGTH + 2 * MAX_PART_LENGTH + 2], 0);
+        let (mut bytes, mut length) = ([0; PREFIX_LENGTH + 2 * MAX_XID_PART_LENGTH + 2], 0);
         for part in parts {
             bytes[length..][..part.len()].copy_from_slice(part);
             length += part.len();
@@ -48,9 +47,13 @@ impl BranchId {
         RequestError::check_limit(
             "global_transaction_id length",
             xid.global_transaction_id.len(),
-            MAX_PART_LENGTH,
+            MAX_XID_PART_LENGTH,
         )?;
-        RequestError::check_limit("branch_qualifier length", xid.branch_qualifier.len(), MAX_PART_LENGTH)?;
+        RequestError::check_limit(
+            "branch_qualifier length",
+            xid.branch_qualifier.len(),
+            MAX_XID_PART_LENGTH,
+        )?;
         Ok(Self::from_parts(xid.format_id, &xid.global_transaction_id, &xid.branch_qualifier))
     }
 

@@ -9,11 +9,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::format::records::ReplacedValue;
+use crate::{format::records::ReplacedValue, tuning::MAX_ESCROW_WAITER_COUNT};
 
 pub const COUNTER_LENGTH: u32 = 8;
-/// Every decision wakes all waiting increments, so their number bounds its work.
-const MAX_WAITER_COUNT: usize = 16;
 
 /// All increments of one counter by one branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +157,7 @@ impl Counter {
 
     /// Returns a channel that closes at the next release, or `None` if too many increments are waiting.
     pub fn subscribe_to_release(&mut self) -> Option<oneshot::Receiver<()>> {
-        let (sender, receiver) = (self.waiters.len() < MAX_WAITER_COUNT).then(oneshot::channel)?;
+        let (sender, receiver) = (self.waiters.len() < MAX_ESCROW_WAITER_COUNT).then(oneshot::channel)?;
         self.waiters.push(sender);
         Some(receiver)
     }

@@ -6,8 +6,8 @@ use foldhash::fast::FixedState;
 use tokio::{sync::oneshot, time::Instant};
 use xalog_index::Key;
 
-use super::{Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, wait_queue::WaitQueue};
-use crate::{format::branch_id::BranchId, locks::escrow::SharedCounter};
+use super::{Grant, LockMode, ReleaseSequence, wait_queue::WaitQueue};
+use crate::{format::branch_id::BranchId, locks::escrow::SharedCounter, tuning::STALLED_HOLD_TIME};
 
 #[derive(Clone, Copy)]
 pub struct Hold {

@@ -20,10 +20,7 @@ mod ranges;
 mod tests;
 mod wait_queue;
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard};
@@ -45,10 +42,6 @@ use crate::{
 
 /// About the number of locks that a saturated node holds.
 const BUCKET_COUNT: usize = 4096;
-
-/// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
-/// oldest holder has had its lock for this long, they pass that request instead.
-pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LockMode {

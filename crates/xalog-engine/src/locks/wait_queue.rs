@@ -5,10 +5,7 @@ use std::{collections::VecDeque, ops::Deref};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{LockMode, ReleaseSequence};
-use crate::format::branch_id::BranchId;
-
-/// Bounds the work of one request. A waiter further back is not replaced.
-const MAX_SEARCH_LENGTH: usize = 64;
+use crate::{format::branch_id::BranchId, tuning::MAX_WAITER_SEARCH_LENGTH};
 
 /// On what terms a request waits; see [`crate::locks::contention`].
 #[derive(Clone, Copy)]
@@ -80,7 +77,7 @@ impl WaitQueue {
         };
         self.waiters
             .iter_mut()
-            .take(MAX_SEARCH_LENGTH)
+            .take(MAX_WAITER_SEARCH_LENGTH)
             .find(is_replaceable)
             .map(|other| *other = waiter)
             .is_some()

@@ -8,9 +8,10 @@ use xalog_proto::ErrorCode;
 
 use crate::{
     format::keys::describe_key,
-    locks::{Acquisition, Grant, LockMode, ReleaseSequence, STALLED_HOLD_TIME, WaitLimit},
+    locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit},
     operations::OperationExecutor,
     request_error::RequestError,
+    tuning::STALLED_HOLD_TIME,
 };
 
 impl OperationExecutor<'_> {

@@ -8,11 +8,8 @@ use std::{collections::BTreeMap, mem, path::Path, sync::Arc};
 
 use parking_lot::Mutex;
 use xalog_index::{Entry, IndexBuilder, IndexOptions, Key, RepairPlan, SortBuffer, SortOptions, Value};
-use xalog_log::{Location, LogDirectory, LogError, ReadError, Record, SegmentId};
-use xalog_platform::{
-    file_system::{FileSystem, ReadMode},
-    parallel::run_jobs,
-};
+use xalog_log::{Location, LogDirectory, LogError, Record, SegmentId};
+use xalog_platform::{file_system::FileSystem, parallel::run_jobs};
 
 use crate::{
     error::StoreError,
@@ -262,11 +259,7 @@ fn read_prepare_record(
     length: u32,
 ) -> Result<PreparedBranch, LogError> {
     let path = directory.get_segment_path(location.segment);
-    let mut bytes = vec![0; length as usize];
-    directory.read_at(location, &mut bytes, ReadMode::Blocking).map_err(|error| match error {
-        ReadError::Failed(error) => error,
-        error => LogError::from_corruption(&path, location.offset, format!("{error:?}")),
-    })?;
+    let bytes = directory.read_listed_bytes(location, length as usize)?;
     let record = Record::parse(&bytes, location, &path)?;
     match decode_record(&record)? {
         LogRecord::Prepare(vote) => Ok(PreparedBranch::from_record(vote, &record)),

@@ -3,20 +3,17 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use xalog_index::{Key, Value};
-use xalog_log::Manifest;
+use xalog_log::{Manifest, get_epoch_counter};
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::{
-    BranchState, ErrorCode, GetTransactionResponse, HistoryPoint, Request, Response, TransactionBranch, Xid,
+    BranchState, ErrorCode, GetTransactionResponse, HistoryPoint, MAX_XID_PART_LENGTH, Request, Response,
+    TransactionBranch, Xid,
 };
 
 use crate::{
     engine::Engine,
     error::StoreError,
-    format::{
-        branch_id::{BranchId, MAX_PART_LENGTH},
-        keys::to_successor,
-        records::Outcome,
-    },
+    format::{branch_id::BranchId, keys::to_successor, records::Outcome},
     mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S,
     node::Node,
     request_error::RequestError,
@@ -34,7 +31,7 @@ fn collect_outcomes(
     transaction_key: &[u8],
     branches: &mut BTreeMap<BranchId, TransactionBranch>,
 ) -> Result<bool, StoreError> {
-    let end = [transaction_key, &[u8::MAX; MAX_PART_LENGTH + 1]].concat();
+    let end = [transaction_key, &[u8::MAX; MAX_XID_PART_LENGTH + 1]].concat();
     let mut start = Key::from(transaction_key);
     for _ in 0..MAX_SCAN_PAGE_COUNT {
         let entries = state.index.scan(&start, &end, SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
@@ -102,7 +99,7 @@ pub(crate) fn find_transaction(
         }
     }
     let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
-    let loss_counter = (manifest.get_accepted_loss_bound() >> 32) as i64;
+    let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),
         branches: branches.into_values().collect(),

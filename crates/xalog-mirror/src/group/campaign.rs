@@ -1,6 +1,6 @@
 //! A candidate's steps: it collects a quorum of promises, and adopts its voters' latest log.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::timeout;
@@ -14,10 +14,8 @@ use crate::{
     protocol::{Link, LocalPeer, ReplicaStatus, Request},
     startup::Statuses,
     state::Member,
+    tuning::VOTE_TIMEOUT,
 };
-
-/// Covers two slow writes of a state file. The other members start no election meanwhile.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl GroupMember {
     /// Returns this member's own vote, once its directory has every acknowledged record. `status` is that
@@ -32,7 +30,7 @@ impl GroupMember {
         let epoch = Incarnation::generate_id(latest_promise, environment.scheduler.generate_random());
         tracing::info!(epoch, "starting an election");
         let mirror = follower.clone();
-        let own_link = Link::new(LocalPeer::create(environment, move |call| mirror.handle(call)), epoch);
+        let own_link = Link::new(LocalPeer::create(environment, move |call| mirror.handle_call(call)), epoch);
         let Ok(votes) = timeout(VOTE_TIMEOUT, self.collect_votes(&own_link, status)).await else {
             fail!(Unreachable, "no quorum has voted within {VOTE_TIMEOUT:?}")
         };
@@ -49,7 +47,12 @@ impl GroupMember {
         let link = Link::new(self.node.transport.connect_for_election(&voter.address)?, epoch);
         match link.call_for_status(request).await {
             Ok(status) if (status.id, status.promised_epoch) == (voter.id, epoch) => Ok(status),
-            Ok(_) => fail!(Refused, "member {} has another directory or promise", voter.address),
+            Ok(ReplicaStatus { id, promised_epoch, .. }) => fail!(
+                Refused,
+                "member {} has directory {id} and promised epoch {promised_epoch}; expected {} and {epoch}",
+                voter.address,
+                voter.id
+            ),
             Err(error) => fail!(Unreachable, "member {}: {error}", voter.address),
         }
     }

@@ -1,7 +1,7 @@
 //! Feeds an [`Election`] with ticks and heartbeats. These tasks have a thread and connections of their
 //! own. They use no disk, write no message, and share no mutex with the log.
 
-use std::{convert::Infallible, time::Duration};
+use std::convert::Infallible;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -11,10 +11,7 @@ use super::{
     election::{Election, TICK_INTERVAL},
     member::GroupMember,
 };
-use crate::{protocol::Link, state::Member};
-
-/// A connection that answers nothing for this long is replaced.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::{protocol::Link, state::Member, tuning::MEMBER_HEARTBEAT_TIMEOUT};
 
 impl GroupMember {
     pub(super) async fn run_heartbeats(&self) {
@@ -53,7 +50,7 @@ impl GroupMember {
         loop {
             let (heartbeat, sent_state) =
                 self.election.modify(|election| (election.create_heartbeat(), election.get_urgent_state()));
-            let reply = timeout(HEARTBEAT_TIMEOUT, link.exchange_heartbeats(heartbeat)).await;
+            let reply = timeout(MEMBER_HEARTBEAT_TIMEOUT, link.exchange_heartbeats(heartbeat)).await;
             let reply = reply.ok().and_then(Result::ok);
             self.election.modify(|election| election.receive_reply(id, reply.as_ref()));
             let has_changed = move |election: &Election| election.get_urgent_state() != sent_state;

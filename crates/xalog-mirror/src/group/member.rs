@@ -19,7 +19,8 @@ use super::{
 use crate::{
     condition::Watched,
     error::{MirrorError, Result, fail},
-    mirror::{Mirror, answer_merged_calls},
+    merged_calls::answer_merged_calls,
+    mirror::Mirror,
     node::MirroredNode,
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
     startup::{Agreement, Statuses},

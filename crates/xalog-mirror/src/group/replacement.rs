@@ -1,7 +1,7 @@
 //! The leader's changes of the membership: a node with two mirrors becomes a group, and a directory that
 //! has caught up replaces one follower.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tokio::time::{sleep, timeout};
 
@@ -11,10 +11,8 @@ use crate::{
     mirror_set::{MirrorSet, MirrorState, SetState},
     protocol::Request,
     state::{Member, ReplicaState, Role},
+    tuning::REPLACEMENT_TIMEOUT,
 };
-
-/// Writes depend on the retained follower alone for at most this long. The next attempt waits as long.
-const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl SetState {
     /// Both mirrors count and run `xalog serve --peer`, so no other node can have replaced this one.

@@ -5,14 +5,14 @@ use std::convert::Infallible;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_log::{LogTip, Manifest, SegmentPin};
 
-use super::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, Session};
+use super::Session;
 use crate::{
     error::{MirrorError, Result},
-    mirror_set::RETRY_DELAY,
     protocol::Link,
     snapshot::Snapshot,
     space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
+    tuning::{CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, SESSION_RETRY_DELAY},
 };
 
 impl Session<'_> {
@@ -108,9 +108,9 @@ impl Session<'_> {
             }
             // A cleaner that has used its budget waits for the next snapshot.
             let deadline = Instant::now() + CHECKPOINT_INTERVAL;
-            sleep(RETRY_DELAY).await;
+            sleep(SESSION_RETRY_DELAY).await;
             while Instant::now() < deadline && self.has_cleaning_budget() {
-                sleep(RETRY_DELAY).await;
+                sleep(SESSION_RETRY_DELAY).await;
             }
         }
     }

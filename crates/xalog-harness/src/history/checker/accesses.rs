@@ -109,7 +109,7 @@ fn list_keys(history: &History) -> Accesses<'_> {
             Some(Response::Read(response)) => &response.results,
             _ => &[],
         };
-        let named = get_operations(request).iter().filter_map(|operation| get_key(operation.kind.as_ref()?));
+        let named = get_operations(request).iter().filter_map(|operation| operation.kind.as_ref()?.get_key());
         let returned = results.iter().flat_map(|result| &result.rows).map(|row| &row.key[..]);
         for bytes in named.chain(returned) {
             accesses.entry(Key { node: *node, bytes }).or_default();
@@ -178,8 +178,8 @@ impl<'h> Collector<'h, '_> {
             && request.branch_token.is_empty()
             && let Some((earlier, [Operation { kind: Some(kind) }, ..])) =
                 request.operations.split_at_checked(index as usize)
-            && let Some(bytes) = get_key(kind)
-            && earlier.iter().all(|operation| operation.kind.as_ref().and_then(get_key) != Some(bytes))
+            && let Some(bytes) = kind.get_key()
+            && earlier.iter().all(|operation| operation.kind.as_ref().and_then(Kind::get_key) != Some(bytes))
         {
             let mut access = Access {
                 mode: get_lock_mode(kind),
@@ -232,7 +232,7 @@ impl<'h> Collector<'h, '_> {
                     result.into_iter().for_each(|result| self.add_scan(node, scan, result, &access))
                 }
             }
-            if let Some(bytes) = get_key(kind) {
+            if let Some(bytes) = kind.get_key() {
                 self.add_access(Key { node, bytes }, access);
             }
         }
@@ -328,19 +328,6 @@ pub fn get_operations(request: &Request) -> &[Operation] {
         Request::Execute(request) => &request.operations,
         Request::Read(request) => &request.operations,
         _ => &[],
-    }
-}
-
-/// `None` for a scan.
-pub fn get_key(kind: &Kind) -> Option<&[u8]> {
-    match kind {
-        Kind::Get(get) => Some(&get.key),
-        Kind::Put(put) => Some(&put.key),
-        Kind::Delete(delete) => Some(&delete.key),
-        Kind::Increment(increment) => Some(&increment.key),
-        Kind::Add(add) => Some(&add.key),
-        Kind::Check(check) => Some(&check.key),
-        Kind::Scan(_) => None,
     }
 }
 

@@ -4,7 +4,7 @@ use xalog_proto::{ErrorCode, Response, operation::Kind};
 
 use super::{
     Report, ViolationKind,
-    accesses::{Access, Key, LockMode, get_key, get_lock_mode, get_operations},
+    accesses::{Access, Key, LockMode, get_lock_mode, get_operations},
     branches::{Branch, Branches},
     incarnations::Incarnations,
     outcomes::find_node_stop,
@@ -121,9 +121,9 @@ fn do_conflict(first: &Kind, second: &Kind) -> bool {
     (is_write(first) || is_write(second))
         && get_lock_mode(second) != LockMode::ReadCommitted
         && match (first, second) {
-            (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => get_key(other).is_some_and(|key| {
+            (Kind::Scan(scan), other) | (other, Kind::Scan(scan)) => other.get_key().is_some_and(|key| {
                 *key >= *scan.start_key && (scan.end_key.is_empty() || *key < *scan.end_key)
             }),
-            _ => get_key(first) == get_key(second),
+            _ => first.get_key() == second.get_key(),
         }
 }

@@ -6,10 +6,10 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use xalog_coordinator::Decision;
+use xalog_coordinator::{Decision, build_decision_request};
 use xalog_engine::Environment;
 use xalog_mirror::{StoreCut, TransferProgress, restore_cut};
-use xalog_proto::{CommitRequest, Request, RollbackRequest, Xid};
+use xalog_proto::Xid;
 
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
 use crate::{
@@ -99,11 +99,8 @@ fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<Store
     let mut decisions = Vec::new();
     for transaction in &manifest.in_doubt_transactions {
         for branch in transaction.branches.iter().filter(|branch| branch.store_id == store.store_id) {
-            let xid = Some(branch.xid.parse()?);
-            decisions.push(match transaction.assessment.decision.expect("apply_decisions has succeeded") {
-                Decision::Commit => Request::Commit(CommitRequest { xid, heuristic_reason: None }),
-                Decision::Rollback => Request::Rollback(RollbackRequest { xid, ..Default::default() }),
-            });
+            let decision = transaction.assessment.decision.expect("apply_decisions has succeeded");
+            decisions.push(build_decision_request(decision, branch.xid.parse()?));
         }
     }
     Ok(StoreCut {

@@ -1,0 +1,192 @@
+//! One incarnation of a node's store: its snapshots, and the leases under which backups read them.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use xalog_engine::{Engine, StoreError, mirroring::StorePin, ownership::is_table_file_name};
+use xalog_log::{LogError, LogTip};
+
+use crate::{
+    error::{MirrorError, Result, fail},
+    mirror_set::MirrorSet,
+    protocol::{Call, Link, LocalPeer, Request, Response, run_blocking},
+    snapshot::{Snapshot, StoreFiles},
+    state::ReplicaState,
+    tuning::{LEASE_DURATION, MAX_HOLD_TIMEOUT, PIN_RETRY_DELAY},
+};
+
+/// One incarnation of the store.
+pub struct OpenStore {
+    pub engine: Engine,
+    files: Arc<StoreFiles>,
+    /// As of the start of the incarnation.
+    pub state: ReplicaState,
+    /// Unset while this incarnation has had no mirror, and so pays nothing for one.
+    pub set: OnceLock<Weak<MirrorSet>>,
+    /// The pins of running backups, with the times at which they expire.
+    leases: Mutex<BTreeMap<u64, (StorePin, Instant)>>,
+    /// Locked while the state file is written.
+    is_closed: Mutex<bool>,
+}
+
+impl OpenStore {
+    pub fn new(engine: Engine, files: StoreFiles, state: ReplicaState) -> Arc<Self> {
+        Arc::new(Self {
+            engine,
+            files: Arc::new(files),
+            state,
+            set: OnceLock::new(),
+            leases: Mutex::default(),
+            is_closed: Mutex::new(false),
+        })
+    }
+
+    /// Ends every lease, and returns the last synced tip of the log. Blocks during [`Self::write_state`].
+    pub fn close(&self) -> LogTip {
+        *self.is_closed.lock() = true;
+        self.leases.lock().clear();
+        self.engine.get_log().get_tip()
+    }
+
+    pub fn get_directory_id(&self) -> u64 {
+        self.state.id
+    }
+
+    /// A write that is late must not replace a promise that this process has made since, as a follower.
+    pub async fn write_state(self: &Arc<Self>, state: ReplicaState) -> Result<()> {
+        let store = self.clone();
+        let job = move || match *store.is_closed.lock() {
+            true => Err(LogError::Closed.into()),
+            false => Ok(state.write(&store.files.environment, &store.files.data_directory)?),
+        };
+        run_blocking(&self.files.environment, job).await
+    }
+
+    /// Reads the store's files. The caller pins them.
+    pub fn connect(&self) -> Link {
+        let files = self.files.clone();
+        let handler = move |call: Call| match call.request {
+            Request::ReadFile { name, offset, length } => {
+                let chunk = match files.read_chunk(&name, offset, length) {
+                    // A pinned table that is missing is damaged, and is sent like an unreadable one.
+                    Err(MirrorError::Store(StoreError::Log(error)))
+                        if is_table_file_name(&name) && !error.is_resource_exhausted() =>
+                    {
+                        vec![0; length as usize].into()
+                    }
+                    result => result?,
+                };
+                Ok((Response::Done, chunk))
+            }
+            _ => fail!(Refused, "this is a node, but the request is for a mirror"),
+        };
+        Link::new(LocalPeer::create(&self.files.environment, handler), 0)
+    }
+
+    pub async fn pin_snapshot(&self) -> Result<(StorePin, Snapshot)> {
+        loop {
+            let (engine, files) = (self.engine.clone(), self.files.clone());
+            let job = move || {
+                let Some(pin) = engine.pin_store()? else { return Ok(None) };
+                let (log, manifest) = (engine.get_log(), pin.segments.get_manifest().clone());
+                let snapshot = files.describe_store(
+                    log.get_identity(),
+                    manifest,
+                    log.get_tip(),
+                    pin.checkpoint.clone(),
+                )?;
+                Ok(Some((pin, snapshot)))
+            };
+            match run_blocking(&self.files.environment, job).await? {
+                Some(pinned) => return Ok(pinned),
+                None => sleep(PIN_RETRY_DELAY).await,
+            }
+        }
+    }
+
+    /// A snapshot without an index would make a mirror delete its own, including its copy of the lost table.
+    pub async fn pin_snapshot_for_mirror(&self) -> Result<(StorePin, Snapshot)> {
+        let (pin, mut snapshot) = self.pin_snapshot().await?;
+        pin.checkpoint.iter().try_for_each(|checkpoint| snapshot.add_incomplete_index(checkpoint))?;
+        Ok((pin, snapshot))
+    }
+
+    /// A failover must not take back a record of the backup, and a replaced node must make none.
+    async fn confirm_tip(&self, tip: LogTip) -> Result<()> {
+        let sequence = if self.set.get().is_some() { self.engine.request_batch() } else { tip.sequence };
+        Ok(self.engine.get_log().wait_until_durable(sequence).await?)
+    }
+
+    pub async fn open_lease(self: &Arc<Self>) -> Result<Response> {
+        let (pin, snapshot) = self.pin_snapshot().await?;
+        self.confirm_tip(snapshot.tip).await?;
+        let lease = self.files.environment.scheduler.generate_random();
+        self.leases.lock().insert(lease, (pin, Instant::now() + LEASE_DURATION));
+        let store = Arc::downgrade(self);
+        tokio::spawn(async move {
+            let get_expiry = || {
+                let store = store.upgrade()?;
+                let mut leases = store.leases.lock();
+                leases.retain(|_, (_, expiry)| *expiry > Instant::now());
+                leases.get(&lease).map(|(_, expiry)| *expiry)
+            };
+            while let Some(expiry) = get_expiry() {
+                sleep_until(expiry).await;
+            }
+        });
+        Ok(Response::Snapshot { snapshot: Box::new(snapshot), lease })
+    }
+
+    /// Renews the lease.
+    fn with_pin<T>(&self, lease: u64, action: impl FnOnce(&mut StorePin) -> T) -> Result<T> {
+        let mut leases = self.leases.lock();
+        let Some((pin, expiry)) = leases.get_mut(&lease) else {
+            fail!(Unreachable, "the node has restarted, or the backup read nothing for {LEASE_DURATION:?}")
+        };
+        *expiry = Instant::now() + LEASE_DURATION;
+        Ok(action(pin))
+    }
+
+    pub fn close_lease(&self, lease: u64) {
+        self.leases.lock().remove(&lease);
+    }
+
+    pub fn renew_lease(&self, lease: u64) -> Result<()> {
+        self.with_pin(lease, |_| ())
+    }
+
+    pub fn hold_commits(&self, lease: u64, timeout: Duration) -> Result<()> {
+        if timeout > MAX_HOLD_TIMEOUT {
+            fail!(
+                Refused,
+                "the hold timeout is {timeout:?}, which exceeds the limit of {MAX_HOLD_TIMEOUT:?}"
+            );
+        }
+        self.with_pin(lease, |pin| pin.commit_hold = Some(self.engine.hold_commits(timeout)))
+    }
+
+    /// The pin keeps every later head segment, so only the tip is read under the hold, without any I/O.
+    pub async fn take_cut(&self, lease: u64) -> Result<Response> {
+        let hold = self.with_pin(lease, |pin| pin.commit_hold.take())?;
+        let (identity, tip) = (self.engine.get_log().get_identity(), self.engine.get_log().get_tip());
+        let Some(hold_duration) = hold.and_then(|hold| hold.release_requests()) else {
+            fail!(Unreachable, "the node resumed commits before the cut; try again, or raise --hold-timeout")
+        };
+        let (manifest, checkpoint) =
+            self.with_pin(lease, |pin| (pin.segments.get_manifest().clone(), pin.checkpoint.clone()))?;
+        let files = self.files.clone();
+        let job = move || files.describe_store(identity, manifest, tip, checkpoint);
+        let snapshot = Box::new(run_blocking(&self.files.environment, job).await?);
+        self.confirm_tip(tip).await?;
+        Ok(Response::Cut { snapshot, hold_duration })
+    }
+
+    pub fn get_mirror_set(&self) -> Option<Arc<MirrorSet>> {
+        self.set.get()?.upgrade()
+    }
+}

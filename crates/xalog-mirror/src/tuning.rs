@@ -1,0 +1,77 @@
+//! The tuning constants of mirrors, groups and backups.
+
+use std::time::Duration;
+
+use xalog_log::MAX_UNCONFIRMED_BYTES;
+
+// Startup
+
+/// Between attempts to obtain the promise of every mirror.
+pub const STARTUP_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A mirror that starts together with its node causes no warning.
+pub const FIRST_STARTUP_WARNING_DELAY: Duration = Duration::from_millis(500);
+pub const STARTUP_WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a backup or a new mirror waits for a node that is starting.
+pub const STARTUP_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+// Sessions
+
+/// The usual time between two checkpoints that a mirror gets. Its promotion replays about this much.
+pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that gets no confirmation learns this soon that a mirror is gone, has lost data, or follows another node.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A mirror answers a heartbeat only between appends, so this also limits one sync.
+pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
+/// Further behind than this, parallel copies of whole files are faster than the stream of batches.
+pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
+/// A mirror that lags further is sent batches from the disk.
+pub const MAX_QUEUE_BYTES: usize = 2 * MAX_UNCONFIRMED_BYTES;
+/// Before a session starts again, or repeats one of its steps.
+pub const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// After a failed write of the state file.
+pub const MEMBERSHIP_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Between attempts to tell a dropped mirror of its removal.
+pub const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
+pub const MAX_FORMER_MEMBER_COUNT: usize = 8;
+
+// Connections
+
+/// The kernel probes a silent connection this often, and closes one that acknowledges nothing for the
+/// timeout. That detects a machine that has restarted or is cut off.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(6);
+/// The initial size of each buffer. One read takes all batches that usually arrive during a sync.
+pub const APPEND_BUFFER_SIZE: usize = 256 << 10;
+/// Of HTTP/2, whose default of 16 KiB would split each file chunk into hundreds of frames.
+pub const MAX_FRAME_SIZE: u32 = 1 << 20;
+
+// Snapshots and backups
+
+/// Chunks grow beyond their minimum size to keep a transfer at about this many, so a mirror whose
+/// checkpoint falls behind gets more bandwidth.
+pub const TARGET_CHUNK_COUNT: u64 = 512;
+/// The cleaner's output may take one byte in this many of a mirror's free space. Batches may take half
+/// (see `space_guard`), and the rest is for the passes in progress, new head segments and the index.
+pub const FREE_BYTES_PER_OUTPUT_BYTE: u64 = 8;
+/// A backup that reads nothing for this long loses its snapshot.
+pub const LEASE_DURATION: Duration = Duration::from_secs(60);
+/// Bounds the time for which a fleet backup that has crashed delays commits.
+pub const MAX_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+/// After `Engine::pin_store` has returned `None`.
+pub const PIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// The decisions of a fleet restore that can share one sync.
+pub const CONCURRENT_DECISION_COUNT: usize = 1024;
+/// As long as the log waits for a file descriptor.
+pub const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
+pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+// Groups
+
+/// Covers two slow writes of a state file. The other members start no election meanwhile.
+pub const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection that answers nothing for this long is replaced.
+pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Writes depend on the retained follower alone for at most this long. The next attempt waits as long.
+pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);

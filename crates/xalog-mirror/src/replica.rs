@@ -35,7 +35,7 @@ enum Content {
     Intact(FollowerLog),
 }
 
-/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer`.
+/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer` or `damaged_tip`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     staging: Staging,
@@ -43,6 +43,8 @@ pub struct Replica {
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
     discard_offer: Mutex<Option<DiscardOffer>>,
+    /// The tip at which the scrub last found damage. The records up to it may have been confirmed.
+    damaged_tip: Mutex<Option<LogTip>>,
     standby: OnceLock<Standby>,
     /// `None` after [`Self::close`]. Read-locked during every request.
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
@@ -87,6 +89,7 @@ impl Replica {
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
+            damaged_tip: Mutex::default(),
             standby: OnceLock::new(),
             lock: RwLock::new(Some(lock)),
         };
@@ -175,7 +178,10 @@ impl Replica {
             let error =
                 LogError::from_corruption(&directory.get_segment_path(segment), offset, "batch is damaged");
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
-            self.report_damage(error);
+            let mut content = self.content.lock();
+            if let Content::Intact(log) = std::mem::replace(&mut *content, Content::Damaged(error)) {
+                *self.damaged_tip.lock() = log.get_tip();
+            }
         }
         Ok(())
     }
@@ -391,6 +397,10 @@ impl Replica {
         {
             fail!(Refused, "this copy of the log is ahead of the snapshot");
         }
+        // A snapshot that was pinned before the damage would leave an admitted copy without confirmed records.
+        if !installation.keeps_tail && *self.damaged_tip.lock() > Some(tip) {
+            fail!(Refused, "this copy of the log was ahead of the snapshot before it was damaged");
+        }
         self.staging.commit_installation(&mut installation)?;
         *content = Content::Empty;
         removed_segments.clear();
@@ -418,4 +428,47 @@ impl Replica {
 fn convert_to_final_error(error: crate::MirrorError) -> crate::MirrorError {
     let cause = Arc::new(io::Error::other(error));
     LogError::Io { action: IoAction::Install, path: "a snapshot".into(), cause }.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+    use crate::transfer::{Pace, Transfer, TransferProgress};
+
+    async fn copy_store(source: &Arc<Replica>, destination: &Arc<Replica>) -> Result<()> {
+        let transfer = Transfer::new(Pace::BACKGROUND, || Ok((source.connect(), destination.connect())))?;
+        transfer.copy_snapshot(source.describe_store()?, &TransferProgress::default()).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_damaged_copy_accepts_only_a_snapshot_that_reaches_its_former_tip() {
+        let (disk, path) = (Arc::new(SimulatedDisk::new(1)), Path::new("/data"));
+        let environment = SimulatedScheduler::new(1).create_environment(&disk);
+        create_store(&environment, path).unwrap();
+        let mut copies = Vec::new();
+        for copy_path in ["/earlier", "/later"] {
+            let progress = RecoveryProgress::default();
+            Engine::open(environment.clone(), path, EngineOptions::default(), &progress)
+                .unwrap()
+                .close()
+                .await;
+            let copy = Replica::create(&environment, Path::new(copy_path)).unwrap();
+            copy_store(&Replica::open(&environment, path).unwrap(), &copy).await.unwrap();
+            copies.push(copy);
+        }
+        let replica = Replica::open(&environment, path).unwrap();
+        let (directory, tip) = replica.require_log().unwrap();
+        disk.write_file(directory.get_segment_path(tip.last_batch.segment), &[0; 4096]);
+        drop(directory);
+        replica.check_segment(tip.last_batch.segment).unwrap();
+        assert_eq!(replica.get_tip(), None);
+
+        let error = copy_store(&copies[0], &replica).await.unwrap_err();
+        assert!(error.to_string().contains("ahead of the snapshot"), "{error}");
+        copy_store(&copies[1], &replica).await.unwrap();
+        assert_eq!(replica.get_tip(), Some(tip));
+    }
 }

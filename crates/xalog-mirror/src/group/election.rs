@@ -6,7 +6,6 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use xalog_log::LogTip;
 
 use super::MEMBER_COUNT;
 use crate::{
@@ -20,11 +19,28 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_TIMEOUT_TICKS: u32 = 8;
 /// A member waits this long for each better candidate, which avoids split votes.
 const CANDIDATE_DELAY_TICKS: u32 = 3;
+/// After this many failed elections in a row, a member lets the others go first. The first failure may be
+/// a split vote, but a full volume fails every election.
+const MAX_FAILED_ELECTION_COUNT: u32 = 2;
 /// A leader steps down if no follower has answered for this long, so that its clients look for another.
 const QUORUM_TIMEOUT_TICKS: u32 = 12;
-/// The same if it has not synced a batch that a follower has, or has not opened its engine.
+/// The same if its log stays in [`LogPhase::Syncing`], [`LogPhase::Preparing`] or [`LogPhase::Recovering`].
 const SYNC_TIMEOUT_TICKS: u32 = 20;
+const PREPARATION_TIMEOUT_TICKS: u32 = 100;
 const RECOVERY_TIMEOUT_TICKS: u32 = 200;
+
+/// What a leader's log does on the local disk, while its followers wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LogPhase {
+    /// The leader adopts a log, or opens its engine.
+    Recovering,
+    /// The log is idle, or waits for a follower.
+    Waiting,
+    /// It has records but has sent no batch of them, as while it allocates a segment.
+    Preparing,
+    /// A follower has confirmed a batch that it has not synced.
+    Syncing,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberRole {
@@ -48,6 +64,8 @@ pub struct Heartbeat {
     pub is_successor: bool,
     /// The member that the sender chose when it stepped down.
     pub successor_id: Option<u64>,
+    /// The duration of the sender's recovery that has timed out. 0 once a leader has recovered.
+    pub slow_recovery_tick_count: u32,
     /// Orders the heartbeats of one process, which arrive on two connections.
     pub serial_number: u64,
 }
@@ -106,10 +124,12 @@ pub struct Election {
     silent_tick_count: u32,
     /// Of a follower: since it could have started an election.
     eligible_tick_count: u32,
-    /// Of a leader: since its recovery began, or its log fell behind a follower's.
+    /// Of a leader: since its tip or `log_phase` changed.
     stalled_tick_count: u32,
-    /// Of a leader: `None` during its recovery.
-    is_behind_follower: Option<bool>,
+    log_phase: LogPhase,
+    slow_recovery_tick_count: u32,
+    /// Since a leader last recovered.
+    failed_election_count: u32,
     step_down_reason: &'static str,
     serial_number: u64,
     election_count: u64,
@@ -126,7 +146,9 @@ impl Election {
             silent_tick_count: 0,
             eligible_tick_count: 0,
             stalled_tick_count: 0,
-            is_behind_follower: None,
+            log_phase: LogPhase::Recovering,
+            slow_recovery_tick_count: 0,
+            failed_election_count: 0,
             step_down_reason: "",
             serial_number: 0,
             election_count: 0,
@@ -169,6 +191,7 @@ impl Election {
             grants_pre_vote: self.grants_pre_vote(),
             is_successor: self.successor_id == Some(self.status.id),
             successor_id: self.successor_id,
+            slow_recovery_tick_count: self.slow_recovery_tick_count,
             serial_number: self.serial_number,
         }
     }
@@ -214,6 +237,9 @@ impl Election {
         {
             (self.leader_id, self.successor_id) = (Some(heartbeat.status.id), None);
             self.silent_tick_count = 0;
+            if heartbeat.status.tip.is_some_and(|tip| tip.incarnation == heartbeat.status.promised_epoch) {
+                (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
+            }
         }
     }
 
@@ -245,14 +271,31 @@ impl Election {
         if self.silent_tick_count >= QUORUM_TIMEOUT_TICKS {
             self.step_down("no follower answers");
         }
+        // A recovery that has timed out still runs to its end.
+        if self.role == MemberRole::Opening && self.slow_recovery_tick_count > 0 {
+            self.slow_recovery_tick_count = self.slow_recovery_tick_count.saturating_add(1);
+        }
         // A slow leader is better than none.
-        if has_quorum(self.list_followers().map(|peer| &peer.status)) {
-            match (self.is_behind_follower, self.stalled_tick_count) {
-                (None, RECOVERY_TIMEOUT_TICKS..) => self.step_down("its recovery takes too long"),
-                (Some(true), SYNC_TIMEOUT_TICKS..) => self.step_down("a sync of its log has stalled"),
+        if self.is_leader() && has_quorum(self.list_followers().map(|peer| &peer.status)) {
+            match (self.log_phase, self.stalled_tick_count) {
+                (LogPhase::Recovering, tick_count) if tick_count >= self.compute_recovery_timeout() => {
+                    self.slow_recovery_tick_count = tick_count;
+                    self.step_down("its recovery takes too long");
+                }
+                (LogPhase::Syncing, SYNC_TIMEOUT_TICKS..) => self.step_down("a sync of its log has stalled"),
+                (LogPhase::Preparing, PREPARATION_TIMEOUT_TICKS..) => self.step_down("its log cannot grow"),
                 _ => {}
             }
         }
+    }
+
+    /// In ticks. Every member may have to rebuild its index, and with a fixed timeout none would ever serve.
+    fn compute_recovery_timeout(&self) -> u32 {
+        let tick_counts = self.list_followers().map(|peer| peer.slow_recovery_tick_count);
+        tick_counts
+            .fold(self.slow_recovery_tick_count, u32::max)
+            .saturating_mul(2)
+            .max(RECOVERY_TIMEOUT_TICKS)
     }
 
     fn list_followers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
@@ -278,8 +321,11 @@ impl Election {
     }
 
     pub fn should_start_election(&self) -> bool {
-        self.count_better_candidates()
-            .is_some_and(|better_count| self.eligible_tick_count >= better_count * CANDIDATE_DELAY_TICKS)
+        let penalty =
+            if self.failed_election_count < MAX_FAILED_ELECTION_COUNT { 0 } else { MEMBER_COUNT as u32 };
+        self.count_better_candidates().is_some_and(|better_count| {
+            self.eligible_tick_count >= (better_count + penalty) * CANDIDATE_DELAY_TICKS
+        })
     }
 
     /// Returns the latest promise that it knows of, if it has become a candidate.
@@ -291,6 +337,12 @@ impl Election {
         self.election_count += 1;
         let statuses = self.list_reachable_peers().map(|peer| &peer.status).chain([&self.status]);
         statuses.map(|status| status.promised_epoch).max()
+    }
+
+    /// Takes effect at once, because the others wait for a candidate, whose disk may have stalled.
+    pub fn abandon_election(&mut self) {
+        (self.role, self.eligible_tick_count) = (MemberRole::Opening, 0);
+        self.failed_election_count = self.failed_election_count.saturating_add(1);
     }
 
     fn set_status(&mut self, status: ReplicaStatus) {
@@ -312,17 +364,19 @@ impl Election {
     }
 
     pub fn become_leader(&mut self, status: ReplicaStatus) {
-        (self.role, self.leader_id, self.is_behind_follower) = (MemberRole::Leader, None, None);
+        (self.role, self.leader_id, self.log_phase) = (MemberRole::Leader, None, LogPhase::Recovering);
         (self.silent_tick_count, self.stalled_tick_count) = (0, 0);
         self.set_status(status);
     }
 
-    /// Reports the open log of a leader. A follower has confirmed `confirmed_tip`.
-    pub fn observe_leader(&mut self, status: ReplicaStatus, confirmed_tip: Option<LogTip>) {
-        if self.is_behind_follower != Some(true) || status.tip != self.status.tip {
-            self.stalled_tick_count = 0;
+    /// Reports the open log of a leader.
+    pub fn observe_leader(&mut self, status: ReplicaStatus, log_phase: LogPhase) {
+        if (log_phase, status.tip) != (self.log_phase, self.status.tip) {
+            (self.log_phase, self.stalled_tick_count) = (log_phase, 0);
         }
-        self.is_behind_follower = Some(confirmed_tip > status.tip);
+        if self.is_leader() {
+            (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
+        }
         self.set_status(status);
     }
 
@@ -383,7 +437,7 @@ impl Election {
 
 #[cfg(test)]
 mod tests {
-    use xalog_log::{Location, SegmentId};
+    use xalog_log::{Location, LogTip, SegmentId};
 
     use super::*;
 
@@ -412,12 +466,12 @@ mod tests {
                 election
             }));
             group.0[0].become_leader(group.0[0].status.clone());
-            group.confirm_tip(1);
+            group.set_log_phase(0, LogPhase::Waiting);
             group
         }
 
-        fn confirm_tip(&mut self, sequence: u64) {
-            self.0[0].observe_leader(self.0[0].status.clone(), create_tip(sequence));
+        fn set_log_phase(&mut self, index: usize, log_phase: LogPhase) {
+            self.0[index].observe_leader(self.0[index].status.clone(), log_phase);
         }
 
         /// Returns the first members that would start an election, if any does within `tick_count`.
@@ -475,7 +529,7 @@ mod tests {
     #[test]
     fn a_leader_with_a_stalled_sync_steps_down_only_if_the_followers_can_replace_it() {
         let mut group = Group::new();
-        group.confirm_tip(2);
+        group.set_log_phase(0, LogPhase::Syncing);
         assert!(group.run_ticks(1000, |sender, recipient| sender != 2 && recipient != 2).is_empty());
         assert!(group.0[0].is_leader());
         assert_eq!(group.run_ticks(2, |_, _| true), [2]);
@@ -487,6 +541,29 @@ mod tests {
         group.run_ticks(1, |_, _| true);
         group.0[0].transfer_leadership(1);
         assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn a_member_serves_although_every_recovery_exceeds_the_timeout() {
+        for recovery_tick_count in [3, 5, 20].map(|factor| factor * RECOVERY_TIMEOUT_TICKS / 2) {
+            let mut group = Group::new();
+            group.0[0].become_leader(group.0[0].status.clone());
+            let mut end_ticks = [Some(recovery_tick_count), None, None];
+            let has_served = (0..3 * recovery_tick_count).any(|tick| {
+                if let Some(&index) = group.run_ticks(1, |_, _| true).first() {
+                    group.0.iter_mut().for_each(|member| member.status.promised_epoch += 1 << 32);
+                    group.0[index].become_leader(group.0[index].status.clone());
+                    end_ticks[index] = Some(tick + recovery_tick_count);
+                }
+                let Some(index) = end_ticks.iter().position(|end| *end == Some(tick)) else { return false };
+                group.set_log_phase(index, LogPhase::Waiting);
+                if !group.0[index].is_leader() {
+                    group.0[index].observe_follower(group.0[index].status.clone());
+                }
+                group.0[index].is_leader()
+            });
+            assert!(has_served, "no member serves if a recovery takes {recovery_tick_count} ticks");
+        }
     }
 
     #[test]

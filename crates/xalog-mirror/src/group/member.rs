@@ -160,6 +160,7 @@ impl GroupMember {
                 Ok(state) => return Ok(state),
                 Err(error) => tracing::warn!(%error, "the election has failed"),
             }
+            self.election.modify(Election::abandon_election);
         }
     }
 
@@ -193,8 +194,8 @@ impl GroupMember {
             let log = engine.get_log();
             loop {
                 if let Some(set) = &set {
-                    let (status, confirmed_tip) = set.describe_leader(member.process_id);
-                    member.election.modify(|election| election.observe_leader(status, confirmed_tip));
+                    let (status, log_phase) = set.describe_leader(member.process_id);
+                    member.election.modify(|election| election.observe_leader(status, log_phase));
                 }
                 // The engine learns of its log's failure on a request thread, which a sync may have stalled.
                 tokio::select! {

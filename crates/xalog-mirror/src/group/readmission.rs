@@ -1,8 +1,8 @@
 //! The leader's rules for a follower that may have lost promises or records.
 
 use futures::FutureExt;
-use xalog_log::LogTip;
 
+use super::election::LogPhase;
 use crate::{
     error::{Result, fail},
     mirror_set::{MirrorSet, MirrorState, SetState},
@@ -24,12 +24,11 @@ impl SetState {
 }
 
 impl MirrorSet {
-    /// Returns the leader's status, and the furthest that a follower has confirmed.
-    pub(super) fn describe_leader(&self, process_id: u64) -> (ReplicaStatus, Option<LogTip>) {
+    pub(super) fn describe_leader(&self, process_id: u64) -> (ReplicaStatus, LogPhase) {
         let log = self.engine.get_log();
-        let (membership, confirmed_tip) = {
+        let (membership, confirmed_tip, sent_tip) = {
             let state = self.state.lock();
-            (state.membership.clone(), state.get_confirmed_tip())
+            (state.membership.clone(), state.get_confirmed_tip(), state.sent_tip)
         };
         let status = ReplicaStatus {
             id: self.store.get_directory_id(),
@@ -41,7 +40,14 @@ impl MirrorSet {
             incarnations: Vec::new(),
             process_id: Some(process_id),
         };
-        (status, confirmed_tip)
+        let log_phase = if confirmed_tip > status.tip {
+            LogPhase::Syncing
+        } else if confirmed_tip == Some(sent_tip) && log.get_end_position().sequence > sent_tip.sequence {
+            LogPhase::Preparing
+        } else {
+            LogPhase::Waiting
+        };
+        (status, log_phase)
     }
 
     /// The member that is neither this leader nor at `address`.

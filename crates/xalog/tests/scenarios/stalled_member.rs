@@ -1,4 +1,4 @@
-//! A group's member whose syncs stall, while its process still answers.
+//! A group's member whose disk stalls or is full, while its process still answers.
 
 use futures::future::join_all;
 
@@ -25,6 +25,36 @@ async fn a_leader_whose_disk_stalls_is_replaced_and_rejoins() {
     try_put(&client, "other", "value").await.unwrap();
     drop(tracer);
     group.wait_until_redundant().await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_disk_stalls_before_it_sends_a_batch_is_replaced() {
+    let group = TestGroup::start().await;
+    let (leader, client) = (group.wait_for_leader().await, group.connect_to_leader().await);
+    let _tracer =
+        Tracer::attach_to_process(&group.members[leader], "fallocate", "delay_enter=1000s", &[]).await;
+    tokio::spawn(async move { try_put(&client, "large", "v".repeat(256 << 10)).await });
+    wait_until("another member leads", async || group.wait_for_leader().await != leader).await;
+    try_put(&group.connect_to_leader().await, "row", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_candidate_that_cannot_store_its_vote_does_not_block_the_other_members() {
+    for (system_calls, injection) in [("fsync,fdatasync", "delay_enter=1000s"), ("pwrite64", "error=ENOSPC")]
+    {
+        let group = TestGroup::start().await;
+        // One of the three has the highest ID, and so is the best candidate of an idle group.
+        for index in 0..3 {
+            group.transfer_leadership((index + 1) % 3).await;
+            group.wait_until_redundant().await;
+            let member = &group.members[index];
+            let _tracer =
+                Tracer::attach_to_process(member, system_calls, injection, &["log/replica.tmp"]).await;
+            let result = group.run_command(index, &["transfer-leadership", "--to", &member.get_endpoint()]);
+            result.assert_failure(5, "instead");
+            try_put(&group.connect_to_leader().await, "row", "value").await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]

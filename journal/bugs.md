@@ -111,7 +111,7 @@ A review also found that a mirror's `read_chunk` reported `ENOMEM` as a damaged 
 | Fault | Resolution |
 |---|---|
 | Damage to a cleaner output that no mirror has yet cannot be repaired batch by batch. Reads of those values fail, and the mirror stops following the cleaner. The docs promised a repair. | No record is lost, and a start without the file takes the mirror's copy. The error and the runbook now say so. Doing that automatically would stop a node for one value, and could leave it unable to start beside an incomplete mirror. |
-| A replaced node can refuse a request with a lock whose holder its successor has committed. | The refusal is retryable and shows no value. Documented. |
+| A replaced node can refuse a request with a lock whose holder its successor has committed. | The refusal is retryable and shows no value. Documented at first, and [fixed later](promise-check.md#groups). |
 | `xalog resolve --retire-store` waited for the store that it retired, and exited with 6. | Fixed. |
 | A mirror filled its volume under heavy writes, and the store stayed down. | Fixed; see [mirror.md](mirror.md#a-mirror-that-filled-its-volume). |
 | The mirrored simulation's seed 9001405 failed: faults kept the only mirror from confirming for 10 s, and a new branch got `OVERLOADED`. | The reply is right, and the model allowed it in no case. It now allows it only after such a stall, during faults. |

@@ -18,7 +18,7 @@ A mirror's directory is a physical copy: the same batches at the same offsets, t
 
 Each mirror gets its batches on a TCP or TLS connection of their own, to the port that serves the other calls with gRPC. The thread that writes the log also writes to that socket, without blocking. One thread of the mirror reads, syncs and confirms, and accepts only a batch that continues its log. The mirror writes all that arrived during one sync as a group with the next, after it has recorded their extent, so a crash cuts an incomplete group back to whole batches. A mirror that lags is sent batches from a 16 MiB queue, and beyond that from the disk. One that lags by more than four segments when it connects, or has diverged, gets a snapshot. After 0.5 s without a confirmation the node asks the mirror for its status. If that gets no answer within 6 s, or the connection acknowledges nothing for as long, the mirror is `unreachable` and the node connects again.
 
-**Reading.** A reply that has no record of its own waits until a mirror that counts has answered an append that was sent after its request arrived. If there is no batch to send, the node sends an empty append, which neither side writes or syncs. This covers reads, `Recover`, repeated decisions and refusals that report state. It uses no lease and no clock. A retryable refusal does not wait, so a replaced node can name a lock holder that has finished. `/health` never waits. `GetStoreInfo` without a session, the coordinator's liveness probe, waits only while no mirror is `counting`.
+**Reading.** A reply that has no record of its own waits until a mirror that counts has answered an append that was sent after its request arrived. If there is no batch to send, the node sends an empty append, which neither side writes or syncs. This covers reads, `Recover`, repeated decisions and refusals that report state. It uses no lease and no clock. Of the retryable refusals, only `LOCK_CONFLICT` waits. `/health` never waits. `GetStoreInfo` without a session, the coordinator's liveness probe, waits only while no mirror is `counting`.
 
 **Snapshots.** The sender pins a checkpoint and the manifest, and lists their files with versions that identify their content. The receiver stages the files that it lacks, verifies the segments, and installs them in one step that survives a crash, so it has its old copy until it has the new one. The node sends one about every second, which is how a mirror follows the cleaner, in chunks that start at 128 KiB so that batches do not queue behind them. [Backups](../docs/backup.md) use the same code.
 

@@ -34,8 +34,9 @@ impl ReadBarrier {
     }
 
     pub fn apply_to_reply(self, log: &Log, reply: &mut Reply) {
+        // A lock conflict names a holder, which a successor may have decided.
         let is_refusal = matches!(&reply.response, Response::Error(error)
-            if error.retryable || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
+            if (error.retryable && error.code() != ErrorCode::LockConflict) || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
         // Otherwise the batch that makes the reply durable is such a message.
         if reply.durable_at <= self.sent_sequence && !is_refusal {
             reply.epoch_round = self.next_round;

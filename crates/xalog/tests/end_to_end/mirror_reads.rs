@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::{FutureExt, future::try_join_all};
 use tokio::time::timeout;
-use xalog_client::Client;
+use xalog_client::{Client, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
-use xalog_proto::resource_manager_client::ResourceManagerClient;
+use xalog_proto::{ErrorCode, resource_manager_client::ResourceManagerClient};
 
 use crate::support::*;
 
@@ -57,6 +57,17 @@ async fn a_stalled_mirror_delays_reads_and_no_probe() {
     assert!(timeout(SHORT_TIMEOUT, &mut read).await.is_err());
     node.process.mirrors[0].resume().unwrap();
     assert_eq!(read.await.unwrap(), unary_read.await.unwrap().into_inner());
+}
+
+#[tokio::test]
+async fn a_lock_conflict_waits_for_a_mirror_like_a_read() {
+    let (node, client) = start_mirrored_node().await;
+    prepare_branch(&client, "holder", vec![operation::put("row", "pending")]).await;
+    node.process.mirrors[0].pause().unwrap();
+    let mut read = client.read(create_get("row", Duration::ZERO)).boxed();
+    assert!(timeout(SHORT_TIMEOUT, &mut read).await.is_err());
+    node.process.mirrors[0].resume().unwrap();
+    assert_refused(read.await, ErrorCode::LockConflict);
 }
 
 #[tokio::test]

@@ -41,7 +41,7 @@ pub const MAX_SECOND_STAGE_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 
 // Retries
 
-/// A retry waits this long for a node that is down or silent, because the next attempt may choose another.
+/// A retry waits this long for a node that is down or unresponsive, because the next attempt may choose another.
 pub const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(1);
 /// A caller waits for the outcome of its one-phase commit, so this is short.
 pub const OUTCOME_QUERY_INTERVAL: Duration = Duration::from_millis(10);

@@ -28,22 +28,14 @@ use crate::{
     space::SpaceNeeds,
     state::{branches::PreparedBranch, released::ReleasedRanges, segments::SegmentTable},
     store_view::StoreView,
+    tuning::{
+        MAX_BACKLOG_FACTOR, MAX_CLEANING_DELAY, MAX_REMOVAL_DELAY, MIN_INTERVAL_PER_FILE_BYTE,
+        REPLAY_BYTES_PER_STALLED_BRANCH, SLOWDOWN_BACKLOG_FACTOR,
+    },
 };
 
 pub const CHECKPOINT_FILE_NAME: &str = "checkpoint";
-pub const COMPACTION_THREAD_COUNT: usize = 2;
-/// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
-const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
-const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
 pub const STORAGE_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// New branches are slowed, and then stopped, once a restart would replay this many checkpoint intervals.
-const SLOWDOWN_BACKLOG_FACTOR: f64 = 3.0;
-const MAX_BACKLOG_FACTOR: f64 = 5.0;
-/// Restoring and listing a stalled branch lengthens a restart as much as replaying this many bytes
-/// does; see `journal/restart.md`.
-const REPLAY_BYTES_PER_STALLED_BRANCH: u64 = 4 << 10;
-/// Stalled branches never shorten the interval to less than this multiple of the checkpoint's length.
-const MIN_INTERVAL_PER_FILE_BYTE: u64 = 8;
 
 /// [`crate::mirroring::CheckpointHeader`] repeats the leading fields.
 #[derive(Serialize, Deserialize)]

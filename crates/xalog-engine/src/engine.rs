@@ -21,6 +21,7 @@ use crate::{
         branch_list::{BranchSummary, list_branches},
         collect_status,
     },
+    tuning::COMPACTION_THREAD_COUNT,
     xa::read_barrier::ReadBarrier,
 };
 
@@ -33,7 +34,7 @@ fn start_storage_workers(node: &Arc<Node>) {
             report_error,
         ))
     });
-    for _ in 0..checkpoint::COMPACTION_THREAD_COUNT {
+    for _ in 0..COMPACTION_THREAD_COUNT {
         node.spawn_worker("compaction", |node| {
             let report_error = |error| node.report_background_error(error);
             Box::pin(node.checkpointer.run_compaction(node.get_store_view(), report_error))
@@ -57,9 +58,9 @@ fn start_storage_workers(node: &Arc<Node>) {
 }
 
 /// Stops the workers when the last [`Engine`] is dropped.
-struct Handle(Arc<Node>);
+struct StopGuard(Arc<Node>);
 
-impl Drop for Handle {
+impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.stop_with(Failure::Closed);
     }
@@ -67,7 +68,7 @@ impl Drop for Handle {
 
 /// One open store. Clones share it.
 #[derive(Clone)]
-pub struct Engine(Arc<Handle>);
+pub struct Engine(Arc<StopGuard>);
 
 impl Engine {
     /// Recovers the store, restores every lock and starts the workers. Blocks, and must be called
@@ -90,7 +91,7 @@ impl Engine {
         promotion: Option<Promotion>,
     ) -> Result<Self, StoreError> {
         let node = Arc::new(recover_node(environment, data_directory, options, progress, promotion)?);
-        let engine = Self(Arc::new(Handle(node.clone())));
+        let engine = Self(Arc::new(StopGuard(node.clone())));
         start_monitor(&node)?;
         node.start_admission();
         start_storage_workers(&node);
@@ -219,8 +220,10 @@ impl Engine {
         node.lifetime.running_tasks.closed().await;
         // Without its checkpoint, the next open rebuilds the index.
         if let Failure::IndexDamaged(_) = node.lifetime.wait_until_stopped().await
-            && let Err(error) =
-                checkpoint::remove_checkpoint(&*node.environment.file_system, &node.index_directory)
+            && let Err(error) = checkpoint::remove_checkpoint(
+                &*node.environment.file_system,
+                &node.checkpointer.index_directory,
+            )
         {
             tracing::error!(%error, "cannot invalidate the damaged index");
         }

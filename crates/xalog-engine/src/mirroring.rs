@@ -136,7 +136,7 @@ impl Engine {
     pub fn pin_store(&self) -> Result<Option<StorePin>, LogError> {
         let node = self.get_node();
         let published = node.checkpointer.get_published();
-        let path = node.index_directory.join(CHECKPOINT_FILE_NAME);
+        let path = node.checkpointer.index_directory.join(CHECKPOINT_FILE_NAME);
         let mut checkpoint = None;
         if published.position.is_some() {
             checkpoint = metadata_file::read_bytes(&*node.environment.file_system, &path)?;

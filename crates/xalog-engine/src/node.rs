@@ -1,9 +1,6 @@
 //! The components of an open store, which requests and workers share.
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
-};
+use std::sync::{Arc, OnceLock, atomic::AtomicU64};
 
 use futures::future::BoxFuture;
 use xalog_log::Log;
@@ -30,7 +27,6 @@ use crate::{
 pub(crate) struct Node {
     pub environment: Environment,
     pub options: EngineOptions,
-    pub index_directory: PathBuf,
     pub log: Log,
     pub state: State,
     pub locks: LockTable,

@@ -1,4 +1,4 @@
-//! The tuning constants of the request path. [`crate::Limits`] has those that a caller can set.
+//! The tuning constants, except the cleaner's. [`crate::EngineOptions`] has those that a caller can set.
 
 use std::time::Duration;
 
@@ -112,3 +112,61 @@ pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
 pub const MAX_ESCROW_WAITER_COUNT: usize = 16;
 /// Bounds the work of one request. A waiter further back is not replaced.
 pub const MAX_WAITER_SEARCH_LENGTH: usize = 64;
+
+// Checkpoints
+
+pub const COMPACTION_THREAD_COUNT: usize = 2;
+/// On a quiet node: how long retired files wait for their removal, and full segments for cleaning.
+pub const MAX_REMOVAL_DELAY: Duration = Duration::from_secs(1);
+pub const MAX_CLEANING_DELAY: Duration = Duration::from_secs(5);
+/// New branches are slowed, and then stopped, once a restart would replay this many checkpoint intervals.
+pub const SLOWDOWN_BACKLOG_FACTOR: f64 = 3.0;
+pub const MAX_BACKLOG_FACTOR: f64 = 5.0;
+/// Restoring and listing a stalled branch lengthens a restart as much as replaying this many bytes
+/// does; see `journal/restart.md`.
+pub const REPLAY_BYTES_PER_STALLED_BRANCH: u64 = 4 << 10;
+/// Stalled branches never shorten the interval to less than this multiple of the checkpoint's length.
+pub const MIN_INTERVAL_PER_FILE_BYTE: u64 = 8;
+
+// The monitor and the scrubber
+
+/// The resolution of branch timeouts.
+pub const MONITOR_IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Used while a checkpoint interval would pass in a few idle intervals.
+pub const MONITOR_BUSY_INTERVAL: Duration = Duration::from_millis(10);
+pub const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(30);
+pub const SCRUB_INTERVAL: Duration = Duration::from_secs(6 * 3600);
+/// One pass over 2 TB takes a day and a half.
+pub const SCRUB_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// After a check has failed for lack of file descriptors or memory.
+pub const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+// Rebuilds and repairs of the index
+
+/// More threads would each have so little memory that the sort needs another merge pass.
+pub const MAX_REBUILD_THREAD_COUNT: usize = 16;
+/// A repair takes half of the processors, up to this many, and leaves the rest to requests.
+pub const MAX_REPAIR_THREAD_COUNT: usize = 4;
+/// For mirrors that make no progress. It is short beside a pass over a large log.
+pub const TABLE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The `retry_after_us` of a read that needs a damaged table.
+pub const DAMAGED_READ_RETRY_DELAY: Duration = Duration::from_millis(250);
+pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+// The standby
+
+/// The batches of this interval are replayed together, so that few appends have to wake the worker.
+pub const STANDBY_REPLAY_INTERVAL: Duration = Duration::from_millis(5);
+/// Each round replays what has arrived during the previous one.
+pub const STANDBY_CATCH_UP_ROUND_COUNT: usize = 3;
+
+// Warm-up
+
+/// The mean number of cold reads in flight is evaluated after each this many.
+pub const WARM_UP_WINDOW_READ_COUNT: u64 = 1000;
+/// Below this mean the disk keeps up, and reading ahead would only delay the syncs of all who share it.
+pub const MIN_WARM_UP_QUEUE_DEPTH: u32 = 32;
+/// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
+pub const WARM_UP_DELAY: Duration = Duration::from_millis(500);
+/// A larger log takes too long to read, and requests would wait behind those reads all the while.
+pub const MAX_WARM_UP_LOG_BYTES: u64 = 4 << 30;

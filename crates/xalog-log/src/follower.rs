@@ -29,8 +29,7 @@ use crate::{
     recovery::{RecoveringLog, TornTail},
     replication::LogTip,
     segment::{Location, LogPosition, SegmentId},
-    tuning::SPARE_SEGMENT_COUNT,
-    tuning::URGENT_SEGMENT_SIZE,
+    tuning::{SPARE_SEGMENT_COUNT, URGENT_SEGMENT_SIZE},
 };
 
 pub const GROUP_FILE_NAME: &str = "group";

@@ -30,8 +30,7 @@ use crate::{
     replication::{LogTip, Replication, UnconfirmedBatches},
     segment::{Location, LogPosition, SegmentId},
     statistics::LogStatistics,
-    tuning::INITIAL_SEGMENT_SIZE,
-    tuning::PENDING_BYTES_STEP,
+    tuning::{INITIAL_SEGMENT_SIZE, PENDING_BYTES_STEP},
     watermark::Watermark,
     writer::{self, HeadFile},
 };

@@ -18,10 +18,10 @@ use crate::{
     log::{Shared, WriterState},
     replication::LogTip,
     segment::{Location, SegmentId},
-    tuning::MIN_BUSY_WRITE_RATE,
-    tuning::SEGMENT_POLL_INTERVAL,
-    tuning::{MAX_RATE_BASED_SEGMENT_SIZE, MIN_SEGMENT_COUNT},
-    tuning::{MAX_REUSED_BUFFER_SIZE, TIMER_INTERVAL},
+    tuning::{
+        MAX_RATE_BASED_SEGMENT_SIZE, MAX_REUSED_BUFFER_SIZE, MIN_BUSY_WRITE_RATE, MIN_SEGMENT_COUNT,
+        SEGMENT_POLL_INTERVAL, TIMER_INTERVAL,
+    },
 };
 
 pub(crate) struct HeadFile {

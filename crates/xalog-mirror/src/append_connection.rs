@@ -113,7 +113,9 @@ async fn read_preface(kind: ConnectionKind, socket: &mut impl Socket) -> io::Res
     let mut bytes = [0; _];
     socket.read_exact(&mut bytes).await?;
     if bytes != *kind.get_preface() {
-        return Err(io::Error::other("the connection does not start with the preface of appends"));
+        return Err(io::Error::other(
+            format!("the connection does not start with the preface of {kind:?}").to_lowercase(),
+        ));
     }
     Ok(())
 }

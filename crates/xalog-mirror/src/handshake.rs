@@ -6,8 +6,9 @@ use xalog_log::{LogTip, get_epoch_counter};
 use crate::{
     error::{Result, fail},
     history::History,
-    mirror_set::{MirrorSet, MirrorState},
+    mirror_set::MirrorSet,
     protocol::{Link, ReplicaStatus, Request},
+    set_state::MirrorState,
     split_brain::NO_WITNESS_REASON,
 };
 

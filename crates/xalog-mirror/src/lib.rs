@@ -26,6 +26,7 @@ pub mod protocol;
 mod repair;
 mod replica;
 mod session;
+mod set_state;
 mod snapshot;
 mod space_guard;
 mod space_policy;

@@ -1,186 +1,42 @@
-//! The mirrors of a running node: which of them count, and the batches that they have not confirmed.
+//! Connects the log of a running node to the sessions of its mirrors, and maintains their membership.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::{Arc, Weak, atomic::Ordering},
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
     time::sleep,
 };
 use xalog_engine::{Engine, StoreError};
-use xalog_log::{EpochRounds, LogTip, Manifest, Replicator, SegmentId};
+use xalog_log::{LogTip, Manifest, Replicator, SegmentId};
 
 use crate::{
-    append_stream::AppendSender,
     condition::Watched,
     error::{MirrorError, Result, fail},
     former_mirror::spawn_removal_notifier,
     node::MirroredNode,
     open_store::OpenStore,
     protocol::{Link, MirrorPhase, MirrorSummary, ReplicaStatus, Request},
-    space_policy::CleaningBudget,
+    set_state::{MirrorState, SetState},
     split_brain::require_accepted_risk,
     startup::Statuses,
-    state::{Member, Membership, MembershipVersion, ReplicaState},
-    tuning::{MAX_QUEUE_BYTES, MEMBERSHIP_RETRY_DELAY},
+    state::{Member, MembershipVersion, ReplicaState},
+    tuning::MEMBERSHIP_RETRY_DELAY,
 };
-
-#[derive(Default)]
-pub struct MirrorState {
-    pub id: u64,
-    /// It has caught up once, so it belongs in the membership.
-    pub is_ready: bool,
-    /// The node's tip when the operator dropped it.
-    pub dropped_at: Option<LogTip>,
-    /// The first membership that lists its ID, if this incarnation added it.
-    added_version: MembershipVersion,
-    /// The latest membership that it has stored.
-    pub stored_version: MembershipVersion,
-    pub is_admitted: bool,
-    /// The furthest that it has ever confirmed. A mirror that reports less has lost data.
-    pub highest_tip: Option<LogTip>,
-    /// What it has confirmed of this node's log in the latest session.
-    pub confirmed_tip: Option<LogTip>,
-    /// The last epoch round that it has answered. Valid while `confirmed_tip` is set.
-    pub confirmed_round: u64,
-    /// Set while a session streams batches.
-    pub sender: Weak<Mutex<AppendSender>>,
-    /// Why the latest session ended, until the next has begun.
-    pub session_error: Option<String>,
-    pub checkpoint_error: Option<String>,
-    /// In a group: why its last readmission failed.
-    pub witness_error: Option<String>,
-    /// `None` until it has installed a snapshot, and during a catch-up.
-    pub cleaning_budget: Option<CleaningBudget>,
-    /// See [`ReplicaStatus::process_id`].
-    pub process_id: Option<u64>,
-    /// It has stored a membership that lists it.
-    pub has_joined: bool,
-    /// In a group: the member that it replaces once it has caught up, if that has another address.
-    pub replaced_address: Option<String>,
-}
-
-pub struct SetState {
-    pub membership: Membership,
-    pub mirrors: BTreeMap<String, MirrorState>,
-    /// Consecutive batches, each with the tip after it. The last is the one being written.
-    pub queue: VecDeque<(LogTip, Bytes)>,
-    queue_bytes: usize,
-    pub sent_tip: LogTip,
-    /// The last record that an admitted mirror has confirmed to this incarnation, in any session.
-    pub confirmed_sequence: u64,
-    /// In a group: the follower that is being replaced, and no longer counts.
-    pub leaving_id: Option<u64>,
-}
-
-impl SetState {
-    /// The members that the operator has not dropped.
-    pub fn list_members(&self) -> impl Iterator<Item = (&String, &MirrorState)> {
-        let is_member = |address: &str| self.membership.contains_address(address);
-        self.mirrors.iter().filter(move |(address, mirror)| mirror.dropped_at.is_none() && is_member(address))
-    }
-
-    /// A startup that hears from any member must learn of every mirror that has counted.
-    pub fn is_known_to_all(&self, mirror: &MirrorState) -> bool {
-        self.membership.contains_id(mirror.id)
-            && (self.membership.has_elections
-                || self.list_members().all(|(_, other)| other.stored_version >= mirror.added_version))
-    }
-
-    pub fn is_counting(&self, mirror: &MirrorState) -> bool {
-        mirror.is_admitted && self.is_known_to_all(mirror) && self.leaving_id != Some(mirror.id)
-    }
-
-    /// Whether the mirror at `address` is a member, and no other member would show a successor's promise.
-    fn is_last_witness(&self, address: &str) -> bool {
-        self.list_members().any(|(listed, _)| listed == address)
-            && !self.list_members().any(|(other, mirror)| other != address && self.is_counting(mirror))
-    }
-
-    /// The furthest that a mirror which counts has confirmed.
-    pub fn get_confirmed_tip(&self) -> Option<LogTip> {
-        let counting_mirrors = self.list_members().filter(|(_, mirror)| self.is_counting(mirror));
-        counting_mirrors.filter_map(|(_, mirror)| mirror.confirmed_tip).max()
-    }
-
-    /// No batch up to the returned tip has to wait for a mirror.
-    fn get_released_tip(&self) -> Option<LogTip> {
-        if self.membership.members.is_empty() { Some(self.sent_tip) } else { self.get_confirmed_tip() }
-    }
-
-    /// No reply has to wait for an epoch round up to the returned one.
-    fn get_released_round(&self, rounds: &EpochRounds) -> u64 {
-        if self.membership.members.is_empty() {
-            return rounds.get_requested_round();
-        }
-        let mirrors = self.list_members().map(|(_, mirror)| mirror);
-        let counting_mirrors =
-            mirrors.filter(|mirror| mirror.confirmed_tip.is_some() && self.is_counting(mirror));
-        let confirmed_round = counting_mirrors.map(|mirror| mirror.confirmed_round).max();
-        confirmed_round.unwrap_or(0).min(rounds.get_requested_round())
-    }
-
-    fn is_drop_complete(&self, mirror: &MirrorState) -> bool {
-        mirror
-            .dropped_at
-            .is_some_and(|tip| self.get_confirmed_tip() >= Some(tip) || self.list_members().next().is_none())
-    }
-
-    /// The members and dropped addresses that the node's state file should hold.
-    fn plan_membership(&self) -> (Vec<Member>, Vec<String>) {
-        let listed =
-            self.mirrors.iter().filter(|(_, mirror)| mirror.is_ready && !self.is_drop_complete(mirror));
-        let members =
-            listed.clone().map(|(address, mirror)| Member { address: address.clone(), id: mirror.id });
-        let dropped =
-            listed.filter(|(_, mirror)| mirror.dropped_at.is_some()).map(|(address, _)| address.clone());
-        (members.collect(), dropped.collect())
-    }
-
-    /// Whether [`Self::plan_membership`] differs from what is stored. Runs for every batch.
-    fn is_membership_outdated(&self, dropped_addresses: &[String]) -> bool {
-        self.mirrors.iter().any(|(address, mirror)| match mirror.dropped_at {
-            Some(_) => !dropped_addresses.contains(address) || self.is_drop_complete(mirror),
-            None => {
-                mirror.is_ready
-                    && !self
-                        .membership
-                        .members
-                        .iter()
-                        .any(|member| member.address == *address && member.id == mirror.id)
-            }
-        })
-    }
-
-    pub fn trim_queue(&mut self) {
-        while let Some((tip, bytes)) = self.queue.front() {
-            let is_needed = self
-                .mirrors
-                .values()
-                .any(|mirror| mirror.confirmed_tip.is_some_and(|confirmed| confirmed < *tip));
-            if self.queue.len() == 1 || (is_needed && self.queue_bytes <= MAX_QUEUE_BYTES) {
-                break;
-            }
-            self.queue_bytes -= bytes.len();
-            self.queue.pop_front();
-        }
-    }
-}
 
 pub type RepairRequest = (SegmentId, oneshot::Sender<bool>);
 
 /// The part that the log owns. It must not refer to the engine.
-struct Hook {
+struct SetReplicator {
     state: Watched<SetState>,
     repair_requests: mpsc::UnboundedSender<RepairRequest>,
 }
 
-impl Replicator for Hook {
+impl Replicator for SetReplicator {
     fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
         let bytes = Bytes::copy_from_slice(bytes);
         self.state.modify(|state| {
@@ -273,7 +129,7 @@ impl MirrorSet {
             leaving_id: None,
         });
         let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
-        engine.get_log().set_replicator(Arc::new(Hook { state: state.clone(), repair_requests }));
+        engine.get_log().set_replicator(Arc::new(SetReplicator { state: state.clone(), repair_requests }));
         let set = Arc::new(Self {
             node: node.clone(),
             store: store.clone(),

@@ -13,8 +13,9 @@ use xalog_log::{LogError, LogTip, SegmentId, SegmentPin};
 use crate::{
     append_stream::{AppendSender, AppendStream},
     error::{MirrorError, Result, fail},
-    mirror_set::{MirrorSet, MirrorState, SetState},
+    mirror_set::MirrorSet,
     protocol::{Link, Request, concatenate_batches, run_blocking},
+    set_state::{MirrorState, SetState},
     snapshot::MAX_CHUNK_SIZE,
     state::Membership,
     tuning::{
@@ -246,7 +247,7 @@ impl Session<'_> {
             .await;
             let membership = self.set.state.lock().membership.clone();
             if self.inspect(|mirror| mirror.stored_version < membership.version)
-                || (membership.has_elections && !self.find_witness(&membership).await)
+                || (membership.has_elections && !self.confirm_with_witness(&membership).await)
             {
                 // The reply also shows an admission that the operator has forced.
                 let (request, version) = self.set.create_promise_request(self.address, true).await;
@@ -269,7 +270,7 @@ impl Session<'_> {
     }
 
     /// Returns false, after a delay, unless the third member of the group confirms this leader.
-    async fn find_witness(&self, membership: &Membership) -> bool {
+    async fn confirm_with_witness(&self, membership: &Membership) -> bool {
         let version = membership.version;
         let is_published =
             move |state: &SetState| state.list_members().all(|(_, mirror)| mirror.stored_version >= version);

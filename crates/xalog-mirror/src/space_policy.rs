@@ -4,7 +4,7 @@
 use xalog_log::{Manifest, SegmentId};
 
 use crate::{
-    mirror_set::{MirrorState, SetState},
+    set_state::{MirrorState, SetState},
     tuning::FREE_BYTES_PER_OUTPUT_BYTE,
 };
 

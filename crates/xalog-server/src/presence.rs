@@ -12,7 +12,7 @@ use std::sync::{
 use tokio::task::AbortHandle;
 use xalog_engine::StreamPresence;
 
-use crate::tuning::{MAX_SILENT_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
+use crate::tuning::{MAX_UNRESPONSIVE_CHECK_COUNT, PRESENCE_CHECK_INTERVAL};
 
 /// Reports the client as absent when dropped.
 pub(crate) struct PresenceMonitor {
@@ -29,7 +29,8 @@ impl PresenceMonitor {
     /// Idempotent. Must run on the thread that reads the socket, so that a stall of one stalls the other.
     pub fn start_checks(&mut self) {
         self.task.get_or_insert_with(|| {
-            tokio::spawn(check_silence(self.presence.clone(), self.socket_read_count.clone())).abort_handle()
+            tokio::spawn(detect_unresponsive_client(self.presence.clone(), self.socket_read_count.clone()))
+                .abort_handle()
         });
     }
 }
@@ -43,13 +44,13 @@ impl Drop for PresenceMonitor {
     }
 }
 
-async fn check_silence(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) {
-    let mut silent_check_count = 0;
+async fn detect_unresponsive_client(presence: StreamPresence, socket_read_count: Arc<AtomicU64>) {
+    let mut unresponsive_check_count = 0;
     loop {
         let previous_read_count = socket_read_count.load(Relaxed);
         tokio::time::sleep(PRESENCE_CHECK_INTERVAL).await;
-        let is_silent = socket_read_count.load(Relaxed) == previous_read_count;
-        silent_check_count = if is_silent { silent_check_count + 1 } else { 0 };
-        presence.set_absent(silent_check_count >= MAX_SILENT_CHECK_COUNT);
+        let is_unresponsive = socket_read_count.load(Relaxed) == previous_read_count;
+        unresponsive_check_count = if is_unresponsive { unresponsive_check_count + 1 } else { 0 };
+        presence.set_absent(unresponsive_check_count >= MAX_UNRESPONSIVE_CHECK_COUNT);
     }
 }

@@ -25,11 +25,11 @@ pub const MAX_FRAME_SIZE: u32 = 256 << 10;
 /// A connection that stays silent for both, as that of a vanished client does, is closed.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(50);
-/// A live client answers several pings before [`MAX_SILENT_CHECK_COUNT`] is reached.
+/// A live client answers several pings before [`MAX_UNRESPONSIVE_CHECK_COUNT`] is reached.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 pub const PRESENCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Silence is counted in checks, not in time, so that a pause of the node itself counts only once.
-pub const MAX_SILENT_CHECK_COUNT: u32 = 25;
+pub const MAX_UNRESPONSIVE_CHECK_COUNT: u32 = 25;
 
 // Requests
 

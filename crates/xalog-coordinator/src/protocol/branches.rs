@@ -348,7 +348,7 @@ impl BranchSet {
                 if let Poll::Ready(response) = self.responses.poll_response(context) {
                     return Poll::Ready(Ok(response.expect("each of requests has a response")));
                 }
-                // The client wakes the requests of a stream that becomes silent.
+                // The client wakes the requests of a stream that becomes unresponsive.
                 if may_abort {
                     let awaited_indexes = requests.iter().map(|request| request.handle_index);
                     self.admission.check_awaited_nodes(

@@ -168,7 +168,7 @@ impl Drop for DecidedTransaction {
         if let Some(delivery) = self.0.take_if(|delivery| delivery.is_sent)
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            runtime.spawn(delivery.deliver());
+            runtime.spawn(delivery.deliver_decision());
         }
     }
 }
@@ -180,7 +180,7 @@ impl DecidedTransaction {
 
     /// Returns after the last acknowledgement or `delivery_timeout`.
     pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
-        self.0.take().expect("only deliver and drop take the delivery").deliver().await
+        self.0.take().expect("only deliver and drop take the delivery").deliver_decision().await
     }
 }
 
@@ -250,7 +250,7 @@ impl CommitDelivery {
         receiver
     }
 
-    async fn deliver(mut self) -> Result<Delivery, TransactionError> {
+    async fn deliver_decision(mut self) -> Result<Delivery, TransactionError> {
         if !self.is_undelivered {
             return Ok(Delivery::Complete);
         }

@@ -136,7 +136,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
                 && !description.may_have_lost_records(response)
         });
 
-    let mut findings: Vec<(Option<Evidence>, String)> = Vec::new();
+    let mut store_evidence: Vec<(Option<Evidence>, String)> = Vec::new();
     for &(name, response) in answers {
         let evidence = match response {
             Some(response) if description.may_use_store(response) => {
@@ -145,21 +145,22 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
             None if description.participants.is_empty() => vec![(None, "has not answered")],
             _ => continue,
         };
-        findings.extend(
+        store_evidence.extend(
             evidence.into_iter().map(|(evidence, predicate)| (evidence, format!("{name} {predicate}"))),
         );
     }
     for &key in &description.participants {
         if !list_responses().any(|response| get_store_key(response) == Some(key)) {
-            findings.push((None, format!("participant {key} has not answered")));
+            store_evidence.push((None, format!("participant {key} has not answered")));
         }
     }
 
     let commit_rule =
         if description.voters.is_empty() { CommitRule::LoggedDecision } else { CommitRule::AllVotes };
-    let decision = infer_decision(commit_rule, findings.iter().map(|(evidence, _)| *evidence));
-    let describe_findings = |expected: Option<Evidence>| {
-        let texts = findings.iter().filter(|(evidence, _)| *evidence == expected).map(|(_, text)| &text[..]);
+    let decision = infer_decision(commit_rule, store_evidence.iter().map(|(evidence, _)| *evidence));
+    let describe_evidence = |expected: Option<Evidence>| {
+        let texts =
+            store_evidence.iter().filter(|(evidence, _)| *evidence == expected).map(|(_, text)| &text[..]);
         Some(texts.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty())
     };
     let default_reason = match (commit_rule, decision) {
@@ -169,7 +170,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
     };
     let reason = [Some(Evidence::Committed), Some(Evidence::NotCommitted), None]
         .into_iter()
-        .find_map(describe_findings);
+        .find_map(describe_evidence);
 
     let list_used_stores = || list_responses().filter(|response| description.may_use_store(response));
     let list_branches = || list_used_stores().flat_map(list_started_branches);
@@ -183,7 +184,7 @@ pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment 
         decision,
         is_proven: decision.is_some() && is_proven,
         is_presumed_abort: decision == Some(Decision::Rollback)
-            && findings.iter().all(|(evidence, _)| *evidence == Some(Evidence::Inconclusive)),
+            && store_evidence.iter().all(|(evidence, _)| *evidence == Some(Evidence::Inconclusive)),
         is_split: decision.is_some() && list_branches().any(|branch| branch.state() == contrary_state),
         reason: reason.unwrap_or_else(|| default_reason.into()),
     }

@@ -5,7 +5,6 @@ use std::{
     io,
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
 };
 
 use tokio::{
@@ -25,16 +24,11 @@ use crate::{
     recovery::log_sort::{LogSort, LogSortOptions, PAIRING_DIRECTORY_NAME},
     request_error::RequestError,
     store_view::StoreView,
+    tuning::{DAMAGED_READ_RETRY_DELAY, MAX_REPAIR_THREAD_COUNT, MIN_REPAIR_RETRY_DELAY, TABLE_COPY_TIMEOUT},
 };
 
 /// In the index directory. It holds the entries of the lost keys until they are in new tables.
 const SORT_DIRECTORY_NAME: &str = "repair";
-/// A repair takes half of the processors, up to this many, and leaves the rest to requests.
-const MAX_THREAD_COUNT: usize = 4;
-/// For mirrors that make no progress. It is short beside a pass over a large log.
-const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
-const READ_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct IndexRepair {
@@ -49,7 +43,7 @@ impl IndexRepair {
     pub fn refuse_read(&self, error: &StoreError) -> RequestError {
         self.trigger.wake_workers();
         let mut refusal = RequestError::new(ErrorCode::Overloaded, error.to_string());
-        refusal.error.retry_after_us = READ_RETRY_DELAY.as_micros() as u32;
+        refusal.error.retry_after_us = DAMAGED_READ_RETRY_DELAY.as_micros() as u32;
         refusal
     }
 
@@ -115,7 +109,7 @@ impl IndexRepair {
             };
             tracing::error!(%error, "the repair of the index has failed");
             // The cleaner gets at least half of the time.
-            retry_delay = Some(start_time.elapsed().max(MIN_RETRY_DELAY));
+            retry_delay = Some(start_time.elapsed().max(MIN_REPAIR_RETRY_DELAY));
             match &error {
                 StoreError::Log(cause) if store.repair_from_mirror(cause).await => retry_delay = None,
                 // The repair only reads the log, and a failed read need not stop the node.
@@ -133,8 +127,9 @@ impl IndexRepair {
         self.needs_copies.send_replace(true);
         let (mut needs_copies, mut previous_count) = (self.needs_copies.subscribe(), None);
         while previous_count.replace(self.get_repair_count()) != previous_count
-            && timeout(MIRROR_TIMEOUT, needs_copies.wait_for(|is_needed| !is_needed)).await.is_err()
-        {}
+            && timeout(TABLE_COPY_TIMEOUT, needs_copies.wait_for(|is_needed| !is_needed)).await.is_err()
+        {
+        }
     }
 }
 
@@ -188,7 +183,7 @@ async fn read_lost_entries(
     let file_system = &store.environment.file_system;
     let output_directory = index_directory.join(SORT_DIRECTORY_NAME);
     let index_options = IndexOptions { cache_size: 0, ..store.options.to_index_options() };
-    let thread_count = (store.environment.scheduler.get_parallelism() / 2).clamp(1, MAX_THREAD_COUNT);
+    let thread_count = (store.environment.scheduler.get_parallelism() / 2).clamp(1, MAX_REPAIR_THREAD_COUNT);
     let sort = LogSort::new(
         file_system,
         store.log.get_directory(),

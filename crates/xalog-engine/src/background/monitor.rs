@@ -1,15 +1,16 @@
 //! The periodic work: branch timeouts, free space, checkpoint triggers and throttling.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tokio::time::{Instant, sleep};
 use xalog_log::LogError;
 
-use crate::{node::Node, space::SpaceNeeds};
+use crate::{
+    node::Node,
+    space::SpaceNeeds,
+    tuning::{MONITOR_BUSY_INTERVAL, MONITOR_IDLE_INTERVAL},
+};
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-/// Used while a checkpoint interval would pass in a few idle intervals.
-const BUSY_INTERVAL: Duration = Duration::from_millis(10);
 /// Usage changes take up to as many bytes as their records, so they are collected after this many.
 pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
@@ -28,8 +29,8 @@ async fn run_monitor(node: &Arc<Node>) {
     let mut collected_log_bytes = 0;
     loop {
         let is_throttled = node.update_throttle();
-        sleep(if is_busy || is_throttled { BUSY_INTERVAL } else { IDLE_INTERVAL }).await;
-        if previous_time.elapsed() >= IDLE_INTERVAL {
+        sleep(if is_busy || is_throttled { MONITOR_BUSY_INTERVAL } else { MONITOR_IDLE_INTERVAL }).await;
+        if previous_time.elapsed() >= MONITOR_IDLE_INTERVAL {
             let log_bytes = node.checkpointer.get_log_bytes(store);
             is_busy = log_bytes - previous_log_bytes > node.options.get_checkpoint_log_bytes() / 16;
             if log_bytes != previous_log_bytes || node.space.is_full() {

@@ -16,26 +16,21 @@ use crate::{
     checkpoint::{CHECKPOINT_FILE_NAME, Checkpoint, Checkpointer},
     error::StoreError,
     store_view::StoreView,
+    tuning::{FIRST_SCRUB_DELAY, SCRUB_BYTES_PER_SECOND, SCRUB_INTERVAL, SCRUB_RETRY_DELAY},
 };
-
-const FIRST_PASS_DELAY: Duration = Duration::from_secs(30);
-const PASS_INTERVAL: Duration = Duration::from_secs(6 * 3600);
-/// One pass over 2 TB takes a day and a half.
-const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Never returns. `list_files` returns the files of one pass, with their lengths.
 pub async fn scrub_files<T, L: Future<Output = Vec<(T, u64)>>, C: Future>(
     list_files: impl Fn() -> L,
     check_file: impl Fn(T) -> C,
 ) {
-    sleep(FIRST_PASS_DELAY).await;
+    sleep(FIRST_SCRUB_DELAY).await;
     loop {
         for (file, length) in list_files().await {
             check_file(file).await;
-            sleep(Duration::from_secs_f64(length as f64 / BYTES_PER_SECOND)).await;
+            sleep(Duration::from_secs_f64(length as f64 / SCRUB_BYTES_PER_SECOND)).await;
         }
-        sleep(PASS_INTERVAL).await;
+        sleep(SCRUB_INTERVAL).await;
     }
 }
 
@@ -81,7 +76,7 @@ impl Scrubber {
                 };
                 match result {
                     Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
-                        sleep(EXHAUSTION_RETRY_INTERVAL).await
+                        sleep(SCRUB_RETRY_DELAY).await
                     }
                     Err(error) => break report_error(error),
                     Ok(()) => break,

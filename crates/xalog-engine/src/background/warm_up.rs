@@ -13,16 +13,10 @@ use tokio::{
 };
 use xalog_log::{Log, LogError, SegmentId};
 
-use crate::lifetime::Lifetime;
-
-/// The mean number of cold reads in flight is evaluated after each this many.
-const WINDOW_READ_COUNT: u64 = 1000;
-/// Below this mean the disk keeps up, and reading ahead would only delay the syncs of all who share it.
-const MIN_QUEUE_DEPTH: u32 = 32;
-/// Transaction managers resolve their in-doubt branches first, and their reads would queue behind these.
-const START_DELAY: Duration = Duration::from_millis(500);
-/// A larger log takes too long to read, and requests would wait behind those reads all the while.
-const MAX_LOG_BYTES: u64 = 4 << 30;
+use crate::{
+    lifetime::Lifetime,
+    tuning::{MAX_WARM_UP_LOG_BYTES, MIN_WARM_UP_QUEUE_DEPTH, WARM_UP_DELAY, WARM_UP_WINDOW_READ_COUNT},
+};
 
 #[derive(Default)]
 pub struct WarmUp {
@@ -35,7 +29,9 @@ impl WarmUp {
     /// `duration` includes the wait for admission.
     pub fn add_cold_read(&self, duration: Duration) {
         self.cold_read_microseconds.fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
-        if (self.cold_read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(WINDOW_READ_COUNT) {
+        if (self.cold_read_count.fetch_add(1, Ordering::Relaxed) + 1)
+            .is_multiple_of(WARM_UP_WINDOW_READ_COUNT)
+        {
             self.window_signal.notify_one();
         }
     }
@@ -43,10 +39,10 @@ impl WarmUp {
     /// Runs once in a process.
     pub async fn load_log_when_needed(&self, log: &Log, lifetime: &Lifetime) {
         let manifest = log.get_manifest();
-        if manifest.sum_segment_lengths() > MAX_LOG_BYTES {
+        if manifest.sum_segment_lengths() > MAX_WARM_UP_LOG_BYTES {
             return;
         }
-        sleep(START_DELAY).await;
+        sleep(WARM_UP_DELAY).await;
         self.wait_for_deep_queue().await;
         tracing::info!("requests are waiting for the disk; reading the log into the page cache");
         for segment in manifest.segments.keys().take_while(|_| !lifetime.is_stopped()) {
@@ -66,7 +62,7 @@ impl WarmUp {
             self.cold_read_microseconds.store(0, Ordering::Relaxed);
             self.window_signal.notified().await;
             let read_time = Duration::from_micros(self.cold_read_microseconds.load(Ordering::Relaxed));
-            if read_time >= start_time.elapsed() * MIN_QUEUE_DEPTH {
+            if read_time >= start_time.elapsed() * MIN_WARM_UP_QUEUE_DEPTH {
                 return;
             }
         }

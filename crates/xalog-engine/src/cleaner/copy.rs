@@ -254,8 +254,8 @@ impl<'a> Copier<'a> {
     }
 
     /// The outcome of a decided prepare record may be released, so it is not known when or whether its
-    /// deletes took effect. If the key is absent at the lookup that follows, a tombstone dated now is right.
-    /// An earlier date is not: the decision may have come after the pass's horizon, and the tombstone would
+    /// deletes took effect. If the key is absent at the lookup that follows, the current version is right.
+    /// An earlier one is not: the decision may have come after the pass's horizon, and the tombstone would
     /// be dropped while a segment of that horizon still has the value.
     fn assign_tombstone_versions(&self, rows: &mut Vec<Row<'_>>) {
         let mut applied_sequence = None;

@@ -147,7 +147,7 @@ impl Cleaner {
             let planning_guard = self.planning_lock.lock().await;
             let allocation_guard = store.acquire_cleaning_permit().await;
             let _pause_guard = (self.pause_lock.try_read())
-                .map_err(|_| StoreError::TableDamaged("cleaning resumes after that".into()))?;
+                .map_err(|_| StoreError::TableDamaged("cleaning is paused until the repair ends".into()))?;
             let volume = allocation_guard.as_ref().map(|_| VolumeState::inspect_volume(store, checkpointer));
             let result = match self.plan_work(store, checkpointer, mode, volume.transpose()?, !has_swept) {
                 None => Ok(has_swept),

@@ -19,8 +19,8 @@ impl OfflineStore {
 
     pub fn list_in_doubt_xids(&self) -> Result<Vec<Xid>, StoreError> {
         let mut xids = Vec::new();
-        for mut shard in self.require_state()?.0.branches.lock_each_shard() {
-            xids.extend(shard.prepared.values_mut().map(|branch| branch.vote.id.to_xid()));
+        for shard in self.require_state()?.0.branches.lock_each_shard() {
+            xids.extend(shard.prepared.values().map(|branch| branch.vote.id.to_xid()));
         }
         Ok(xids)
     }

@@ -247,7 +247,6 @@ fn assemble_node(
     Ok(Node {
         environment: environment.clone(),
         options: options.clone(),
-        index_directory: index_directory.clone(),
         log,
         state,
         locks,

@@ -23,10 +23,8 @@ use crate::{
     state::branches::BranchTable,
     state::released::OutcomeFilter,
     state::retention::RetentionClock,
+    tuning::MAX_REBUILD_THREAD_COUNT,
 };
-
-/// More threads would each have so little memory that the sort needs another merge pass.
-const MAX_THREAD_COUNT: usize = 16;
 
 /// Passes every record of the log to one of `collectors`.
 fn collect_records(
@@ -75,7 +73,7 @@ pub(crate) fn rebuild_state(
     // A crash from here on leaves no checkpoint, so the next start rebuilds again.
     remove_checkpoint(&**file_system, index_directory)?;
     directory.delete_unused_files()?;
-    let thread_count = environment.scheduler.get_parallelism().min(MAX_THREAD_COUNT);
+    let thread_count = environment.scheduler.get_parallelism().min(MAX_REBUILD_THREAD_COUNT);
     let sort = LogSort::new(
         file_system,
         &directory,

@@ -11,7 +11,6 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -28,12 +27,8 @@ use crate::{
     recovery::{INDEX_DIRECTORY_NAME, attach_reserve, replay::TailReplay},
     space::Reserve,
     state::{State, branches::BranchTable},
+    tuning::{STANDBY_CATCH_UP_ROUND_COUNT, STANDBY_REPLAY_INTERVAL},
 };
-
-/// The batches of this interval are replayed together, so that few appends have to wake the worker.
-const REPLAY_INTERVAL: Duration = Duration::from_millis(5);
-/// Each round replays what has arrived during the previous one.
-const CATCH_UP_ROUND_COUNT: usize = 3;
 
 /// One checkpoint, with the part of the log after it that has been replayed.
 struct CheckpointReplay {
@@ -190,7 +185,7 @@ impl Shared {
                     if let Err(error) = result {
                         tracing::warn!(%error, "cannot replay the log; trying again after the next checkpoint");
                     }
-                    sleep(REPLAY_INTERVAL).await;
+                    sleep(STANDBY_REPLAY_INTERVAL).await;
                     self.signal.notified().await;
                 }
             }
@@ -258,7 +253,7 @@ impl Shared {
         let mut replay = self.start_replay(&directory, checkpoint_bytes.to_vec())?;
         let get_tip =
             || self.get_source().filter(|(source, _)| Arc::ptr_eq(source, &directory)).map(|(_, tip)| tip);
-        for _ in 0..CATCH_UP_ROUND_COUNT {
+        for _ in 0..STANDBY_CATCH_UP_ROUND_COUNT {
             let Some(tip) = get_tip() else { return Ok(()) };
             while get_tip().is_some() && replay.replay_step(tip, &self.options)? {}
         }

@@ -24,7 +24,7 @@ impl ReadBarrier {
                     && kinds.all(|kind| matches!(kind, Some(Kind::Put(_) | Kind::Delete(_))))
             }
             // The liveness probe. Its point is in every successor's history. A node that is known to
-            // have lost its mirrors stays silent, so that a coordinator stops waiting for its votes.
+            // have lost its mirrors does not answer, so that a coordinator stops waiting for its votes.
             Request::GetStoreInfo(request) => {
                 request.session.is_none() && log.get_replicator()?.is_connected()
             }

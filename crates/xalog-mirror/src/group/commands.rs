@@ -1,20 +1,15 @@
 //! The operator's requests to a member.
 
-use std::time::Duration;
-
 use tokio::time::timeout;
 
 use super::member::GroupMember;
 use crate::{
     error::{Result, fail},
-    mirror_set::{MirrorSet, MirrorState, SetState},
+    mirror_set::MirrorSet,
     protocol::{MirrorSummary, Request, run_blocking},
+    set_state::{MirrorState, SetState},
+    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT},
 };
-
-/// For the successor to catch up while the leader still serves, and again for its election.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
-/// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
 struct StepDownGuard<'a> {
@@ -84,7 +79,7 @@ impl GroupMember {
         }) {
             return Ok(());
         }
-        let installation_guard = timeout(TRANSFER_TIMEOUT, set.installation_lock.write()).await;
+        let installation_guard = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.installation_lock.write()).await;
         let (tip, required_address) = (set.get_tip(), address.map(str::to_owned));
         let find_successor = move |state: &SetState| {
             let is_eligible = |(address, mirror): &(&String, &MirrorState)| {
@@ -96,7 +91,7 @@ impl GroupMember {
         };
         let find = find_successor.clone();
         let is_settled = move |state: &SetState| find(state).is_none_or(|(confirmed, _)| confirmed >= tip);
-        let _ = timeout(TRANSFER_TIMEOUT, set.state.wait_until(is_settled)).await;
+        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.state.wait_until(is_settled)).await;
         let Some((_, id)) = find_successor(&set.state.lock()).filter(|(confirmed, _)| *confirmed >= tip)
         else {
             let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
@@ -113,7 +108,7 @@ impl GroupMember {
         drop((step_down_guard, installation_guard));
         drop(set);
         let election = self.election.wait_until(|election| election.find_leader().is_some());
-        let _ = timeout(TRANSFER_TIMEOUT, election).await;
+        let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, election).await;
         Ok(())
     }
 }

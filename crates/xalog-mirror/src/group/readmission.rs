@@ -5,8 +5,9 @@ use futures::FutureExt;
 use super::election::LogPhase;
 use crate::{
     error::{Result, fail},
-    mirror_set::{MirrorSet, MirrorState, SetState},
+    mirror_set::MirrorSet,
     protocol::{ReplicaStatus, Request},
+    set_state::{MirrorState, SetState},
     state::{Member, Membership},
 };
 

@@ -8,8 +8,9 @@ use tokio::time::{sleep, timeout};
 use super::MEMBER_COUNT;
 use crate::{
     error::{Result, fail},
-    mirror_set::{MirrorSet, MirrorState, SetState},
+    mirror_set::MirrorSet,
     protocol::Request,
+    set_state::{MirrorState, SetState},
     state::{Member, ReplicaState, Role},
     tuning::REPLACEMENT_TIMEOUT,
 };

@@ -172,7 +172,10 @@ impl<'h> Branches<'h> {
             let is_read =
                 |kind: &Kind| matches!(kind, Kind::Put(put) if read_values.contains(&put.value[..]));
             let has_ended = branch.prepared_at != NEVER && branch.release_acknowledged_at != NEVER;
-            if (has_ended && branch.rollback_requested_at == NEVER) || branch.list_operations().any(is_read) {
+            if has_ended && branch.rollback_requested_at == NEVER {
+                (branch.outcome, branch.decided_at) =
+                    (Some(State::Committed), branch.release_acknowledged_at);
+            } else if branch.list_operations().any(is_read) {
                 branch.outcome = Some(State::Committed);
             }
         }

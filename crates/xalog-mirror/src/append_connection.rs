@@ -113,9 +113,11 @@ async fn read_preface(kind: ConnectionKind, socket: &mut impl Socket) -> io::Res
     let mut bytes = [0; _];
     socket.read_exact(&mut bytes).await?;
     if bytes != *kind.get_preface() {
-        return Err(io::Error::other(
-            format!("the connection does not start with the preface of {kind:?}").to_lowercase(),
-        ));
+        return Err(io::Error::other(format!(
+            "the connection starts with \"{}\"; expected \"{}\"",
+            bytes.escape_ascii(),
+            kind.get_preface().escape_ascii()
+        )));
     }
     Ok(())
 }

@@ -79,3 +79,21 @@ pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 pub const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Elections
+
+/// Also the interval of heartbeats.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// A member that is unresponsive for this long has failed.
+pub const ELECTION_TIMEOUT_TICKS: u32 = 8;
+/// A member waits this long for each better candidate, which avoids split votes.
+pub const CANDIDATE_DELAY_TICKS: u32 = 3;
+/// After this many failed elections in a row, a member lets the others go first. The first failure may be
+/// a split vote, but a full volume fails every election.
+pub const MAX_FAILED_ELECTION_COUNT: u32 = 2;
+/// A leader steps down if no follower has answered for this long, so that its clients look for another.
+pub const QUORUM_TIMEOUT_TICKS: u32 = 12;
+/// The same if its log stays in `LogPhase::Syncing`, `LogPhase::Preparing` or `LogPhase::Recovering`.
+pub const SYNC_TIMEOUT_TICKS: u32 = 20;
+pub const PREPARATION_TIMEOUT_TICKS: u32 = 100;
+pub const RECOVERY_TIMEOUT_TICKS: u32 = 200;

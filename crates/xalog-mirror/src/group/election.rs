@@ -3,31 +3,20 @@
 //! It has no I/O, clock or random source. Time is counted in ticks of the member's own thread, so a
 //! member that was paused or starved does not take its own delay for the silence of another.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use xalog_log::get_epoch_counter;
 
 use super::MEMBER_COUNT;
 use crate::{
     protocol::{MirrorPhase, MirrorSummary, ReplicaStatus},
     state::{Member, Membership},
+    tuning::{
+        CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, PREPARATION_TIMEOUT_TICKS,
+        QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
+    },
 };
-
-/// Also the interval of heartbeats.
-pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// A member that is silent for this long has failed.
-const ELECTION_TIMEOUT_TICKS: u32 = 8;
-/// A member waits this long for each better candidate, which avoids split votes.
-const CANDIDATE_DELAY_TICKS: u32 = 3;
-/// After this many failed elections in a row, a member lets the others go first. The first failure may be
-/// a split vote, but a full volume fails every election.
-const MAX_FAILED_ELECTION_COUNT: u32 = 2;
-/// A leader steps down if no follower has answered for this long, so that its clients look for another.
-const QUORUM_TIMEOUT_TICKS: u32 = 12;
-/// The same if its log stays in [`LogPhase::Syncing`], [`LogPhase::Preparing`] or [`LogPhase::Recovering`].
-const SYNC_TIMEOUT_TICKS: u32 = 20;
-const PREPARATION_TIMEOUT_TICKS: u32 = 100;
-const RECOVERY_TIMEOUT_TICKS: u32 = 200;
 
 /// What a leader's log does on the local disk, while its followers wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,7 +90,7 @@ pub struct MemberReport {
 struct PeerRecord {
     heartbeat: Heartbeat,
     /// Since its last reply, which shows that both directions of the link work.
-    silent_tick_count: u32,
+    unresponsive_tick_count: u32,
 }
 
 /// `VOTER_ADMISSION`: a member that is not admitted may have lost promises and records.
@@ -121,7 +110,7 @@ pub struct Election {
     leader_id: Option<u64>,
     successor_id: Option<u64>,
     /// Of a follower: since that heartbeat. Of a leader: since the last reply.
-    silent_tick_count: u32,
+    unresponsive_tick_count: u32,
     /// Of a follower: since it could have started an election.
     eligible_tick_count: u32,
     /// Of a leader: since its tip or `log_phase` changed.
@@ -143,7 +132,7 @@ impl Election {
             peers: BTreeMap::new(),
             leader_id: None,
             successor_id: None,
-            silent_tick_count: 0,
+            unresponsive_tick_count: 0,
             eligible_tick_count: 0,
             stalled_tick_count: 0,
             log_phase: LogPhase::Recovering,
@@ -181,7 +170,7 @@ impl Election {
     fn grants_pre_vote(&self) -> bool {
         self.role == MemberRole::Follower
             && self.status.has_joined()
-            && self.silent_tick_count >= ELECTION_TIMEOUT_TICKS
+            && self.unresponsive_tick_count >= ELECTION_TIMEOUT_TICKS
     }
 
     fn describe_member(&self) -> Heartbeat {
@@ -202,7 +191,7 @@ impl Election {
     }
 
     fn list_reachable_peers(&self) -> impl Iterator<Item = &Heartbeat> + Clone {
-        let peers = self.peers.values().filter(|peer| peer.silent_tick_count < ELECTION_TIMEOUT_TICKS);
+        let peers = self.peers.values().filter(|peer| peer.unresponsive_tick_count < ELECTION_TIMEOUT_TICKS);
         peers.map(|peer| &peer.heartbeat)
     }
 
@@ -212,7 +201,7 @@ impl Election {
         if !self.list_peers().any(|member| member.id == id) {
             return false;
         }
-        let create_record = || PeerRecord { heartbeat: heartbeat.clone(), silent_tick_count: u32::MAX };
+        let create_record = || PeerRecord { heartbeat: heartbeat.clone(), unresponsive_tick_count: u32::MAX };
         let known = &mut self.peers.entry(id).or_insert_with(create_record).heartbeat;
         if known.status.process_id != heartbeat.status.process_id
             || known.serial_number < heartbeat.serial_number
@@ -221,9 +210,10 @@ impl Election {
         }
         if self.leader_id == Some(id) && known.role != MemberRole::Leader {
             (self.leader_id, self.successor_id) = (None, known.successor_id);
-            self.silent_tick_count = ELECTION_TIMEOUT_TICKS;
+            self.unresponsive_tick_count = ELECTION_TIMEOUT_TICKS;
         }
-        if heartbeat.status.promised_epoch >> 32 > self.status.promised_epoch >> 32 {
+        if get_epoch_counter(heartbeat.status.promised_epoch) > get_epoch_counter(self.status.promised_epoch)
+        {
             self.step_down("another member has promised a later epoch");
         }
         true
@@ -236,7 +226,7 @@ impl Election {
             && self.is_current_leader(&self.peers[&heartbeat.status.id].heartbeat)
         {
             (self.leader_id, self.successor_id) = (Some(heartbeat.status.id), None);
-            self.silent_tick_count = 0;
+            self.unresponsive_tick_count = 0;
             if heartbeat.status.tip.is_some_and(|tip| tip.incarnation == heartbeat.status.promised_epoch) {
                 (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
             }
@@ -247,28 +237,29 @@ impl Election {
     pub fn receive_reply(&mut self, id: u64, reply: Option<&Heartbeat>) {
         let has_answered = reply.is_some_and(|reply| reply.status.id == id && self.record_peer(reply));
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.silent_tick_count = if has_answered { 0 } else { u32::MAX };
+            peer.unresponsive_tick_count = if has_answered { 0 } else { u32::MAX };
         }
         if has_answered && self.is_leader() {
-            self.silent_tick_count = 0;
+            self.unresponsive_tick_count = 0;
         }
     }
 
     fn is_current_leader(&self, peer: &Heartbeat) -> bool {
         peer.role == MemberRole::Leader
-            && peer.status.promised_epoch >> 32 >= self.status.promised_epoch >> 32
+            && get_epoch_counter(peer.status.promised_epoch) >= get_epoch_counter(self.status.promised_epoch)
     }
 
     pub fn advance_tick(&mut self) {
-        let peer_counts = self.peers.values_mut().map(|peer| &mut peer.silent_tick_count);
-        for tick_count in peer_counts.chain([&mut self.silent_tick_count, &mut self.stalled_tick_count]) {
+        let peer_counts = self.peers.values_mut().map(|peer| &mut peer.unresponsive_tick_count);
+        for tick_count in peer_counts.chain([&mut self.unresponsive_tick_count, &mut self.stalled_tick_count])
+        {
             *tick_count = tick_count.saturating_add(1);
         }
         self.eligible_tick_count = self.count_better_candidates().map_or(0, |_| self.eligible_tick_count + 1);
         if !self.status.membership.has_elections {
             return;
         }
-        if self.silent_tick_count >= QUORUM_TIMEOUT_TICKS {
+        if self.unresponsive_tick_count >= QUORUM_TIMEOUT_TICKS {
             self.step_down("no follower answers");
         }
         // A recovery that has timed out still runs to its end.
@@ -349,7 +340,7 @@ impl Election {
         // The first heartbeat of a new leader or membership may follow the promise.
         let get_view = |status: &ReplicaStatus| (status.promised_epoch, status.membership.version);
         if get_view(&status) != get_view(&self.status) {
-            self.silent_tick_count = 0;
+            self.unresponsive_tick_count = 0;
         }
         self.peers.retain(|id, _| status.membership.contains_id(*id));
         // A mirror's stored admission does not hold in a group.
@@ -365,7 +356,7 @@ impl Election {
 
     pub fn become_leader(&mut self, status: ReplicaStatus) {
         (self.role, self.leader_id, self.log_phase) = (MemberRole::Leader, None, LogPhase::Recovering);
-        (self.silent_tick_count, self.stalled_tick_count) = (0, 0);
+        (self.unresponsive_tick_count, self.stalled_tick_count) = (0, 0);
         self.set_status(status);
     }
 
@@ -384,7 +375,7 @@ impl Election {
     pub fn step_down(&mut self, reason: &'static str) {
         if self.is_leader() {
             (self.role, self.step_down_reason) = (MemberRole::Opening, reason);
-            self.silent_tick_count = ELECTION_TIMEOUT_TICKS;
+            self.unresponsive_tick_count = ELECTION_TIMEOUT_TICKS;
         }
     }
 

@@ -6,12 +6,12 @@ use std::convert::Infallible;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::{
-    MEMBER_COUNT,
-    election::{Election, TICK_INTERVAL},
-    member::GroupMember,
+use super::{MEMBER_COUNT, election::Election, member::GroupMember};
+use crate::{
+    protocol::Link,
+    state::Member,
+    tuning::{MEMBER_HEARTBEAT_TIMEOUT, TICK_INTERVAL},
 };
-use crate::{protocol::Link, state::Member, tuning::MEMBER_HEARTBEAT_TIMEOUT};
 
 impl GroupMember {
     pub(super) async fn run_heartbeats(&self) {

@@ -13,7 +13,7 @@ use xalog_engine::{Engine, EngineOptions, Promotion, RecoveryProgress, StoreErro
 use xalog_log::{LogError, LogTip};
 
 use super::{
-    election::{Election, MemberReport, TICK_INTERVAL},
+    election::{Election, MemberReport},
     vm_generation::VmGeneration,
 };
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     protocol::{Call, Peer, ReplicaStatus, Reply, Request, Response, run_blocking},
     startup::{Agreement, Statuses},
     state::{ReplicaState, Role},
+    tuning::TICK_INTERVAL,
 };
 
 /// What a member remembers of its directory while it is not a follower.

@@ -72,7 +72,15 @@ impl MirrorSet {
                 let failure = self.engine.get_log().wait_for_failure().now_or_never();
                 return failure.map_or(Ok(()), |error| Err(error.into()));
             }
-            Ok(_) => "it has another directory, epoch or membership".into(),
+            Ok(status) => format!(
+                "it has directory {}, epoch {} and membership version {:?}; expected {}, {} and {:?}",
+                status.id,
+                status.promised_epoch,
+                status.membership.version,
+                witness.id,
+                link.epoch,
+                membership.version
+            ),
             Err(error) => error.to_string(),
         };
         fail!(Unreachable, "it is admitted only after {} confirms this leader: {reason}", witness.address)

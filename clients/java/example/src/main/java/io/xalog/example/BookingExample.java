@@ -57,6 +57,7 @@ public final class BookingExample {
                 System.out.println("free slots: " + ByteBuffer.wrap(inventory.get(FREE_SLOTS)).getLong()
                         + ", amount due: " + ByteBuffer.wrap(billing.get(AMOUNT_DUE)).getLong());
             } finally {
+                NarayanaRecoveryHelper.finishFirstScan();
                 RecoveryManager.manager().terminate();
             }
         }

@@ -76,6 +76,7 @@ public final class XalogNodes implements AutoCloseable {
 
     @Override
     public void close() {
+        NarayanaRecoveryHelper.finishFirstScan();
         clients.values().forEach(XalogClient::close);
     }
 }

@@ -23,18 +23,24 @@ class BookingApplication {
         this.nodes = nodes;
     }
 
-    /** With the property "crash", halts after the prepares or between the commits of a booking on that sailing. */
+    /**
+     * With the property "crash", halts during a booking on that sailing: between the commits if its name starts with
+     * "commit", and otherwise after the prepares. With the property "exit", closes the context at once.
+     */
     public static void main(String[] arguments) throws Exception {
         ApplicationContext context = SpringApplication.run(BookingApplication.class, arguments);
         String step = context.getEnvironment().getProperty("crash");
         if (step != null) {
-            boolean isDecided = step.equals("commit");
+            boolean isDecided = step.startsWith("commit");
             XAResource crash = isDecided ? new HookResource(null, HookResource.CRASH)
                     : new HookResource(HookResource.CRASH, null);
             Callable<?> hook = () -> context.getBean(JtaTransactionManager.class)
                     .getTransactionManager().getTransaction().enlistResource(crash);
             context.getBean(BookingApplication.class)
                     .bookSlot(step, isDecided ? hook : NO_HOOK, isDecided ? NO_HOOK : hook);
+        }
+        if (context.getEnvironment().containsProperty("exit")) {
+            SpringApplication.exit(context);
         }
     }
 

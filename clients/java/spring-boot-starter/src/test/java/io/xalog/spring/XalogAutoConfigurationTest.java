@@ -148,16 +148,30 @@ class XalogAutoConfigurationTest {
     @CsvSource({"prepare,5,0", "commit,4,100"})
     void restartRecoversWithoutARequest(String step, long freeSlots, long amountDue, @TempDir Path directory)
             throws Exception {
+        List<String> arguments = crashDuringBooking(step, directory);
+        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
+            assertCounters(step, freeSlots, amountDue);
+            jvm.checkIsAlive();
+        }
+    }
+
+    @Test
+    void restartThatExitsAtOnceStillDeliversALoggedCommit(@TempDir Path directory) throws Exception {
+        List<String> arguments = crashDuringBooking("commit-and-exit", directory);
+        ChildProcess.runCommand(ChildProcess.buildJavaCommand(List.of("-Dexit"), BookingApplication.class, arguments),
+                directory.resolve("stderr"));
+        assertCounters("commit-and-exit", 4, 100);
+    }
+
+    /** Returns the arguments that restart the JVM on the same log. */
+    private List<String> crashDuringBooking(String step, Path directory) throws Exception {
         createSailing(step, 5);
         List<String> arguments = List.of(buildArguments(Map.of("xalog.narayana.node-identifier", step,
                 "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
         try (ChildProcess jvm = startJvm(List.of("-Dcrash=" + step), arguments, directory)) {
             jvm.readUntil("result crashed");
         }
-        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
-            assertCounters(step, freeSlots, amountDue);
-            jvm.checkIsAlive();
-        }
+        return arguments;
     }
 
     private static ChildProcess startJvm(List<String> options, List<String> arguments, Path directory)

@@ -7,12 +7,19 @@ import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
 import io.xalog.client.XalogClient;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 
 /** Lets Narayana's periodic recovery find the in-doubt branches of one node. */
 public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
     private static final int FIRST_SCAN_BACKOFF_SECONDS = 2;
+    private static final int FIRST_SCAN_TIMEOUT_SECONDS = 10;
+
+    /** Opens when the scan that the latest registerClients started has ended. */
+    private static volatile CountDownLatch firstScanEnd = new CountDownLatch(0);
+    private static volatile boolean isStopping;
 
     private final XAResource resource;
 
@@ -43,19 +50,38 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
             XARecoveryModule module = findRecoveryModule(manager);
             helpers.forEach(module::addXAResourceRecoveryHelper);
         } finally {
+            CountDownLatch scanEnd = new CountDownLatch(1);
+            isStopping = false;
             manager.scan(() -> {
+                scanEnd.countDown();
                 if (backoffSeconds > FIRST_SCAN_BACKOFF_SECONDS) {
                     settings.setRecoveryBackoffPeriod(backoffSeconds);
                     repeatScan(manager);
                 }
             });
+            firstScanEnd = scanEnd;
+        }
+    }
+
+    /**
+     * Waits for up to 10 s for the scan that registerClients started. Call it before closing the clients: otherwise
+     * a JVM that runs for less than 2 s never delivers the commits that its earlier run logged.
+     */
+    public static void finishFirstScan() {
+        isStopping = true;
+        try {
+            firstScanEnd.await(FIRST_SCAN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
         }
     }
 
     /** For the resources that the application registered too late for the shortened scan. */
     private static void repeatScan(RecoveryManager manager) {
         try {
-            manager.scan();
+            if (!isStopping) {
+                manager.scan();
+            }
         } catch (IllegalStateException expected) {
             // The application has terminated the recovery manager.
         }

@@ -308,7 +308,12 @@ impl Election {
             && !self.list_reachable_peers().any(has_later_claim)
             && has_quorum(voters.clone().map(|peer| &peer.status).chain([&self.status]));
         let own_rank = is_eligible.then(|| self.describe_member().compute_rank())?;
-        Some(voters.filter(|peer| peer.compute_rank() > own_rank).count() as u32)
+        // The successor's pre-vote may arrive after the third member's.
+        let awaits_successor = self
+            .successor_id
+            .is_some_and(|id| id != self.status.id && !voters.clone().any(|peer| peer.is_successor));
+        let better_count = voters.filter(|peer| peer.compute_rank() > own_rank).count() as u32;
+        Some(better_count + u32::from(awaits_successor))
     }
 
     pub fn should_start_election(&self) -> bool {
@@ -532,6 +537,17 @@ mod tests {
         group.run_ticks(1, |_, _| true);
         group.0[0].transfer_leadership(1);
         assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn the_other_members_wait_one_candidate_delay_for_a_late_successor() {
+        let mut group = Group::new();
+        group.run_ticks(1, |_, _| true);
+        group.0[0].transfer_leadership(1);
+        group.0[0].observe_follower(group.0[0].status.clone());
+        let isolate_successor = |sender, recipient| sender != 1 && recipient != 1;
+        assert!(group.run_ticks(CANDIDATE_DELAY_TICKS, isolate_successor).is_empty());
+        assert_eq!(group.run_ticks(1, isolate_successor), [2]);
     }
 
     #[test]

@@ -15,6 +15,8 @@ use super::mirror::{NodeLink, check_store_id, find_leader, list_mirrors, parse_m
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// A member that has just joined misses a transfer that precedes the leader's first heartbeat.
+const MAX_TRANSFER_ATTEMPT_COUNT: usize = 2;
 
 /// Sends `request` to the leader, once a member of `--endpoint` knows one that answers. Returns the
 /// leader's address and its list of members.
@@ -47,17 +49,18 @@ async fn call_leader(
 /// Returns the address of the new leader.
 async fn transfer_leadership(connection: &ConnectionArguments, address: Option<String>) -> Result<String> {
     let request = Request::TransferLeadership { address: address.clone() };
-    let (old_leader, members) = call_leader(connection, request).await?;
-    let is_expected =
-        |leader: &str| address.as_ref().map_or(leader != old_leader, |address| address == leader);
-    let leader = match find_leader(&members) {
-        Some(leader) => leader.into(),
-        None => call_leader(connection, Request::ListMirrors).await?.0,
-    };
-    if !is_expected(&leader) {
-        return Err(ExitStatus::Retryable.with_message(format!("the members elected {leader} instead")));
+    let mut leader = String::new();
+    for _ in 0..MAX_TRANSFER_ATTEMPT_COUNT {
+        let (old_leader, members) = call_leader(connection, request.clone()).await?;
+        leader = match find_leader(&members) {
+            Some(leader) => leader.into(),
+            None => call_leader(connection, Request::ListMirrors).await?.0,
+        };
+        if address.as_ref().map_or(leader != old_leader, |address| *address == leader) {
+            return Ok(leader);
+        }
     }
-    Ok(leader)
+    Err(ExitStatus::Retryable.with_message(format!("the members elected {leader} instead")))
 }
 
 /// Make another member the leader of its group

@@ -5,7 +5,7 @@ use std::{
     thread,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
@@ -15,8 +15,9 @@ use xalog_engine::{
 };
 use xalog_log::LogError;
 
+use super::fleet_backup::FleetDirectory;
 use crate::{
-    exit_status::ExitStatus,
+    exit_status::{ExitStatus, find_exit_status},
     output::{create_byte_progress_bar, escape_bytes, insert_json_bytes, print_line},
 };
 
@@ -25,7 +26,7 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// Check every checksum of a stopped node, a mirror or a backup, and its index against its log
 ///
 /// It changes nothing. It exits with 8 if data is or may be damaged, and with 10 if only the index
-/// or dead values are.
+/// or dead values are. In a fleet backup, it checks every store.
 #[derive(Args)]
 pub struct Arguments {
     /// A directory that no process has open
@@ -43,6 +44,9 @@ pub fn open_offline_store(data_directory: &Path) -> Result<OfflineStore> {
     OfflineStore::open(&Environment::from_os(), data_directory).map_err(|error| match error {
         StoreError::Log(LogError::InUse(_)) => {
             anyhow::anyhow!("{error}; stop that process, or run this on a copy from `xalog backup`")
+        }
+        StoreError::Log(LogError::NoStore(_)) if FleetDirectory(data_directory).is_fleet_backup() => {
+            anyhow::anyhow!("{data_directory:?} holds a fleet backup; name one of its stores, cut-N/STORE_ID")
         }
         StoreError::Log(LogError::NoStore(_)) => anyhow::anyhow!("{data_directory:?} holds no store"),
         error => error.into(),
@@ -69,7 +73,30 @@ fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) 
 }
 
 pub fn run(Arguments { data_directory, threads, json }: Arguments) -> Result<()> {
-    let store = open_offline_store(&data_directory).inspect_err(|error| {
+    let fleet = FleetDirectory(&data_directory);
+    if !fleet.is_fleet_backup() {
+        return verify_store(&data_directory, threads, json);
+    }
+    let (manifest, _lock) = fleet.lock_complete_cut()?;
+    let mut failures = Vec::new();
+    for store in &manifest.stores {
+        let path = fleet.get_store_path(manifest.cut_number, &store.store_id);
+        if let Err(error) = verify_store(&path, threads, json).with_context(|| format!("{path:?}")) {
+            eprintln!("{error:#}");
+            failures.push(find_exit_status(&error));
+        }
+    }
+    let message = format!("{} of {} stores failed verification", failures.len(), manifest.stores.len());
+    let worst_status = failures.into_iter().max_by_key(|status| match status {
+        ExitStatus::HarmlessDamage => 0,
+        ExitStatus::DamagedStore => 2,
+        _ => 1,
+    });
+    worst_status.map_or(Ok(()), |status| Err(status.with_message(message)))
+}
+
+fn verify_store(data_directory: &Path, threads: Option<NonZeroUsize>, json: bool) -> Result<()> {
+    let store = open_offline_store(data_directory).inspect_err(|error| {
         if let Some(StoreError::Log(error)) = error.downcast_ref() {
             Fault::from_corruption(error).map(|fault| print_line(format_fault(fault, json)));
         }

@@ -131,11 +131,17 @@ impl FleetDirectory<'_> {
         Ok(lock)
     }
 
-    /// Keeps a backup from deleting the cut until the result is dropped.
-    pub fn lock_cut(&self, cut_number: u64) -> Result<File> {
-        let path = self.get_cut_path(cut_number);
+    /// Keeps a backup from deleting the manifest's cut until the returned file is dropped.
+    pub fn lock_complete_cut(&self) -> Result<(FleetManifest, File)> {
+        let manifest = self.read_manifest()?.ok_or_else(|| {
+            ExitStatus::Refused.with_message(format!(
+                "{:?} holds no complete fleet backup; `xalog backup --endpoints` creates one",
+                self.0
+            ))
+        })?;
+        let path = self.get_cut_path(manifest.cut_number);
         File::open(&path)
-            .and_then(|lock| lock.lock_shared().map(|()| lock))
+            .and_then(|lock| lock.lock_shared().map(|()| (manifest, lock)))
             .with_context(|| format!("cannot lock {path:?}"))
     }
 

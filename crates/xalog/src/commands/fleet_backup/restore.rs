@@ -152,10 +152,7 @@ pub async fn restore_fleet(
     json: bool,
 ) -> Result<()> {
     let refuse = |cause: &str| ExitStatus::Refused.with_message(format!("{:?} {cause}", directory.0));
-    let manifest = directory.read_manifest()?;
-    let mut manifest = manifest
-        .ok_or_else(|| refuse("holds no complete fleet backup; `xalog backup --endpoints` creates one"))?;
-    let _lock = directory.lock_cut(manifest.cut_number)?;
+    let (mut manifest, _lock) = directory.lock_complete_cut()?;
     if !accepts_data_loss {
         return Err(refuse(&format!(
             "holds a fleet backup, whose restore discards everything after {} and needs --accept-data-loss. To restore \

@@ -66,6 +66,26 @@ fn a_fleet_that_is_backed_up_under_load_restores_to_whole_bookings() {
 }
 
 #[tokio::test]
+async fn verify_checks_every_store_of_a_fleet_backup() {
+    let fleet = Fleet::start(2, &[]).await;
+    fleet.commit_everywhere("booking").await;
+    fleet.back_up().assert_success();
+    let store_ids = [0, 1].map(|node_index| fleet.get_store_id(node_index));
+    let verify_backup = || run_xalog(&["verify", &fleet.get_backup_flag()]);
+    let summaries = verify_backup().assert_success();
+    assert!(store_ids.iter().all(|store_id| summaries.contains(store_id)), "{summaries}");
+    run_xalog(&["dump", &fleet.get_backup_flag()]).assert_failure(1, "cut-N/STORE_ID");
+
+    let first_store = fleet.get_path("backup/cut-1").join(&store_ids[0]);
+    fs::write(first_store.join("log/manifest"), "damaged").unwrap();
+    let result = verify_backup();
+    assert!(result.stdout.contains(&format!("store {}", store_ids[1])), "{}", result.stdout);
+    result.assert_failure(8, "1 of 2 stores failed");
+    fs::remove_dir_all(first_store).unwrap();
+    verify_backup().assert_failure(1, "1 of 2 stores failed");
+}
+
+#[tokio::test]
 async fn restore_decides_each_branch_from_its_siblings_and_each_store_by_itself() {
     let mut fleet = Fleet::start(2, &[]).await;
     for name in ["committed", "committed-later", "rolled-back", "heuristic", "read-only"] {

@@ -236,6 +236,35 @@ async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
 }
 
 #[tokio::test]
+async fn status_finds_a_leader_that_has_replaced_a_listed_member() {
+    let mut group = TestGroup::create(4);
+    group.start_members().await;
+    group.members[3].start().unwrap();
+    let [old_address, new_address] = [1, 3].map(|index| group.members[index].get_endpoint());
+    group.run_command(2, &["replace-member", &old_address, &new_address]).assert_success();
+    group.members[1].kill().unwrap();
+    group.transfer_leadership(3).await;
+    let rows = run_xalog(&["status", "--json", "--endpoint", &group.get_endpoint()]).parse_json();
+    assert_eq!((&rows[3]["endpoint"], &rows[3]["state"]), (&new_address.into(), &"serving".into()), "{rows}");
+}
+
+#[tokio::test]
+async fn status_fails_while_the_leader_has_no_admitted_follower() {
+    let (mut group, [leader, lost, restarted]) = start_filled_group().await;
+    group.members[lost].kill().unwrap();
+    // The pause keeps the leader from stepping down while no follower answers.
+    group.members[leader].pause().unwrap();
+    group.members[restarted].restart().unwrap();
+    group.wait_for_state(restarted, NodeState::Joining).await;
+    group.members[leader].resume().unwrap();
+    let run_status = || run_xalog(&["status", "--endpoint", &group.get_endpoint()]);
+    wait_until("status fails", async || run_status().exit_code != Some(0)).await;
+    group.run_command(restarted, &ADMIT_COMMAND).assert_success();
+    check_store(&group).await;
+    run_status().assert_success();
+}
+
+#[tokio::test]
 async fn two_restarted_members_go_on_without_the_third_only_after_the_operator_admits_them() {
     let (mut group, _) = start_filled_group().await;
     group.members.iter_mut().for_each(|member| member.kill().unwrap());

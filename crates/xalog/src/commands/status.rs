@@ -2,9 +2,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use clap::Args;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
-use xalog_client::{AdminClient, ClientError, split_endpoint};
+use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
 use xalog_proto::{NodeState, NodeStatus};
 
 use crate::{
@@ -77,8 +77,11 @@ fn list_notes(status: &NodeStatus) -> String {
         ("damaged_index_tables", format!("index tables under repair: {}", get_value("damaged_index_tables"))),
         ("damaged_reads_total", format!("damaged reads: {}", get_value("damaged_reads_total"))),
     ];
-    let notes: Vec<String> =
+    let mut notes: Vec<String> =
         notes.into_iter().filter(|(name, _)| get_value(name) > 0.0).map(|(_, note)| note).collect();
+    if is_leader_without_quorum(status) {
+        notes.insert(0, "requests wait for an admitted follower".into());
+    }
     notes.join("; ")
 }
 
@@ -112,8 +115,16 @@ fn format_error_state(error: &ClientError) -> &'static str {
     if error.get_node_error().is_some() { "refused" } else { "unreachable" }
 }
 
+/// Such a leader keeps its state, but can answer no read or write.
+fn is_leader_without_quorum(status: &NodeStatus) -> bool {
+    status.state() == NodeState::Serving
+        && get_metric(status, "member_leader") > 0.0
+        && get_metric(status, "counting_mirrors") == 0.0
+}
+
 fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStatus> {
     match result.as_ref().map(NodeStatus::state) {
+        Ok(_) if result.as_ref().is_ok_and(is_leader_without_quorum) => Some(ExitStatus::Retryable),
         Ok(NodeState::Serving | NodeState::Following) => None,
         Ok(NodeState::Stale) => Some(ExitStatus::DamagedStore),
         Ok(_) => Some(ExitStatus::Retryable),
@@ -124,9 +135,11 @@ fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStat
 
 /// Several members need a leader, whereas a follower that is named alone does not.
 fn find_store_exit_status(member_results: &[Result<NodeStatus, ClientError>]) -> Option<ExitStatus> {
+    let is_serving =
+        |status: &NodeStatus| status.state() == NodeState::Serving && !is_leader_without_quorum(status);
     match member_results {
         [result] => find_exit_status(result),
-        _ if member_results.iter().flatten().any(|status| status.state() == NodeState::Serving) => None,
+        _ if member_results.iter().flatten().any(is_serving) => None,
         _ => {
             let statuses =
                 member_results.iter().map(|result| find_exit_status(result).unwrap_or(ExitStatus::Retryable));
@@ -160,19 +173,40 @@ fn check_unique_stores(
     Err(ExitStatus::DamagedStore.with_message(message))
 }
 
+/// Returns the addresses of `endpoint` and their results. Adds a leader that has replaced a listed member.
+async fn query_members(
+    endpoint: &str,
+    options: &ClientOptions,
+) -> Result<(Vec<String>, Vec<Result<NodeStatus, ClientError>>), ClientError> {
+    let mut addresses: Vec<String> = split_endpoint(endpoint).map(String::from).collect();
+    let clients = addresses.iter().map(|address| AdminClient::new(address, options.clone()));
+    let clients = clients.collect::<Result<Vec<_>, _>>()?;
+    let mut results = join_all(clients.iter().map(AdminClient::get_status)).await;
+    let has_state = |state| results.iter().flatten().any(|status| status.state() == state);
+    if addresses.len() > 1
+        && has_state(NodeState::Following)
+        && !has_state(NodeState::Serving)
+        && let Ok(leader_address) = find_leader_address(endpoint, options).await
+        && !addresses.contains(&leader_address)
+    {
+        results.push(AdminClient::new(&leader_address, options.clone())?.get_status().await);
+        addresses.push(leader_address);
+    }
+    Ok((addresses, results))
+}
+
 pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> anyhow::Result<()> {
     endpoints = split_endpoint_list(&endpoints);
     if endpoints.is_empty() {
         endpoints = connection.endpoint.split(',').map(String::from).collect();
     }
-    let member_counts: Vec<usize> =
-        endpoints.iter().map(|endpoint| split_endpoint(endpoint).count()).collect();
-    let endpoints: Vec<String> =
-        endpoints.iter().flat_map(|endpoint| split_endpoint(endpoint)).map(String::from).collect();
     let options = connection.build_client_options()?;
-    let clients = endpoints.iter().map(|endpoint| AdminClient::new(endpoint, options.clone()));
-    let clients = clients.collect::<Result<Vec<_>, _>>()?;
-    let results = join_all(clients.iter().map(AdminClient::get_status)).await;
+    let stores = try_join_all(endpoints.iter().map(|endpoint| query_members(endpoint, &options))).await?;
+    let store_count = stores.len();
+    let failures: Vec<ExitStatus> =
+        stores.iter().filter_map(|(_, results)| find_store_exit_status(results)).collect();
+    let (endpoints, results): (Vec<_>, Vec<_>) =
+        stores.into_iter().flat_map(|(addresses, results)| addresses.into_iter().zip(results)).unzip();
     let nodes = endpoints.iter().map(|endpoint| endpoint.trim()).zip(&results);
     if json {
         print_line(Value::from_iter(nodes.map(|(endpoint, result)| match result {
@@ -188,15 +222,10 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
         )?;
     }
     check_unique_stores(&endpoints, &results)?;
-    let mut remaining_results = &results[..];
-    let stores = member_counts.iter().filter_map(|&member_count| remaining_results.split_off(..member_count));
-    let failures: Vec<ExitStatus> = stores.filter_map(find_store_exit_status).collect();
     match failures.iter().max_by_key(|&&status| status as u8) {
-        Some(status) => Err(status.with_message(format!(
-            "not serving: {} of {} nodes",
-            failures.len(),
-            member_counts.len()
-        ))),
+        Some(status) => {
+            Err(status.with_message(format!("not serving: {} of {store_count} nodes", failures.len())))
+        }
         None => Ok(()),
     }
 }

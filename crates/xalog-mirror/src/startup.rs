@@ -57,8 +57,8 @@ impl Startup<'_> {
                     if Instant::now() >= next_warning_time {
                         tracing::warn!(
                             reason,
-                            "waiting for a mirror; if it was promoted, stop this node; otherwise see \"A mirror is down\" \
- in docs/runbook.md"
+                            "waiting for a mirror or peer; if it was promoted, stop this node; otherwise see \
+                             \"A mirror is down\" in docs/replication.md"
                         );
                         next_warning_time = Instant::now() + STARTUP_WARNING_INTERVAL;
                     }

@@ -19,7 +19,7 @@ use crate::{
 /// for `status` does not change what a command for one store does.
 #[derive(Args)]
 pub struct FleetArguments {
-    /// Every store of the fleet, instead of --endpoint
+    /// Every store of the fleet; + joins the members of a group
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     endpoints: Vec<String>,
     #[command(flatten)]

@@ -48,7 +48,7 @@ fn wait_for_redundancy(node: &mut LocalNode) -> Result<()> {
     wait_for_mirrors(node, |listing| count_counting_mirrors(listing) == mirror_count).map(drop)
 }
 
-/// Follows the runbook if the node refuses its only mirror, which has come back old or empty.
+/// Follows `docs/replication.md` if the node refuses its only mirror, which has come back old or empty.
 fn replace_only_mirror(node: &mut LocalNode) -> Result<()> {
     let is_settled = |listing: &str| listing.contains(RISK_FLAG) || count_counting_mirrors(listing) == 1;
     if wait_for_mirrors(node, is_settled)?.contains(RISK_FLAG) {

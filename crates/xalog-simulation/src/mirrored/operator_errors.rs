@@ -212,7 +212,7 @@ impl<'a> OperatorSchedule<'a> {
             ));
             result.is_ok()
         };
-        // The runbook says to empty a dropped mirror.
+        // The manual says to empty a dropped mirror.
         if is_dropped && !accepts_split_brain_risk { self.empty_mirror(mirror_index) } else { Ok(()) }
     }
 

@@ -23,7 +23,7 @@ use crate::{
     arguments::ConnectionArguments,
     exit_status::ExitStatus,
     file_system_check::warn_of_unsupported_file_systems,
-    output::{print_line, print_table},
+    output::{escape_bytes, print_line, print_table},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -190,7 +190,7 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
                 json!({ "address": address, "state": state, "lag_records": lag_record_count, "error": last_error }),
             )?;
         }
-        let error = last_error.unwrap_or_default().escape_debug().to_string();
+        let error = escape_bytes(last_error.unwrap_or_default().as_bytes());
         rows.push([address, state.into(), lag_record_count.to_string(), error]);
     }
     match (json, rows.is_empty()) {

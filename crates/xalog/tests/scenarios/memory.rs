@@ -1,4 +1,4 @@
-//! The runbook's sizing rule, on a real process.
+//! The sizing rule of `docs/deployment.md`, on a real process.
 
 use futures::{StreamExt, stream};
 use xalog_client::operation::*;

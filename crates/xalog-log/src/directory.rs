@@ -97,7 +97,7 @@ pub struct LogDirectory {
     path: PathBuf,
     /// The manifest had an earlier format version when the directory was opened.
     had_older_format: bool,
-    lock: Mutex<Option<Box<dyn Any + Send + Sync>>>,
+    lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
     /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
     is_manifest_dirty: Mutex<bool>,
@@ -151,7 +151,7 @@ impl LogDirectory {
         let mut directory = Self::new(environment, path, identity, manifest);
         directory.had_older_format =
             metadata_file::peek_version(&manifest_bytes) < Some(metadata_file::FORMAT_VERSION);
-        (*directory.lock.lock(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
+        (*directory.lock.write(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
         Ok(directory)
     }
 
@@ -160,7 +160,7 @@ impl LogDirectory {
         let mut successor =
             Self::new(environment, &self.path, self.identity, Manifest::clone(&self.get_manifest()));
         successor.had_older_format = self.had_older_format;
-        *successor.lock.lock() = self.lock.lock().take();
+        *successor.lock.write() = self.lock.write().take();
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
         successor.pins.lock().files = std::mem::take(&mut self.pins.lock().files);
@@ -176,7 +176,7 @@ impl LogDirectory {
             is_busy: AtomicBool::new(false),
             path: path.into(),
             had_older_format: false,
-            lock: Mutex::default(),
+            lock: RwLock::default(),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
@@ -193,7 +193,14 @@ impl LogDirectory {
         // The next owner of the directory deletes them, and may reuse their names.
         self.pins.lock().files.clear();
         self.recyclable_files.lock().take_all_files();
-        self.lock.lock().take();
+        self.lock.write().take();
+    }
+
+    /// Delays the next owner of the directory until the guard is dropped, or fails if the log has closed.
+    /// A job that may outlive the log takes it before it changes a file.
+    pub fn hold_ownership(&self) -> Result<impl Sized, LogError> {
+        let guard = self.lock.read();
+        guard.is_some().then_some(guard).ok_or(LogError::Closed)
     }
 
     pub fn get_path(&self) -> &Path {
@@ -362,6 +369,7 @@ impl LogDirectory {
     }
 
     pub(crate) fn delete_file(&self, segment: SegmentId) -> Result<(), LogError> {
+        let _guard = self.hold_ownership()?;
         self.open_segments.remove(&segment);
         let path = self.get_segment_path(segment);
         self.environment.file_system.remove_file(&path).with_path(IoAction::Delete, &path)

@@ -47,7 +47,7 @@ fn overwrite_batch(
     if !location.segment.is_head() && !is_of_own_segment(directory, &batch)? {
         return Ok(false);
     }
-    let path = directory.get_segment_path(location.segment);
+    let (path, _guard) = (directory.get_segment_path(location.segment), directory.hold_ownership()?);
     let file = set.node.environment.file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
     file.write_at(batch.bytes, location.offset.into()).with_path(IoAction::Write, &path)?;
     file.sync().and_then(|()| file.drop_cache()).with_path(IoAction::Sync, &path)?;

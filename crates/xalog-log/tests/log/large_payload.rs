@@ -1,6 +1,6 @@
 //! A staged payload is written before its record is appended, and only then.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use xalog_log::{LargePayload, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::{
@@ -62,6 +62,25 @@ async fn a_staged_record_survives_a_power_loss_at_each_operation_whole_or_not_at
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_log_leaves_its_unlisted_files_to_the_next_owner() {
+    let disk = SimulatedDisk::new(1);
+    create_log(&SimulatedScheduler::new(1).create_environment(&disk), Path::new(DIRECTORY)).unwrap();
+    let log = replay_log(&disk).0.start().unwrap();
+    let payloads = [(); 8].map(|()| {
+        let mut payload = LargePayload::new(100, SEGMENT_SIZE);
+        payload.append_bytes(&[7; SEGMENT_SIZE]);
+        log.stage_payload(&mut payload).unwrap();
+        payload
+    });
+    log.close().await;
+    let (next_log, paths) = (replay_log(&disk).0, disk.list_files(DIRECTORY));
+    drop(payloads);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(disk.list_files(DIRECTORY), paths);
+    next_log.start().unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,6 +10,9 @@ An option marked † was rejected by argument, and not built.
 | [Log framing](log-format.md) | Whole 4 KiB blocks, one sync in flight, a checksum for each value | Rewriting the last block†; one checksum for a record† |
 | [Log writes](log-writes.md) | Buffered writes to recycled or zero-filled segments | `O_DIRECT`, io_uring, `fallocate`, appends |
 | [Index](index-choice.md) | A custom LSM tree: 299,000 branches/s | The `lsm-tree` crate: 107,000; RocksDB†; redb† |
+| [Index repair](index-repair.md) | Restore only the damaged key ranges, online; a parallel rebuild takes 7 s instead of 64 | Dropping the table†, which revives rows; a second index† |
+| [Descriptor caches](descriptor-caches.md) | A cached file opens on the request thread: five times the reads | Opening on a blocking thread; taking the connections' descriptors† |
+| [Large branches](large-branches.md) | Values are staged in the next segment's file: other branches' p99 fell from 140 to 6 ms, without mirrors | Interleaved chunks†; writing into the spare segment† |
 | [Cleaner](cleaner.md) | Greedy victims; a tombstone horizon for each segment | Cost-benefit and oldest-first victims; counts of dead versions† |
 | [Log space](log-space.md) | A throttle on the size of all files, every 10 ms | A throttle on dead data between passes, which reached nearly twice the bound |
 | [File systems](file-systems.md) | XFS and journalled ext4; a reserve on each volume | `chattr +C` on btrfs |

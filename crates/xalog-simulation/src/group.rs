@@ -180,6 +180,8 @@ impl World {
         self.create_store()?;
         // A leader without followers stalls, and then steps down.
         self.model.tolerated_codes = vec![ErrorCode::Unavailable, ErrorCode::Overloaded];
+        // From a copy of the generator, so that the other seeds keep their schedules.
+        self.model.may_have_damaged_tables = self.random.clone().random_bool(0.25);
         let run_group = async {
             let (sender, leaderships) = mpsc::unbounded();
             let group = RefCell::new(Group::new(self, sender));

@@ -28,7 +28,7 @@ pub async fn wait_for_scrubbing() {
 
 #[derive(Clone, Copy, Debug)]
 pub struct TableDamage {
-    seed: u64,
+    pub seed: u64,
     /// `None` damages the tables before the process starts.
     pub delay: Option<Duration>,
 }
@@ -78,11 +78,6 @@ impl World {
                 ..Stall::choose_randomly(random)
             });
         }
-        // The check of the recovery may wait for a repair, which needs space. Only after that check does
-        // a full disk's duration start.
-        plan.full_disk
-            .iter_mut()
-            .for_each(|disk| disk.start_delay = disk.start_delay.or(Some(Duration::ZERO)));
         self.run_plan(&plan)?;
         self.choose_power_loss();
         self.run_process(async |process, workload| {

@@ -107,6 +107,8 @@ pub struct Model {
     history_point: Option<HistoryPoint>,
     /// Errors that the injected faults and the configured limits justify.
     pub tolerated_codes: Vec<ErrorCode>,
+    /// Otherwise a damaged table is a violation: its repair would hide a missing sync or an early deletion.
+    pub may_have_damaged_tables: bool,
 }
 
 impl Model {
@@ -123,6 +125,7 @@ impl Model {
             unacknowledged_facts: Vec::new(),
             history_point: None,
             tolerated_codes: Vec::new(),
+            may_have_damaged_tables: false,
         }
     }
 

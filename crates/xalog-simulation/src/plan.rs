@@ -21,14 +21,14 @@ use crate::{
     world::{Stop, World, get_file_length, has_file},
 };
 
-const UNLIMITED_CAPACITY: u64 = 1 << 40;
+pub(crate) const UNLIMITED_CAPACITY: u64 = 1 << 40;
 
 /// Another user of the volume takes all but `free_bytes`.
 #[derive(Clone, Copy, Debug)]
 pub struct FullDisk {
     free_bytes: u64,
     /// `None` fills the disk before the process starts.
-    pub start_delay: Option<Duration>,
+    start_delay: Option<Duration>,
     duration: Duration,
 }
 
@@ -184,6 +184,11 @@ impl World {
             get_file_length(&disk, "reserve") >= 2 * BLOCK_SIZE && has_file(&disk, "checkpoint");
         self.model.tolerated_codes = plan.list_tolerated_codes();
         self.is_index_damaged = plan.has_read_error();
+        // Damage outlasts the process, and a read error does not.
+        let has_damaged_files = self.model.may_have_damaged_tables || plan.table_damage.is_some();
+        self.model.may_have_damaged_tables = has_damaged_files || plan.has_read_error();
+        self.full_disk_timeout =
+            plan.full_disk.filter(|_| self.model.may_have_damaged_tables).map(|disk| disk.duration);
         let limits = self.options.limits.clone();
         if plan.has_low_limits {
             self.options.limits =
@@ -238,7 +243,8 @@ impl World {
         })?;
         disk.set_capacity(UNLIMITED_CAPACITY);
         self.model.tolerated_codes.clear();
-        self.is_index_damaged = false;
+        (self.is_index_damaged, self.full_disk_timeout) = (false, None);
+        self.model.may_have_damaged_tables = has_damaged_files;
         self.options.limits = limits;
 
         let faults = disk.take_injected_faults();

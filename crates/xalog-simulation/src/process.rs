@@ -155,6 +155,11 @@ impl Process<'_> {
             let request = build_get_branch(self.model.borrow().get_xid(index));
             let mut reply = self.handle_request(request.clone()).await?;
             while matches!(&reply.response, Response::Error(error) if error.code() == ErrorCode::Overloaded) {
+                ensure!(
+                    self.model.borrow().may_have_damaged_tables,
+                    "no fault justifies {:?}",
+                    reply.response
+                );
                 ensure!(self.start_time.elapsed() < DEADLOCK_TIMEOUT, "no repair ends {:?}", reply.response);
                 sleep(REPAIR_POLL_INTERVAL).await;
                 reply = self.handle_request(request.clone()).await?;
@@ -174,7 +179,21 @@ impl Process<'_> {
         for key in workload.keys.iter() {
             self.submit_request(build_read(vec![build_get(key, false)])).await?;
         }
-        self.send_request(build_recover(0)).await.map(drop)
+        self.send_request(build_recover(0)).await?;
+        self.check_index_tables()
+    }
+
+    /// Fails if the engine has found a damaged table although no fault has caused one.
+    pub(crate) fn check_index_tables(&self) -> Result<()> {
+        let status = self.engine.get_status();
+        // Every read fails after a crash, and marks its table.
+        let is_alive = self.disk.get_crash_count() == self.crash_count;
+        let has_damage = status.index_repair_count > 0 || (is_alive && status.index.damaged_table_count > 0);
+        ensure!(
+            !has_damage || self.model.borrow().may_have_damaged_tables,
+            "no fault justifies a damaged index table"
+        );
+        Ok(())
     }
 
     /// Rolls back the active branches and commits the others. No lock or memory may then be held.

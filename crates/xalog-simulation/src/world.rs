@@ -19,6 +19,7 @@ use crate::{
     inspection::LogContents,
     model::{Model, SCAN_RESPONSE_BYTES},
     panics::catch_task_panics,
+    plan::UNLIMITED_CAPACITY,
     process::{DEADLOCK_TIMEOUT, Process, ProcessStopped},
     workload::{Workload, choose_one},
 };
@@ -87,6 +88,8 @@ pub struct World {
     pub coverage: Coverage,
     /// Otherwise, a rebuild in spite of a checkpoint is a violation: it would hide a faulty checkpoint.
     pub is_index_damaged: bool,
+    /// Ends a full disk during the check of a recovery, which may wait for a repair that needs space.
+    pub(crate) full_disk_timeout: Option<Duration>,
     /// Prints every request, reply and fault.
     pub is_traced: bool,
     pub(crate) unix_time_offset_ms: i64,
@@ -111,6 +114,7 @@ impl World {
             random,
             coverage: Coverage::default(),
             is_index_damaged: false,
+            full_disk_timeout: None,
             is_traced: false,
             unix_time_offset_ms: 0,
             log_contents: LogContents::default(),
@@ -236,7 +240,19 @@ impl World {
             is_traced: self.is_traced,
         };
         let mut work = Box::pin(async {
-            process.check_recovery().await.context("wrong state after a restart")?;
+            let end_full_disk = async {
+                if let Some(duration) = self.full_disk_timeout {
+                    tokio::time::sleep(duration).await;
+                    process.disk.set_capacity(UNLIMITED_CAPACITY);
+                }
+                std::future::pending().await
+            };
+            let result = tokio::select! {
+                biased;
+                result = process.check_recovery() => result,
+                result = end_full_disk => result,
+            };
+            result.context("wrong state after a restart")?;
             work(&process, &mut self.workload).await
         });
         let exit_delay = Duration::from_millis(self.random.random_range(0..10));
@@ -281,6 +297,7 @@ impl World {
         for (point, count) in process.scheduler.get_visit_counts() {
             process.coverage.borrow_mut().add_count("point", point, count);
         }
+        process.check_index_tables()?;
         let status = process.engine.get_status();
         let counts = [
             ("checkpoints", status.checkpoint_count),

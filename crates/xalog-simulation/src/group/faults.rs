@@ -26,6 +26,7 @@ use super::machine::{Leadership, MemberProcess};
 use crate::{
     DATA_DIRECTORY, World,
     coverage::Coverage,
+    index_damage::TableDamage,
     mirrored::network::{Host, Network},
     workload::choose_one,
 };
@@ -51,6 +52,8 @@ pub enum Fault {
     DelayMessages,
     TransferLeadership,
     Replace,
+    /// Derived data only, so any number of members may have it at once.
+    DamageTables,
 }
 
 #[rustfmt::skip]
@@ -111,6 +114,7 @@ pub struct Group {
     /// These two are since the group was last redundant.
     has_emptied_disk: bool,
     has_replaced_member: bool,
+    damages_tables: bool,
     options: EngineOptions,
     delays: Delays,
     leaderships: mpsc::UnboundedSender<Leadership>,
@@ -138,6 +142,7 @@ impl Group {
             acknowledged_sequence: Rc::default(),
             has_emptied_disk: false,
             has_replaced_member: false,
+            damages_tables: world.model.may_have_damaged_tables,
             options: world.options.clone(),
             delays: world.delays,
             leaderships,
@@ -270,6 +275,10 @@ impl Group {
             );
             steps.insert(random.random_range(0..=steps.len()), step);
         }
+        for _ in (0..2).filter(|_| self.damages_tables) {
+            let step = (DamageTables, random.random_range(0..indexes.len()), 600);
+            steps.insert(random.random_range(0..=steps.len()), step);
+        }
         let resolve_step = |(fault, position, max_delay_ms): (Fault, usize, u64)| {
             (fault, indexes[position], Duration::from_millis(random.random_range(0..=max_delay_ms)))
         };
@@ -326,6 +335,8 @@ impl Group {
                 (self.machines[index].disk, self.lost_index) = (disk, Some(index));
                 self.lost_sequence = self.acknowledged_sequence.get();
             }
+            DamageTables => TableDamage { seed: self.random.random(), delay: None }
+                .damage_tables(&self.machines[index].disk),
             StallSync => self
                 .stalls
                 .push(self.machines[index].process.as_ref()?.host.scheduler.hold_point("log.before_sync")),

@@ -44,6 +44,7 @@ fn check_damaged_store(world: &mut World, path: &Path, max_damaged_key_count: us
     let is_table = path.extension().is_some_and(|extension| extension == "table");
     world.model.tolerated_codes = Vec::from_iter(is_in_log.then_some(ErrorCode::DataCorrupted));
     world.is_index_damaged = !is_in_log && !is_table;
+    world.model.may_have_damaged_tables = is_table;
     if is_in_log {
         // Too small for a value cache, which would answer the reads after cleaning in place of the copies.
         world.options.cache_size = world.options.cache_size.min(16 << 10);

@@ -10,7 +10,7 @@ fn promises_hold_and_a_group_recovers_when_its_members_fail() {
     #[rustfmt::skip]
     let required_events = [
         "RestoreImage", "EmptyDisk", "DamageDisk", "StallSync", "Pause", "CutOneWay", "FlapLink", "TransferLeadership",
-        "Replace", "all members are admitted",
+        "Replace", "DamageTables", "all members are admitted",
     ];
     for name in required_events {
         assert!(coverage.get_count("group", name) > 0, "no run has the event {name:?}\n{coverage}");

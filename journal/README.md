@@ -89,6 +89,7 @@ An option marked † was rejected by argument, and not built.
 | [History checker](history-checker.md) | Record in a proxy; order versions by their locks | Recording in the application† or the node† |
 | [Verifying counters](counter-verification.md) | Bounds over the possible holders, and 12 planted bugs; it found three real ones | Counting each increment by itself: 40 false violations |
 | [Review of the one-sync commit](one-sync-review.md) | No wrong answer among 715,997 commits under 1,520 faults | Reporting a resolver's decision before a participant confirms it |
+| [Review of the storage changes](storage-review.md) | Four faults in combinations of the cleaner, the repair and mirrors; four checks tightened | |
 | [Following the manual](manual-walkthrough.md) | No wrong answer; five faults in recovery and in the commands | A note in the manual for each† |
 | [Benchmark audit](benchmark-audit.md) | A linear hash of counters and keys | A model of every row†; totals only† |
 | [Benchmark processes](benchmark-processes.md) | Child processes join a group; goodput and refusals beside latency | Pipes to the parent†; one latency for commits and refusals† |

@@ -6,7 +6,6 @@ use super::{
     Report, ViolationKind,
     accesses::{Access, Key, LockMode, get_lock_mode, get_operations},
     branches::{Branch, Branches},
-    incarnations::Incarnations,
     outcomes::find_node_stop,
 };
 use crate::history::{Exchange, History, Time};
@@ -51,12 +50,7 @@ fn check_writers(
 
 /// The branch that a `LOCK_CONFLICT` names can still have held a lock that conflicts with the refused
 /// one, or with a writer that was queued ahead of it.
-pub fn check_refusals(
-    history: &History,
-    branches: &Branches,
-    incarnations: &Incarnations,
-    report: &mut Report,
-) {
+pub fn check_refusals(history: &History, branches: &Branches, report: &mut Report) {
     for exchange in &history.exchanges {
         let Some(Response::Error(error)) = &exchange.response else { continue };
         if error.code() != ErrorCode::LockConflict {
@@ -72,8 +66,7 @@ pub fn check_refusals(
             .filter(|(index, _)| error.operation_index.is_none_or(|failed| failed as usize == *index))
             .filter_map(|(_, operation)| operation.kind.as_ref());
         let is_justified = branches.find(exchange.node, blocking_xid).is_some_and(|holder| {
-            // A replaced leader cannot know its successor's decisions, and its refusal is retryable.
-            (can_hold_locks(history, holder, exchange) || incarnations.is_superseded(exchange))
+            can_hold_locks(history, holder, exchange)
                 && refused.any(|kind| {
                     holder.list_operations().any(|held| do_conflict(kind, held))
                         || list_waiting_operations(history, exchange).any(|waiting| {

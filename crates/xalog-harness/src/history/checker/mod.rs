@@ -46,8 +46,8 @@ pub fn check_history(history: &History) -> Report {
     outcomes::check_outcomes(history, &branches, &fences, &mut report);
     recover::check_listings(history, &branches, &mut report);
     atomicity::check_atomicity(history, &branches, &mut report);
-    let incarnations = incarnations::Incarnations::collect(history, &mut report);
-    locks::check_refusals(history, &branches, &incarnations, &mut report);
+    report.add_count("incarnations that served", incarnations::count_incarnations(history));
+    locks::check_refusals(history, &branches, &mut report);
 
     let mut graph = serializability::DependencyGraph::new(history, &branches);
     for (key, mut accesses) in accesses::collect_accesses(history, &branches, &mut report) {

@@ -47,7 +47,7 @@ fn unrelated_or_released_key_must_not_be_refused() {
 }
 
 #[test]
-fn only_a_replaced_leader_may_refuse_a_released_key_and_it_must_return_no_old_value() {
+fn a_replaced_leader_must_not_refuse_a_released_key_or_return_an_old_value() {
     let fail_over = || {
         let mut script = start_with_prepared_branch();
         for incarnation in [1, 2] {
@@ -58,7 +58,7 @@ fn only_a_replaced_leader_may_refuse_a_released_key_and_it_must_return_no_old_va
         script.commit("x");
         script
     };
-    fail_over().select_stream(1).refuse_read("a", "x").expect(&[]);
+    fail_over().select_stream(1).refuse_read("a", "x").expect(&[SpuriousLockConflict]);
     fail_over().select_stream(2).refuse_read("a", "x").expect(&[SpuriousLockConflict]);
     fail_over().select_stream(1).refuse_read("b", "x").expect(&[SpuriousLockConflict]);
     fail_over().select_stream(1).read(get("a"), create_empty_result()).expect(&[CommittedWriteMissing]);

@@ -1,0 +1,37 @@
+# A review of the cleaner, the index repair and the standby
+
+The three were written at the same time. A reviewer who wrote none of them read their combinations, and every change to an existing test since `acc0e9f`.
+
+## Faults
+
+Each was reproduced first, by the test that now guards it. No simulation had found any of them.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A deleted row came back after a swap | A group's located rows were swapped, and then a table read for its other rows failed with `ENOMEM`. A write before the retry named the output, which is not tracked. After a checkpoint the retry swapped the row again. | A retry compares every row with the index. |
+| A deleted row came back after an index repair | A segment of live lists with a damaged first record counted as an ordinary one. The later scan was to report the damage, but a mirror can repair it first. | The scan fails at a list that was not loaded, and the repair is repeated. |
+| A committed increment was lost | A rebuild marked a held counter as damaged, and its holder committed without a write. A mirror then restored the old value. | With mirrors the start fails, and is repeated with a mirror's copy. |
+| One missing table made every mirror delete its index | A snapshot omits an incomplete index, and an installation deletes what the snapshot lacks. | A mirror's snapshot lists every table. One that neither side has is sent as zeros. |
+
+The first was found through a changed test. The test of a swap whose table read fails had become a test that a swap reads no table, although unlocated keys still do.
+The random schedules inject no `ENOMEM`.
+
+## Checks that had become weaker
+
+| Check | Now |
+|---|---|
+| A torn or missing table used to fail the simulation through its rebuild. An online repair could hide it, and the check of a recovery retried any `OVERLOADED`. | Both need an injected fault. The earlier checks also caught the new planted bug `table-sync-skipped`, through a refused read. |
+| After one seed failed, damaged tables no longer started on a full disk. | They do, and the full disk ends while the check waits. |
+| The history checker accepted a stale lock conflict from a replaced leader. | It does not, since the leader now confirms its epoch first. |
+| The throttle's test checked the log's size only at its end. | After every branch, with the old bound before the stall. |
+
+The expiry test of fleet backups is sound: its added checkpoint makes its precondition durable.
+
+A quarter of the group simulation's seeds now damage the tables of any member. It found no violation in 12,024 schedules, and the single-node simulation none in 80,455.
+
+## Found by reading, and not reproduced
+
+- A repair pauses the cleaner and its throttle for a pass over the log, and needs space for its sort. If the volume fills first, or the log has a damaged record, the repair
+  keeps failing, and so does every sweep.
+- After a repair, each overwrite in an older segment is an unlocated key, and that set is copied under the segment table's lock for each victim.
+- Without a mirror, copying a damaged counter's segment back from a backup would restore a value that lacks the increments committed since the rebuild.

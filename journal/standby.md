@@ -43,6 +43,7 @@ The 1,093 ms replayed 300 MB that the standby had not reached, probably because 
 | Three, skewed, 6,000 | Transfer | 73, 75, 175 | Raised for 1 to 2 s |
 | One, 20,000 | Pause for 1.5 s | 623, 786, 1,119 | Seconds, from the second on |
 | One, 20,000 | Transfer | 164, 231, 252 | Up to 5 s from the second on, with further gaps of up to 739 ms |
+| The same, repeated | Transfer | 123, 72, 87 | At most 375 ms. I did not find why the two runs differ |
 | One, 25,000 | Transfer | 125, 78, 69 | Too noisy to tell |
 | One, 40,000 | Pause for 1.5 s | 604, 1,716, 1,246 | The backlog never drained |
 | One, 40,000 | Rolling restart | Under 98, 107, 806 | 9 s of backlog after the third |

@@ -29,9 +29,13 @@ The expiry test of fleet backups is sound: its added checkpoint makes its precon
 
 A quarter of the group simulation's seeds now damage the tables of any member. It found no violation in 12,024 schedules, and the single-node simulation none in 80,455.
 
-## Found by reading, and not reproduced
+## Not fixed
 
-- A repair pauses the cleaner and its throttle for a pass over the log, and needs space for its sort. If the volume fills first, or the log has a damaged record, the repair
-  keeps failing, and so does every sweep.
+A repair needs space for its sort, and a sweep needs the repair. On a full simulated volume of 24 MiB, one lost table of 28 was repaired. With all 28 lost, 26 were still damaged
+after 60 s, and a rebuild had no room either. The operator must then add space.
+
+The following come from reading alone:
+
+- A repair pauses the cleaner and its throttle for a pass over the log, so the volume can fill meanwhile. A damaged record that no mirror has fails every repair, and so every sweep.
 - After a repair, each overwrite in an older segment is an unlocated key, and that set is copied under the segment table's lock for each victim.
 - Without a mirror, copying a damaged counter's segment back from a backup would restore a value that lacks the increments committed since the rebuild.

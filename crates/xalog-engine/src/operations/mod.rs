@@ -257,6 +257,13 @@ impl<'a> OperationExecutor<'a> {
         self.charge_memory(&mut *self.lock_workspace()?, byte_count)
     }
 
+    pub fn subtract_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
+        self.lock_workspace()?.memory.subtract_bytes(byte_count, &self.node.admission);
+        self.response_bytes -= byte_count;
+        self.request_memory -= byte_count;
+        Ok(())
+    }
+
     /// The caller has charged the value's memory.
     pub fn buffer_write(&self, key: &Key, value: Option<Vec<u8>>) -> Result<(), RequestError> {
         let mut workspace = self.lock_workspace()?;

@@ -36,17 +36,29 @@ impl OperationExecutor<'_> {
             byte_limit: self.node.options.limits.scan_response_bytes.saturating_sub(self.response_bytes),
         };
         let unlocked_generation = scan.read_committed.then(|| self.node.state.index.get_generation());
-        let plan = match scan.read_committed {
-            true => self.plan_committed_scan(&query).await?,
-            false => self.plan_locked_scan(&query).await?,
-        };
+        loop {
+            let plan = match scan.read_committed {
+                true => self.plan_committed_scan(&query).await?,
+                false => self.plan_locked_scan(&query).await?,
+            };
+            if let Some(result) = self.execute_plan(plan).await? {
+                unlocked_generation.inspect(|generation| self.cover_repeated_lookups(*generation));
+                return Ok(result);
+            }
+        }
+    }
+
+    /// Returns `None` if a planned row was deleted and its value cleaned, which only a lock prevents.
+    /// The other rows would not reach the scan's limit.
+    async fn execute_plan(&mut self, plan: ScanPlan) -> Result<Option<OperationResult>, RequestError> {
         self.durable_at = self.durable_at.max(plan.max_version);
         self.add_response_bytes(plan.byte_count)?;
-        let rows = self.read_planned_rows(plan.rows).await?;
-        unlocked_generation.inspect(|generation| self.cover_repeated_lookups(*generation));
+        let Some(rows) = self.read_planned_rows(plan.rows).await? else {
+            return self.subtract_response_bytes(plan.byte_count).map(|()| None);
+        };
         // No row is below the empty key, and as an `end_key` it would restart the scan.
         let resume_key = plan.resume_key.map(|key| to_user_key(&key).to_vec()).filter(|key| !key.is_empty());
-        Ok(OperationResult { value: None, rows, resume_key })
+        Ok(Some(OperationResult { value: None, rows, resume_key }))
     }
 
     /// A plan is only a guess until the range that it covers was locked before it was made, or is
@@ -85,7 +97,7 @@ impl OperationExecutor<'_> {
     async fn read_planned_rows(
         &mut self,
         planned_rows: Vec<PlannedRow>,
-    ) -> Result<Vec<KeyValue>, RequestError> {
+    ) -> Result<Option<Vec<KeyValue>>, RequestError> {
         let mut rows = Vec::with_capacity(planned_rows.len());
         let planned_rows = Arc::new(planned_rows);
         for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {
@@ -99,10 +111,12 @@ impl OperationExecutor<'_> {
                     let value = self.lock_workspace()?.keys[key].write.clone().flatten();
                     row = value
                         .map(|value| KeyValue { key: to_user_key(key).to_vec().into(), value: value.into() });
+                } else if row.is_none() {
+                    return Ok(None);
                 }
                 rows.extend(row);
             }
         }
-        Ok(rows)
+        Ok(Some(rows))
     }
 }

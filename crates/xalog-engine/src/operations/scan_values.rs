@@ -71,7 +71,7 @@ fn count_adjacent_values(values: &[StoredValue]) -> usize {
 }
 
 impl ValueReader<'_> {
-    /// Returns one element for each of `rows`: `None` if it has no entry. The caller holds their locks.
+    /// Returns one element for each of `rows`: `None` if it has no entry, or was deleted and cleaned since.
     pub fn read_rows(
         &self,
         rows: &[PlannedRow],

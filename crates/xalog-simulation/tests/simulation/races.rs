@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use xalog_proto::{Completion, Request};
+use xalog_proto::{Completion, Operation, Request, Response, Scan, operation::Kind};
 use xalog_simulation::{Process, World, inspection::LogContents, requests::*};
 
 use crate::script::{Script, create_scripted_world};
@@ -272,5 +272,40 @@ fn request_is_right_when_its_segment_is_cleaned_and_recycled_between_its_steps()
         assert_eq!(LogContents::read_from(&world.disk).unwrap().relocated_prepares.len(), 1);
         world.disk.lose_power();
         world.verify_recovery_and_rebuild().unwrap();
+    }
+}
+
+#[test]
+fn an_unlocked_scan_reaches_its_limit_when_a_planned_row_is_deleted_and_cleaned() {
+    for (reverse, deleted_key, expected_keys) in [(false, b"a", b"bc"), (true, b"d", b"cb")] {
+        let (mut world, script) = (create_scripted_world(1, b"abcdz"), Script::default());
+        let puts = b"abcd".iter().map(|key| build_put(&[*key], &[*key; 100])).collect();
+        world.run_process(async |process, _| script.commit_operations(process, puts).await).unwrap();
+        let response = world.run_process(async |process, _| {
+            // The second lookup reads the planned values.
+            let mut hold = process.scheduler.hold_point_after("read.before_lookup", 1);
+            let delete_and_clean = async {
+                hold.wait_until_reached().await;
+                // Only the scan stays suspended.
+                process.scheduler.hold_point("read.before_lookup").release();
+                script.commit_operations(process, vec![build_delete(deleted_key)]).await?;
+                script.fill_segment(process).await?;
+                script.clean_log(process).await?;
+                drop(hold);
+                Ok(())
+            };
+            let scan = Scan {
+                start_key: b"a".into(),
+                end_key: b"e".into(),
+                limit: 2,
+                read_committed: true,
+                reverse,
+            };
+            let request = build_read(vec![Operation { kind: Some(Kind::Scan(scan)) }]);
+            Ok(tokio::try_join!(process.send_request(request), delete_and_clean)?.0)
+        });
+        let Ok(Response::Read(response)) = response else { panic!("{response:?}") };
+        let keys: Vec<u8> = response.results[0].rows.iter().map(|row| row.key[0]).collect();
+        assert_eq!(keys, expected_keys);
     }
 }

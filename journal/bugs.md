@@ -117,3 +117,23 @@ A review also found that a mirror's `read_chunk` reported `ENOMEM` as a damaged 
 | The mirrored simulation's seed 9001405 failed: faults kept the only mirror from confirming for 10 s, and a new branch got `OVERLOADED`. | The reply is right, and the model allowed it in no case. It now allows it only after such a stall, during faults. |
 | On a starved machine, a retry that a silent node or any other retryable error ended counted as a resolved lock conflict. Conflicts with a stalled branch could then lower the admission limit. | Fixed. Five tests also took such an attempt for a failure, and now tell the two apart. |
 | The mirrored simulation's seed 9016686 failed. A power loss left a head segment with part of a block, a snapshot listed that length, and the next start of the mirror called its intact copy damaged. The node would have repaired it. | Fixed. Reading the code showed a second way to the same result, which the simulation's atomic appends cannot reach: listing an extension that a concurrent append has not synced. |
+
+## Rare violations in long campaigns
+
+Nine seeds showed six faults, all in the product. No check changed. The seeds depend on the build, so each fault has a directed test in `mirror_rejoin.rs` or `races.rs` that fails without its fix.
+
+| Seeds (build) | Fault | Fix |
+|---|---|---|
+| 65200952 (8dab42d) | A mirror restarted with a damaged manifest during the transfer of a background checkpoint. The transfer went on and replaced the whole copy with its older snapshot. The mirror was intact and **admitted without a confirmed record**, so a promotion would have lost it silently. The existing guard knew the former tip only if the scrub had found the damage. | A copy without a tip refuses an installation until a handshake has revoked its admission. |
+| 65100805, 69100441, 69200459, 70101064 (8dab42d) | Damage to a mirror's last batch looks like a torn tail. The node took the shorter log for a rolled-back disk, and the store waited for the operator. A startup had the same fault. | The status has the torn tail's length, from the `.torn` file after a cut. A disk with remains of the last confirmed batch is not older than that batch, so the node repairs it. |
+| 67100075 (8dab42d) | A mirror promised the epoch of a startup that failed, and was dropped. The next attempt chose the same counter or a lower one, so the mirror could not be added again. `add-mirror` compared whole IDs, and so accepted half of those with an equal counter. | A node records each epoch that it chooses, and the next is higher. `add-mirror` compares counters. |
+| 7110042 (4d349d0) | One mirror was emptied while the other discarded its copy. The node advised `--accept-split-brain-risk`, although the other was about to become a witness. | The emptied mirror waits for a member that has kept its promises and is catching up. |
+| 7130540 (4d349d0) | A mirror that was being added discarded its copy, and the node restarted. A damaged copy of a non-member may be another history, so the node refused to start. | The status says that the copy was discarded, which follows a check of its history. Its ended incarnations are still compared. |
+| 1200078 (4d349d0) | A row of a `read_committed` scan was deleted and its segment cleaned between the plan and the read. The scan omitted it and returned fewer rows than its limit. | The scan plans again. |
+
+Wrong guess: that the first five seeds had one cause, in the new replay of a follower. They share only the message. Printing the expected and the reported tip separated them.
+
+Rejected: accepting any log that is one batch short, which would accept a disk image from before that batch; and falling back to a locked scan, whose lock would last until the branch ends.
+
+Limits: a rollback to an image taken during the write of the last confirmed batch is now as undetectable as one to an image taken just after it. A last batch that has lost both of its tags, or a group that was cut on a full volume, leaves no evidence and still needs the operator.
+A node without members in its state file remembers a failed startup's epoch only until it exits; `add-mirror` then asks for an empty directory.

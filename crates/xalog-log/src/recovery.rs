@@ -291,6 +291,17 @@ impl RecoveringLog {
 }
 
 impl LogDirectory {
+    /// Returns the length of the longest readable tail that [`Self::cut_torn_tail`] has saved from `location`.
+    pub(crate) fn measure_saved_tail(&self, location: Location) -> Option<u32> {
+        let file_system = &*self.environment.file_system;
+        let prefix = Path::new(&location.segment.to_string()).with_extension(format!("{}-", location.offset));
+        let (prefix, names) = (prefix.to_str()?, file_system.list_directory(self.get_path()).ok()?);
+        let measure_file =
+            |name: &String| file_system.open_for_reading(&self.get_path().join(name)).ok()?.get_length().ok();
+        let saved_names = names.iter().filter(|name| name.starts_with(prefix) && name.ends_with(".torn"));
+        saved_names.filter_map(measure_file).max()?.try_into().ok()
+    }
+
     /// The bytes are saved because media damage to the very last batch looks the same.
     pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
         let file_system = &*self.environment.file_system;

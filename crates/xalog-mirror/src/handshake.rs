@@ -30,9 +30,23 @@ impl Expectation {
     }
 
     /// Damage to the log leaves the promise intact, but a shorter log may be a disk that was rolled back.
+    /// A disk that has remains of the last confirmed batch is not older than that batch.
     fn has_kept_promises(self, status: &ReplicaStatus) -> bool {
-        Self { tip: status.tip.and(self.tip), ..self }.has_kept_data(status)
+        let is_damaged = status.tip.zip(self.tip).is_none_or(|(tip, expected_tip)| {
+            (tip.next_batch..tip.next_batch.advance_by(status.torn_tail_length))
+                .contains(&expected_tip.last_batch)
+        });
+        Self { tip: self.tip.filter(|_| !is_damaged), ..self }.has_kept_data(status)
     }
+}
+
+/// The best state of a member that has kept its promises.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Witness {
+    Absent,
+    /// It will count without the operator.
+    CatchingUp,
+    Counting,
 }
 
 impl MirrorSet {
@@ -53,8 +67,16 @@ impl MirrorSet {
             expectation.filter(|expectation| !expectation.has_kept_data(&status))
         {
             self.update_mirror(address, |mirror| mirror.is_admitted = false);
-            let has_witness = self.ask_other_members(address, link.epoch).await?;
-            if !has_witness && !expectation.has_kept_promises(&status) {
+            let witness = self.ask_other_members(address, link.epoch).await?;
+            if expectation.has_kept_promises(&status) {
+                // If the reply to the promise is lost, a delayed snapshot may give a damaged copy an earlier tip.
+                self.update_mirror(address, |mirror| mirror.highest_tip = status.tip);
+            } else if witness == Witness::CatchingUp {
+                fail!(
+                    Unreachable,
+                    "it has lost data, and counts again only after another mirror has caught up"
+                );
+            } else if witness == Witness::Absent {
                 fail!(Refused, "{NO_WITNESS_REASON}");
             }
         }
@@ -130,11 +152,18 @@ impl MirrorSet {
 
     /// The mirror at `lost_address` has lost data, and so perhaps a promise to a successor, which has the promise of
     /// every member. Returns whether one of the others is a witness that there is no successor.
-    async fn ask_other_members(&self, lost_address: &str, epoch: u64) -> Result<bool> {
-        let others: Vec<(String, Option<Expectation>)> = {
+    async fn ask_other_members(&self, lost_address: &str, epoch: u64) -> Result<Witness> {
+        let others: Vec<(String, Expectation, Witness)> = {
             let state = self.state.lock();
             let describe_member = |(address, mirror): (&String, &MirrorState)| {
-                (address.clone(), state.is_counting(mirror).then(|| Expectation::new(mirror, epoch)))
+                let witness = if state.is_counting(mirror) {
+                    Witness::Counting
+                } else if state.is_known_to_all(mirror) {
+                    Witness::CatchingUp
+                } else {
+                    Witness::Absent
+                };
+                (address.clone(), Expectation::new(mirror, epoch), witness)
             };
             state
                 .list_members()
@@ -142,8 +171,8 @@ impl MirrorSet {
                 .map(describe_member)
                 .collect()
         };
-        let mut has_witness = false;
-        for (address, expectation) in others {
+        let mut best_witness = Witness::Absent;
+        for (address, expectation, witness) in others {
             let status = match self.connect(&address)?.call_for_status(Request::GetStatus).await {
                 Ok(status) => status,
                 Err(error) => {
@@ -154,8 +183,10 @@ impl MirrorSet {
                 }
             };
             self.check_promise(&status, epoch)?;
-            has_witness |= expectation.is_some_and(|expectation| expectation.has_kept_promises(&status));
+            if expectation.has_kept_promises(&status) {
+                best_witness = best_witness.max(witness);
+            }
         }
-        Ok(has_witness)
+        Ok(best_witness)
     }
 }

@@ -72,7 +72,7 @@ impl History {
             let last_sequence = status.incarnations.last()?.first_sequence - 1;
             let known_history = Self { incarnations: status.incarnations.clone(), last_sequence };
             let is_contained = known_history.find_last_record().is_none_or(|last| self.contains_point(last));
-            return (!is_member || !is_contained).then(|| {
+            return (!(is_member || status.is_discarded) || !is_contained).then(|| {
                 format!("has a damaged copy, which may have records that the store lacks; {CONFLICT_ADVICE}")
             });
         };

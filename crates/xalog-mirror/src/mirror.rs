@@ -234,6 +234,13 @@ impl Mirror {
                 self.replica.prepare_standby(&request);
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
+                // A snapshot that was pinned before the damage would leave an admitted copy without confirmed records.
+                if matches!(request, Request::Install(_))
+                    && state.is_admitted
+                    && self.replica.get_tip().is_none()
+                {
+                    fail!(Refused, "the copy was damaged after the last handshake of epoch {epoch}");
+                }
                 if let (Request::Install(snapshot), Role::Member) = (&request, state.role) {
                     check_discarded_tail(&self.replica, snapshot)?;
                 }
@@ -320,6 +327,8 @@ impl Mirror {
             membership: state.membership.clone(),
             is_admitted: state.is_admitted && tip.is_some(),
             tip: tip.flatten(),
+            torn_tail_length: self.replica.get_torn_tail_length(tip.flatten()),
+            is_discarded: self.replica.is_discarded(),
             incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
         }
     }

@@ -11,7 +11,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xalog_engine::{Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError};
-use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, metadata_file};
+use xalog_log::{
+    IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, get_epoch_counter,
+    metadata_file,
+};
 use xalog_platform::Environment;
 
 use crate::{
@@ -304,7 +307,8 @@ impl MirroredNode {
         if let Some(conflict) = History::from_log(log).find_mirror_conflict(&status, is_member) {
             fail!(Refused, "mirror {address} {conflict}");
         }
-        if status.promised_epoch > log.get_incarnation() {
+        let (promised_epoch, epoch) = (status.promised_epoch, log.get_incarnation());
+        if promised_epoch != epoch && get_epoch_counter(promised_epoch) >= get_epoch_counter(epoch) {
             fail!(Refused, "mirror {address} follows a later node of this store; empty its directory first");
         }
         if store.set.get().is_none() {

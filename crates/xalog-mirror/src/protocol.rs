@@ -136,6 +136,10 @@ pub struct ReplicaStatus {
     pub is_admitted: bool,
     /// `None` if the copy is empty or damaged.
     pub tip: Option<LogTip>,
+    /// See [`xalog_log::FollowerLog::get_torn_tail_length`].
+    pub torn_tail_length: u32,
+    /// A node that had all of the copy's records has begun to replace it with a snapshot.
+    pub is_discarded: bool,
     pub incarnations: Vec<Incarnation>,
     /// Random for each start of a group's member. `None` from a mirror, which never leads.
     pub process_id: Option<u64>,

@@ -142,6 +142,18 @@ impl Replica {
         self.get_log()?.1
     }
 
+    /// Returns 0 unless the log still ends at `tip`.
+    pub fn get_torn_tail_length(&self, tip: Option<LogTip>) -> u32 {
+        match &*self.content.lock() {
+            Content::Intact(log) if log.get_tip() == tip => log.get_torn_tail_length(),
+            _ => 0,
+        }
+    }
+
+    pub fn is_discarded(&self) -> bool {
+        matches!(self.get_damage(), Some(LogError::Corrupted { path, .. }) if path == self.staging.get_incomplete_path())
+    }
+
     pub fn is_empty(&self) -> bool {
         matches!(*self.content.lock(), Content::Empty)
     }

@@ -45,10 +45,10 @@ impl PromiseSurvey {
             // One of several mirrors may lag, but an only mirror has every confirmed batch.
             let is_rolled_back = base.members.len() == 1
                 && status.is_admitted
-                && status
-                    .tip
-                    .zip(own_tip)
-                    .is_some_and(|(tip, own_tip)| has_confirmed_batch_after(log, tip, own_tip));
+                && status.tip.zip(own_tip).is_some_and(|(tip, own_tip)| {
+                    let written_tip = skip_torn_batches(log, tip, own_tip, status.torn_tail_length);
+                    has_confirmed_batch_after(log, written_tip, own_tip)
+                });
             base.contains_id(status.id) && status.promised_epoch >= own_epoch && !is_rolled_back
         };
         let members: Vec<_> = statuses.values().filter(|status| has_kept_promises(status)).collect();
@@ -62,6 +62,16 @@ impl PromiseSurvey {
     pub fn can_supersede_successor(&self) -> bool {
         self.has_every_member_kept_promises || self.has_witness
     }
+}
+
+/// Returns the tip after the node's batches that start within `torn_tail_length` bytes of a mirror's `tip`.
+/// The mirror's disk has remains of them, so it is not older than they are.
+fn skip_torn_batches(log: &LogDirectory, tip: LogTip, own_tip: LogTip, torn_tail_length: u32) -> LogTip {
+    if torn_tail_length == 0 {
+        return tip;
+    }
+    let batches = log.read_batches_and_tip(tip.next_batch, own_tip.next_batch, torn_tail_length as usize);
+    batches.ok().and_then(|(_, last_tip)| last_tip).unwrap_or(tip)
 }
 
 /// Whether the headers of a node's log prove that a mirror confirmed the batch after `tip`.

@@ -157,7 +157,7 @@ impl Staging {
         Ok(())
     }
 
-    fn get_incomplete_path(&self) -> PathBuf {
+    pub fn get_incomplete_path(&self) -> PathBuf {
         self.files.log_directory.join(INCOMPLETE_FILE_NAME)
     }
 

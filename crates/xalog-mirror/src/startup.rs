@@ -315,8 +315,16 @@ impl Startup<'_> {
         let mut own_epochs = self.state.own_epochs.clone();
         own_epochs.retain(|own| statuses.values().any(|status| status.promised_epoch == *own));
         own_epochs.push(epoch);
+        // A mirror may promise this epoch and then be dropped. It can follow only a higher counter afterwards.
+        let mut state = ReplicaState { promised_epoch: epoch, ..self.state.clone() };
         if !base.members.is_empty() && !self.replaces_node(&base, statuses.values()) {
-            self.store_state(ReplicaState { own_epochs: own_epochs.clone(), ..self.state.clone() }).await?;
+            state.own_epochs.clone_from(&own_epochs);
+        }
+        if state.membership.members.is_empty() {
+            // No state file is created before the promises, so that a failed startup has no effect.
+            self.state = state;
+        } else {
+            self.store_state(state).await?;
         }
 
         // The membership changes only once this directory is complete. Otherwise a second attempt
@@ -355,13 +363,17 @@ impl Startup<'_> {
         Ok(Agreement { epoch, state, statuses })
     }
 
-    /// A full volume may lose a change of `own_epochs` alone. The next start then at worst takes its disk for old.
+    /// A full volume may lose a change of the epochs alone. The next start then at worst takes its disk for old.
     async fn store_state(&mut self, state: ReplicaState) -> Result<()> {
         if state == self.state {
             return Ok(());
         }
-        let is_optional =
-            state == ReplicaState { own_epochs: state.own_epochs.clone(), ..self.state.clone() };
+        let is_optional = state
+            == ReplicaState {
+                promised_epoch: state.promised_epoch,
+                own_epochs: state.own_epochs.clone(),
+                ..self.state.clone()
+            };
         match self.node.write_state(state.clone()).await {
             Err(MirrorError::Store(StoreError::Log(error))) if is_optional && error.is_storage_full() => {}
             result => result?,

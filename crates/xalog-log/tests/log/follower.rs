@@ -96,3 +96,25 @@ async fn a_spare_segment_is_created_again_after_the_volume_was_full() {
         append_next_batch(&source, &mut follower).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_last_group_is_reported_until_the_next_append() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    while follower.get_tip().unwrap().next_batch.offset > 0 {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+    append_next_batch(&source, &mut follower).await.unwrap();
+    let (directory, tip) = (source.get_directory(), follower.get_tip().unwrap());
+    let group = directory.read_batches(tip.next_batch, source.get_tip().next_batch, 8192).unwrap();
+    follower.append_batches(&group, SEGMENT_SIZE).unwrap().unwrap();
+    disk.flip_bit(directory.get_segment_path(tip.next_batch.segment), tip.next_batch.offset.into(), 0);
+    // The first start cuts the group off.
+    for _ in 0..2 {
+        disk.lose_power();
+        follower = open_follower(&disk).unwrap();
+        assert_eq!((follower.get_tip(), follower.get_torn_tail_length()), (Some(tip), 8192));
+    }
+    append_next_batch(&source, &mut follower).await.unwrap();
+    assert_eq!(follower.get_torn_tail_length(), 0);
+}

@@ -38,8 +38,8 @@ impl MirrorSet {
             membership,
             is_admitted: true,
             tip: Some(log.get_tip()),
-            incarnations: Vec::new(),
             process_id: Some(process_id),
+            ..ReplicaStatus::default()
         };
         let log_phase = if confirmed_tip > status.tip {
             LogPhase::Syncing

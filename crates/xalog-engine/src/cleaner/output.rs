@@ -2,8 +2,7 @@
 
 use std::{mem, sync::Arc};
 
-use xalog_log::{Location, LogDirectory, LogError, ReadError, Record, RecordBuffer, SealedWriter, SegmentId};
-use xalog_platform::file_system::ReadMode;
+use xalog_log::{Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
 
 use crate::{
     format::{
@@ -32,20 +31,17 @@ pub struct RelocatedRecord {
 impl RelocatedRecord {
     pub fn read_rows(&self, directory: &LogDirectory) -> Result<Vec<RelocatedRow>, LogError> {
         let location = Location { offset: self.payload.offset - self.metadata_length, ..self.payload };
-        let mut metadata = vec![0; self.metadata_length as usize];
-        match directory.read_at(location, &mut metadata, ReadMode::Blocking) {
-            Ok(()) if crc32c::crc32c(&metadata) == self.metadata_checksum => {
-                match postcard::from_bytes(&metadata) {
-                    Ok(LogRecord::Rows(rows)) => Ok(rows),
-                    _ => unreachable!("flush_rows encoded the metadata"),
-                }
-            }
-            Err(ReadError::Failed(error)) => Err(error),
-            _ => Err(LogError::from_corruption(
+        let metadata = directory.read_listed_bytes(location, self.metadata_length as usize)?;
+        if crc32c::crc32c(&metadata) != self.metadata_checksum {
+            return Err(LogError::from_corruption(
                 &directory.get_segment_path(location.segment),
                 location.offset,
                 "record metadata differs from what the cleaner has just written",
-            )),
+            ));
+        }
+        match postcard::from_bytes(&metadata) {
+            Ok(LogRecord::Rows(rows)) => Ok(rows),
+            _ => unreachable!("flush_rows encoded the metadata"),
         }
     }
 }

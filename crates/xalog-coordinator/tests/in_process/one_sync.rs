@@ -130,10 +130,13 @@ async fn retried_booking_that_gives_up_on_a_slow_node_too_late_reports_its_commi
     let mut booking = Box::pin(transaction.execute_and_commit(build_puts(0..2, "k")));
     // The owner sends its requests, and runs again only after the survivor has committed.
     assert!((&mut booking).now_or_never().is_none());
-    let _survivor = open_survivor(&cluster).await;
+    let survivor = open_survivor(&cluster).await;
     cluster.wait_for_states(&xid, &[Committed; 2]).await;
+    // It would commit `other_booking` too, before the owner finds node 1 unresponsive.
+    survivor.close().await;
     let other_booking = begin_first_attempt().await.execute_and_commit(build_puts(0..2, "other"));
-    assert!(is_unresponsive_node(&other_booking.await.unwrap_err()));
+    let error = other_booking.await.unwrap_err();
+    assert!(is_unresponsive_node(&error), "{error:?}");
     tokio::time::timeout(SHORT_WAIT, &mut booking).await.unwrap_err();
     cluster.nodes[1].proxy.set_flow(Flow::Open);
     assert!(booking.await.unwrap().1.iter().all(|results| results.len() == 1));

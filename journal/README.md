@@ -24,6 +24,7 @@ An option marked † was rejected by argument, and not built.
 | [Reads on a mirrored node](mirror-reads.md) | An empty append that writes nothing | An empty record; a lease†; a gRPC call† |
 | [Two histories](two-histories.md) | Discard records only with a proof that they were never acknowledged | Timeline IDs†; three rules that Spin or the simulation refuted |
 | [Failover](failover.md) | Elections on the mirror protocol, with readmission after each restart: about 0.5 s without a commit | A Raft library†; etcd† |
+| [Continuous replay](standby.md) | A follower replays each checkpoint's tail before installing it: the engine opens in 10 to 13 ms at 20,000 bookings/s | Replaying at promotion: up to 1.6 s; rebasing one replay† |
 | [The promise check](promise-check.md) | A node stores its epochs, so that a successor's promise shows its disk to be old | Only the highest epoch†; treating every later promise as a successor's† |
 | [Outcome retention](outcome-retention.md) | Expiry counts running time, with two offsets from the uptime | The wall clock; crediting an hour for each restart†; one persistent clock† |
 | [Hard-linked copies](hard-links.md) | The writer checks the link count before each batch: 1.2 to 1.3 µs | Refusing to start†; copying at startup† |

@@ -110,3 +110,54 @@ It also ends after `--outcome-retention`, if an operator sets that.
 | An empty directory is never served as an empty store. An old copy of a disk answers `STALE_STORE` once any client presents a later point. | `serve_refuses_a_directory_without_a_store_and_creates_nothing`, `old_node_disk_is_marked_stale` |
 | A one-sync commit that the application was told of survives the loss of its coordinator and of that coordinator's disk. | `crates/xalog/tests/coordinator/takeover.rs`; `xalog-simulation --coordinated` |
 | A coordinator with an old or lost log never rolls back a branch whose sibling has committed. | `old_log_never_rolls_back_a_branch_whose_sibling_has_committed` |
+
+## Groups
+
+Model-written. Another model, which wrote none of the failover code, extended the check and read that code against `failover.pml`. It also wrote the six fixes below, which nobody else has reviewed.
+
+| Promise | How it is checked |
+|---|---|
+| Another member serves with every commit, prepared branch, lock and reservation | A commit must succeed while the leader is still down, paused or partitioned. All rules above apply. |
+| No member gives a stale read | Every member, deposed or removed too, gets unary and streamed reads of the last acknowledged row and XID. |
+| `NOT_LEADER` means no effect | The history must be valid without those calls, and their XIDs must stay unknown. |
+| An old or empty disk catches up before it counts | Among others: the only follower with the latest records is rolled back, and reaches only the lagging one. |
+| Deposed leaders rejoin; SIGTERM, transfers, replacements and conversions need no other step | Three members are admitted within 90 s, and no process exits by itself. |
+| Cleaning and the repair of index tables change no answer | 4,000 more rows are put and deleted with skew, and bytes of tables are inverted on running and restarting processes. |
+| A mirrored store of 0.1.0 converts whole | That release writes and cleans it under load, with 300 branches in doubt. It is audited after all faults and two index rebuilds. |
+| Role changes leak nothing | Descriptors and threads over 30 transfers |
+
+Three groups (new, converted, and converted from 0.1.0) run beside nodes with 0, 1 and 2 mirrors. Partitions are routing rules in a private network namespace, for each direction of each connection.
+The first binary had the simulation profile and the others the test profile, and the 32 cores had a load average of 30 to 100.
+
+| Code | Deployments; seconds | Requests | Commits | Faults; power losses | Violations |
+|---|---|---|---|---|---|
+| `e2e00a5` | 5 groups; 200 | 575,611 | 47,679 | 352; 35 | Fault 1 |
+| With the other five fixes | All 6; 120 | 2,556,917 | 266,112 | 424; 83 | Fault 2 |
+| `58f176e`, seed 777569, on 8 cores | All 6; 100 | 1,171,426 | 113,168 | 325; 62 | 0 |
+| `58f176e`, seed 334278, with more transfers and no power loss | 3 groups; 110 | 703,185 | 65,729 | 175; 0 | 0 |
+| `58f176e`, seed 366272 | All 6; 130 | 1,195,568 | 113,862 | 404; 80 | 0 |
+
+In the 72 timed failovers of the last three runs, a successor committed after at most 942 ms; the groups' medians were 475 to 653 ms.
+From the 90th to the 540th transfer of a separate run, the three members went from 194 to 199 descriptors, 69 to 70 threads, and 61 to 66 MB of anonymous memory (59 to 70 in between).
+
+**The check can fail.** Without the read barrier it reports 13 stale reads. If any two members may elect, it reports lost branches and outcomes. If the cleaner drops every tombstone, it reports deleted rows that return.
+Without syncs, both groups stop serving. It reports all 18 kinds of falsified responses.
+
+### Faults
+
+Each has a test that fails without its fix.
+
+| | Found by | Fault | Fix |
+|---|---|---|---|
+| 1 | The check | A deposed leader answered `LOCK_CONFLICT` for a branch whose rollback its successor had acknowledged. That was known, and is against promise 3. | The refusal waits for the epoch round, as the read would. Its cost is not measured. |
+| 2 | The check | A member exited after a transfer, because an unlisted segment had vanished. By the code and the files left: the leader's pins end at its step-down, and a background job deleted their files after the follower had opened the directory. | A deletion or repair holds the directory's lock, and fails after the log has closed. Ignoring `ENOENT` would have let that job delete a reused name. |
+| 3 | Review | If every member's recovery exceeded 10 s, as a rebuild of a large index does, each stepped down before it served. With a delay of 14 s injected, 8 elections in 90 s answered no read. | The timeout is twice the last recovery that timed out. The same group then served after 25 s. |
+| 4 | Review | A candidate whose disk stalled stayed a candidate. One with a full volume retried 7,175 times in 22 s. Both kept two healthy members from electing. | A failed candidacy ends at once, and after two the member lets the others go first. |
+| 5 | Review | A leader whose disk stalled before it sent a batch, as in `fallocate`, never stepped down. | It does after 5 s. No follower shows that its own disk is faster, so 1 s would be too eager. |
+| 6 | Review | After the scrub found damage, a snapshot that had been pinned earlier replaced the whole copy. The follower lacked confirmed records and stayed admitted, so an election could lose them. Reproduced on one replica, not on a group. | The snapshot must reach the tip from before the damage. |
+
+The rules of the model are all in the code. Faults 3 to 5 are liveness and 2 and 6 are files, which the model omits.
+
+**The checker was wrong twice.** A decision may get `OVERLOADED` while a table is repaired, and is now repeated; protocol.md had said to use a new XID. And a duplicate of a first `Execute` may start a new branch after a restart has ended the active one.
+
+**Not checked:** the three clients and the coordinator (their search for the leader was only read), stalled or full disks under load, a crash during a replacement, `admit-member`, TLS, and separate machines.

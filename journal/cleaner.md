@@ -1,6 +1,6 @@
 # The cleaner: victims, tombstones and decisions
 
-[docs/cleaner.md](../docs/cleaner.md) has the rules and why each is safe. This has the alternatives.
+[docs/cleaner.md](../docs/cleaner.md) has the rules and why each is safe. This has the alternatives. [cold-cleaning.md](cold-cleaning.md) replaced the rewrite of cold segments by live lists.
 
 ## When may a tombstone go?
 

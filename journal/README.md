@@ -14,6 +14,7 @@ An option marked † was rejected by argument, and not built.
 | [Descriptor caches](descriptor-caches.md) | A cached file opens on the request thread: five times the reads | Opening on a blocking thread; taking the connections' descriptors† |
 | [Large branches](large-branches.md) | Values are staged in the next segment's file: other branches' p99 fell from 140 to 6 ms, without mirrors | Interleaved chunks†; writing into the spare segment† |
 | [Cleaner](cleaner.md) | Greedy victims; a tombstone horizon for each segment | Cost-benefit and oldest-first victims; counts of dead versions† |
+| [Cleaning a cold store](cold-cleaning.md) | One sweep of the index marks the live values; live lists free tombstones | A lookup for each value; dead offsets in the index; liveness from compaction†; stable value addresses† |
 | [Log space](log-space.md) | A throttle on the size of all files, every 10 ms | A throttle on dead data between passes, which reached nearly twice the bound |
 | [File systems](file-systems.md) | XFS and journalled ext4; a reserve on each volume | `chattr +C` on btrfs |
 | [Full volume](full-volume.md) | A reserve that shrinks by one write and refills | Deleting it whole: another process took the space |

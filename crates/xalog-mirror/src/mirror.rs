@@ -316,6 +316,8 @@ impl Mirror {
 
     fn describe_replica(&self, state: &ReplicaState) -> ReplicaStatus {
         let (directory, tip) = self.replica.get_log().unzip();
+        // A log whose only batch is damaged opens as intact, without a tip.
+        let tip = tip.flatten();
         // A damaged copy reports them too, so that it is not taken for an empty one.
         let manifest =
             directory.map(|directory| directory.get_manifest()).or_else(|| self.replica.get_manifest());
@@ -326,8 +328,8 @@ impl Mirror {
             promised_epoch: state.promised_epoch,
             membership: state.membership.clone(),
             is_admitted: state.is_admitted && tip.is_some(),
-            tip: tip.flatten(),
-            torn_tail_length: self.replica.get_torn_tail_length(tip.flatten()),
+            tip,
+            torn_tail_length: self.replica.get_torn_tail_length(tip),
             is_discarded: self.replica.is_discarded(),
             incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
         }

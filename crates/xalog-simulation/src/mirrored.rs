@@ -76,7 +76,13 @@ impl World {
     }
 
     /// Serves a copy by itself, and checks its whole state, also after a rebuild from its log.
-    fn verify_copy(&mut self, deployment: &mut Deployment, disk: SimulatedDisk, model: Model) -> Result<()> {
+    fn verify_copy(
+        &mut self,
+        deployment: &mut Deployment,
+        disk: SimulatedDisk,
+        model: Model,
+        may_lack_tables: bool,
+    ) -> Result<()> {
         run_simulated(async {
             Ok(accept_data_loss(
                 &deployment.start_host("accept", &disk).environment,
@@ -85,7 +91,7 @@ impl World {
         })?;
         disk.delete_file("/data/log/replica");
         let mut copy = self.fork(deployment.random.random());
-        (copy.disk, copy.model) = (disk, model);
+        (copy.disk, copy.model, copy.may_lack_tables) = (disk, model, may_lack_tables);
         copy.model.tolerated_codes.clear();
         copy.verify_recovery_and_rebuild()?;
         self.coverage.add_count("total", "crash schedules", 1);
@@ -103,7 +109,8 @@ impl World {
         let tips = run_simulated(async { disks.iter().map(read_tip).collect::<Result<Vec<_>>>() })?;
         let (_, disk) = tips.into_iter().zip(disks).max_by_key(|(tip, _)| *tip).context("no mirror")?;
         deployment.record_event("a mirror is verified");
-        self.verify_copy(deployment, disk, self.model.clone())
+        let had_full_volume = deployment.coverage.get_count("mirroring", "a mirror's volume is full") > 0;
+        self.verify_copy(deployment, disk, self.model.clone(), had_full_volume)
     }
 
     /// A mirror would repair the node, which would hide a fault in an interrupted catch-up.
@@ -163,7 +170,7 @@ impl World {
             deployment.record_event("a backup is verified");
             let disk = run_simulated(restore_backup(deployment, &disk))?;
             model.set_history_point(None);
-            self.verify_copy(deployment, disk, model).context("in a backup")?;
+            self.verify_copy(deployment, disk, model, false).context("in a backup")?;
         }
         if deployment.has_backup {
             run_simulated(restore_backup(deployment, &deployment.backup_disk.clone()))

@@ -16,6 +16,7 @@ use xalog_platform::{
 
 use crate::{
     coverage::Coverage,
+    index_damage::SCRUB_DURATION,
     inspection::LogContents,
     model::{Model, SCAN_RESPONSE_BYTES},
     panics::catch_task_panics,
@@ -88,6 +89,8 @@ pub struct World {
     pub coverage: Coverage,
     /// Otherwise, a rebuild in spite of a checkpoint is a violation: it would hide a faulty checkpoint.
     pub is_index_damaged: bool,
+    /// A mirror may have deleted tables for space. Their repair then precedes the first request.
+    pub(crate) may_lack_tables: bool,
     /// Ends a full disk during the check of a recovery, which may wait for a repair that needs space.
     pub(crate) full_disk_timeout: Option<Duration>,
     /// Prints every request, reply and fault.
@@ -114,6 +117,7 @@ impl World {
             random,
             coverage: Coverage::default(),
             is_index_damaged: false,
+            may_lack_tables: false,
             full_disk_timeout: None,
             is_traced: false,
             unix_time_offset_ms: 0,
@@ -229,6 +233,9 @@ impl World {
                 }
             };
         ensure!(may_rebuild || !progress.is_rebuilding(), "the node rejected its own checkpoint");
+        if self.may_lack_tables && engine.get_status().index.damaged_table_count > 0 {
+            tokio::time::sleep(SCRUB_DURATION).await;
+        }
         let process = Process {
             engine,
             scheduler,

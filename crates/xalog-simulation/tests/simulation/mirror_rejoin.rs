@@ -73,6 +73,22 @@ fn the_only_mirror_is_repaired_after_damage_to_its_last_batch() {
 }
 
 #[test]
+fn a_mirror_whose_only_batch_is_damaged_is_not_admitted() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        let tip = setup.get_mirror_status(0).tip.unwrap();
+        setup.crash_node();
+        setup.stop_mirror(0);
+        damage_last_batch(&setup, tip, 0);
+        setup.start_mirror(0);
+        assert!(!setup.get_mirror_status(0).is_admitted);
+        setup.start_node().await;
+        setup.write_rows([0], Some(1)).await;
+        setup.audit_mirror().await;
+    });
+}
+
+#[test]
 fn a_rolled_back_mirror_with_a_torn_tail_needs_a_decision() {
     build_runtime().block_on(async {
         let mut setup = start_idle_store().await;

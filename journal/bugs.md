@@ -142,4 +142,4 @@ Two more appeared on 6b9b2ed:
 
 - With mirror damage and full volumes made more frequent (not committed), seed 121400982 damaged a log's only batch. That log opens as intact without a tip, and reported itself as admitted. No handshake revoked that, so the new guard refused every snapshot. Admission now needs a tip.
 - In seed 81400505 **the check was outdated**. A full mirror deletes obsolete tables by design. Its promoted copy used to rebuild the index before it served; it now repairs those tables online and answers `OVERLOADED` meanwhile.
-  If a mirror's volume was full in the seed and the copy opens with missing tables, the check first waits 5 s, the bound of the other repair checks. It still tolerates no error.
+  If a mirror's volume was full in the seed and the copy opens with missing tables, the check accepts their repair and first waits 5 s, the bound of the other repair checks. It still tolerates no error.

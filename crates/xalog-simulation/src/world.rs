@@ -234,6 +234,7 @@ impl World {
             };
         ensure!(may_rebuild || !progress.is_rebuilding(), "the node rejected its own checkpoint");
         if self.may_lack_tables && engine.get_status().index.damaged_table_count > 0 {
+            self.model.may_have_damaged_tables = true;
             tokio::time::sleep(SCRUB_DURATION).await;
         }
         let process = Process {

@@ -89,26 +89,30 @@ public final class BookingBenchmark {
 
         signalGenerators("start");
         TimeUnit.SECONDS.sleep(settings.warmupSeconds);
-        long cpuMicros = -getChildCpuMicros();
+        long cpuMicros = -sumCpuMicros(ProcessHandle.current().descendants());
+        long jvmCpuMicros = -sumCpuMicros(generators.stream().map(ChildProcess::getHandle));
         long elapsedNanos = -System.nanoTime();
         signalGenerators(Long.toString(System.currentTimeMillis()));
         TimeUnit.SECONDS.sleep(settings.durationSeconds);
         signalGenerators("stop");
         elapsedNanos += System.nanoTime();
-        cpuMicros += getChildCpuMicros();
+        cpuMicros += sumCpuMicros(ProcessHandle.current().descendants());
+        jvmCpuMicros += sumCpuMicros(generators.stream().map(ChildProcess::getHandle));
 
         Timeline timeline = new Timeline(settings.nodeCount, settings.durationSeconds);
         long commitCount = 0;
         long commitHash = 0;
         long abortCount = 0;
         long slotCount = 0;
+        long attemptCount = 0;
         for (ChildProcess generator : generators) {
             String[] fields = generator.readUntil("result ").split(" ");
             commitCount += Long.parseLong(fields[0]);
             commitHash += Long.parseLong(fields[1]);
             abortCount += Long.parseLong(fields[2]);
             slotCount += Long.parseLong(fields[3]);
-            timeline.addEncoded(fields[4]);
+            attemptCount += Long.parseLong(fields[4]);
+            timeline.addEncoded(fields[5]);
         }
         Histogram latencyMicros = timeline.sumLatencyMicros();
         long auditedCount = 0;
@@ -121,11 +125,13 @@ public final class BookingBenchmark {
 
         String summary = String.format(Locale.ROOT,
                 "%s nodes=%d zipf=%.1f threads=%dx%d: %.0f bookings/s p50=%.1fms p99=%.1fms cpu=%dus aborted=%d"
-                        + " sailing=%.0f/s audited=%d sync=%dus longest_gap=%dms",
+                        + " sailing=%.0f/s audited=%d sync=%dus longest_gap=%dms jvm_cpu=%dus attempts=%.2f",
                 settings.backend, settings.nodeCount, settings.zipfExponent, settings.jvmCount, settings.threadCount,
                 latencyMicros.getTotalCount() * 1e9 / elapsedNanos, latencyMicros.getValueAtPercentile(50) / 1e3,
                 latencyMicros.getValueAtPercentile(99) / 1e3, cpuMicros / Math.max(1, latencyMicros.getTotalCount()),
-                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros, timeline.findLongestGapMillis());
+                abortCount, slotCount * 1e9 / elapsedNanos, auditedCount, syncMicros, timeline.findLongestGapMillis(),
+                jvmCpuMicros / Math.max(1, latencyMicros.getTotalCount()),
+                (double) attemptCount / Math.max(1, commitCount + abortCount));
         return settings.endpoints.isEmpty() ? summary : timeline.formatSeconds() + "\n" + summary;
     }
 
@@ -211,9 +217,8 @@ public final class BookingBenchmark {
         }
     }
 
-    /** Of the load generators and the servers together. */
-    private static long getChildCpuMicros() {
-        return ProcessHandle.current().descendants()
+    private static long sumCpuMicros(Stream<ProcessHandle> handles) {
+        return handles
                 .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos() / 1000)
                 .sum();
     }

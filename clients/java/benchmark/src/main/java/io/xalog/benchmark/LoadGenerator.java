@@ -36,6 +36,7 @@ final class LoadGenerator {
     private final LongAdder commitHash = new LongAdder();
     private final LongAdder abortCount = new LongAdder();
     private final LongAdder slotCount = new LongAdder();
+    private final LongAdder attemptCount = new LongAdder();
     private volatile boolean isRunning = true;
     private volatile long measurementStartMillis = Long.MAX_VALUE;
 
@@ -103,7 +104,8 @@ final class LoadGenerator {
         for (Thread thread : threads) {
             thread.join();
         }
-        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " " + timeline.encode();
+        return commitCount + " " + commitHash + " " + abortCount + " " + measuredSlotCount + " " + attemptCount + " "
+                + timeline.encode();
     }
 
     private void runBookings(List<Store.Session> sessions, long firstBookingId) {
@@ -154,6 +156,7 @@ final class LoadGenerator {
     }
 
     private void runBooking(List<Store.Session> sessions, List<BranchWork> booking) throws Exception {
+        attemptCount.increment();
         manager.begin();
         long remainingMask = booking.get(0).nodeMask();
         for (BranchWork work : booking) {

@@ -130,8 +130,7 @@ impl Node {
             let (state, durable_at) = match completion {
                 Completion::Unspecified => {
                     branch_token = self.issue_token(shard, &branch).to_vec();
-                    static IS_EARLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("EARLY").is_ok());
-                    (BranchState::Active, if *IS_EARLY { 0 } else { executor.durable_at })
+                    (BranchState::Active, executor.durable_at)
                 }
                 Completion::Prepare => (
                     BranchState::Prepared,

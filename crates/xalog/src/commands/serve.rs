@@ -137,7 +137,7 @@ fn parse_sync_interval(text: &str) -> anyhow::Result<Duration> {
 
 fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> {
     let mut engine = EngineOptions {
-        syncs_inline: std::env::var("WRITER").is_err(),
+        syncs_inline: true,
         sync_interval: arguments.sync_interval,
         segment_size: arguments.segment_size,
         cache_size: arguments.cache_size.try_into()?,

@@ -98,12 +98,7 @@ final class LoadGenerator {
         threads.forEach(Thread::start);
         measurementStartMillis = Long.parseLong(input.readLine());
         long measuredSlotCount = -slotCount.sum();
-        List.of(Retries.PHASES).forEach(LongAdder::reset);
         input.readLine();
-        if (jvmIndex == 0) {
-            java.nio.file.Files.writeString(java.nio.file.Path.of("/tmp/phases"),
-                    List.of(Retries.PHASES).stream().limit(5).map(phase -> phase.sum() / Retries.PHASES[5].sum()).toList().toString());
-        }
         measuredSlotCount += slotCount.sum();
         isRunning = false;
         for (Thread thread : threads) {
@@ -172,9 +167,6 @@ final class LoadGenerator {
                 throw new RollbackException("a store refused booking " + work.bookingId());
             }
         }
-        long startNanos = System.nanoTime();
         manager.commit();
-        Retries.PHASES[4].add(System.nanoTime() - startNanos);
-        Retries.PHASES[5].add(1000);
     }
 }

@@ -13,12 +13,8 @@ import java.util.function.Function;
 import javax.net.ssl.SSLException;
 
 /** Creates gRPC channels by HOST:PORT, with mutual TLS if sslContext is not null. */
-@SuppressWarnings("deprecation")
 final class ChannelFactory implements Function<String, ManagedChannel> {
     private static final int MAX_PORT = 65_535;
-    private static final io.grpc.netty.shaded.io.netty.channel.EventLoopGroup GROUP = Integer.getInteger("LOOPS") == null ? null
-            : new io.grpc.netty.shaded.io.netty.channel.epoll.EpollEventLoopGroup(Integer.getInteger("LOOPS"),
-                    new io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory("xalog-network", true));
 
     private final SslContext sslContext;
 
@@ -64,12 +60,6 @@ final class ChannelFactory implements Function<String, ManagedChannel> {
                 .directExecutor()
                 .disableRetry()
                 .maxInboundMessageSize(Integer.MAX_VALUE);
-        if (GROUP != null) {
-            builder.eventLoopGroup(GROUP).channelType(io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel.class);
-        }
-        if (Boolean.getBoolean("WINDOW")) {
-            builder.flowControlWindow(8 << 20);
-        }
         return (sslContext == null ? builder.usePlaintext() : builder.sslContext(sslContext)).build();
     }
 }

@@ -19,8 +19,6 @@ import java.util.function.Supplier;
 final class Connection {
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final String TIMEOUT_REASON = "no response within the request timeout";
-    private static final boolean JOIN = Boolean.getBoolean("JOIN");
-    private static final ThreadLocal<java.util.List<CompletableFuture<?>>> STARTED = ThreadLocal.withInitial(java.util.ArrayList::new);
 
     private final String endpoint;
     private final MemberSet members;
@@ -65,20 +63,8 @@ final class Connection {
             return () -> call(request, timeout);
         }
         CompletableFuture<MultiplexResponse> future = stream.sendRequest(request);
-        if (JOIN) {
-            STARTED.get().add(future);
-        }
         return () -> {
-            long startNanos = System.nanoTime();
-            if (JOIN) {
-                if (STARTED.get().size() > 1) {
-                    CompletableFuture.allOf(STARTED.get().toArray(new CompletableFuture<?>[0])).join();
-                }
-                STARTED.get().clear();
-            }
             MultiplexResponse response = waitForResponse(stream, future, System.nanoTime() + timeout.toNanos());
-            Retries.PHASES[request.hasCommit() ? 2 : request.hasRollback() ? 3
-                    : request.hasExecute() && request.getExecute().getCompletionValue() == 0 ? 0 : 1].add(System.nanoTime() - startNanos);
             return response.hasError() ? call(request, timeout) : response;
         };
     }

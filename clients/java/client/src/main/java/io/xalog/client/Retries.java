@@ -10,9 +10,6 @@ public final class Retries {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    public static final java.util.concurrent.atomic.LongAdder[] PHASES = java.util.stream.Stream.generate(java.util.concurrent.atomic.LongAdder::new)
-            .limit(6).toArray(java.util.concurrent.atomic.LongAdder[]::new);
-
     /** Begins one JTA or local transaction on the calling thread, and commits it or rolls it back. */
     @FunctionalInterface
     public interface Work<T, E extends Throwable> {

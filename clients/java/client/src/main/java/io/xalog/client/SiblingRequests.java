@@ -8,9 +8,6 @@ import java.util.List;
  * See journal/java-sibling-requests.md.
  */
 final class SiblingRequests {
-    static final boolean PARALLEL = Boolean.getBoolean("PARALLEL");
-    static final boolean COMMITS = Boolean.getBoolean("COMMITS");
-
     private SiblingRequests() {
     }
 
@@ -27,7 +24,7 @@ final class SiblingRequests {
         for (int index = 0; index < group.size(); index++) {
             Branch sibling = group.get(index);
             // Deferred locks are acquired in the order of enlistment, on which applications rely against deadlocks.
-            boolean waitsForLocks = !PARALLEL && group.subList(index + 1, group.size()).stream().anyMatch(Branch::hasDeferredLocks);
+            boolean waitsForLocks = group.subList(index + 1, group.size()).stream().anyMatch(Branch::hasDeferredLocks);
             boolean mayVoteReadOnly = sibling != branch && !BranchTable.hasDeferredLocks(branch.getXid());
             if (!sibling.startPrepare(mayVoteReadOnly, waitsForLocks)) {
                 return;

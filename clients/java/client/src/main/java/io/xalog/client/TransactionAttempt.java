@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
  */
 final class TransactionAttempt {
     private static final ThreadLocal<TransactionAttempt> CURRENT = new ThreadLocal<>();
-    private static final boolean QUEUE = Boolean.getBoolean("QUEUE");
 
     private final long firstStartNanos;
     private final long deadlineNanos;
@@ -57,10 +56,6 @@ final class TransactionAttempt {
     void setTimes(ExecuteRequest.Builder request) {
         long nowNanos = System.nanoTime();
         request.setTransactionAgeMs((int) TimeUnit.NANOSECONDS.toMillis(nowNanos - firstStartNanos));
-        if (QUEUE) {
-            request.setLockTimeoutMs(5000);
-            return;
-        }
         request.setRemainingTimeMs((int) TimeUnit.NANOSECONDS.toMillis(Math.max(0, deadlineNanos - nowNanos)));
     }
 }

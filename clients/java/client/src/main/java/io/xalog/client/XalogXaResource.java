@@ -170,10 +170,6 @@ final class XalogXaResource implements XAResource, Serializable {
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
         try {
-            if (SiblingRequests.COMMITS && branch != null) {
-                branch.startCommit();
-                SiblingRequests.startCommits(branch);
-            }
             if ((branch == null ? getClient().getNode().startCommit(xid).get() : branch.commit()).getHeuristic()) {
                 throw createException(XAException.XA_HEURCOM, "an operator committed XID " + xid);
             }

@@ -58,7 +58,10 @@ final class Branch {
         this.timeout = timeout;
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
         siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
-        buffer = new WriteBuffer(allowsDeferredLocks);
+        // Retries repeats the work whether a lock conflict surfaces at a write or at the commit.
+        boolean defersWrites = attempt != null && siblingGroup != null && adapter.isPreparedFirst(xid, siblingGroup);
+        buffer = new WriteBuffer(allowsDeferredLocks ? WriteBuffer.Deferral.ALL
+                : defersWrites ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE);
         if (attempt != null) {
             attempt.addBranch(this);
         }
@@ -78,6 +81,11 @@ final class Branch {
 
     boolean hasDeferredLocks() {
         return buffer.hasDeferredLocks();
+    }
+
+    /** The nodes end a deadlock of such a branch after about one hold time, instead of the lock timeout. */
+    boolean usesRetries() {
+        return attempt != null;
     }
 
     boolean hasWrites() {

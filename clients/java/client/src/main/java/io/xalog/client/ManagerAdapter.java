@@ -53,6 +53,11 @@ public abstract class ManagerAdapter {
         return null;
     }
 
+    /** Whether the manager collects the votes of siblingGroup before it asks any other participant for its vote. */
+    protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
+        return false;
+    }
+
     protected static boolean isXalogResource(XAResource resource) {
         return resource instanceof XalogXaResource;
     }

@@ -23,8 +23,9 @@ final class SiblingRequests {
         }
         for (int index = 0; index < group.size(); index++) {
             Branch sibling = group.get(index);
-            // Deferred locks are acquired in the order of enlistment, on which applications rely against deadlocks.
-            boolean waitsForLocks = group.subList(index + 1, group.size()).stream().anyMatch(Branch::hasDeferredLocks);
+            // Without retries, applications rely on the order of enlistment against deadlocks.
+            boolean waitsForLocks = !sibling.usesRetries()
+                    && group.subList(index + 1, group.size()).stream().anyMatch(Branch::hasDeferredLocks);
             boolean mayVoteReadOnly = sibling != branch && !BranchTable.hasDeferredLocks(branch.getXid());
             if (!sibling.startPrepare(mayVoteReadOnly, waitsForLocks)) {
                 return;

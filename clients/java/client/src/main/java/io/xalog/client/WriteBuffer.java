@@ -18,7 +18,10 @@ final class WriteBuffer {
     private static final int MAX_OPERATION_COUNT = 1000;
     private static final int MAX_BYTE_COUNT = 1 << 20;
 
-    private final boolean allowsDeferredLocks;
+    /** The operations that may acquire their locks during the prepare phase. */
+    enum Deferral { NONE, UNCONDITIONAL_WRITES, ALL }
+
+    private final Deferral deferral;
     private final List<Operation> operations = new ArrayList<>();
     private final Set<ByteString> exclusiveKeys = new HashSet<>();
     private long byteCount;
@@ -26,8 +29,8 @@ final class WriteBuffer {
     private volatile boolean hasDeferredLocks;
     private volatile boolean hasWrites;
 
-    WriteBuffer(boolean allowsDeferredLocks) {
-        this.allowsDeferredLocks = allowsDeferredLocks;
+    WriteBuffer(Deferral deferral) {
+        this.deferral = deferral;
     }
 
     /** Returns false, and keeps none of the operations, if they have to be sent now. */
@@ -41,7 +44,7 @@ final class WriteBuffer {
         }
         boolean isFull = newByteCount > MAX_BYTE_COUNT
                 || operations.size() + newOperations.size() > MAX_OPERATION_COUNT;
-        if (isFull || needsLocks && !allowsDeferredLocks) {
+        if (isFull || needsLocks && !canDeferLocks(newOperations)) {
             return false;
         }
         operations.addAll(newOperations);
@@ -49,6 +52,20 @@ final class WriteBuffer {
         hasDeferredLocks |= needsLocks;
         recordWrites(newOperations);
         return true;
+    }
+
+    private boolean canDeferLocks(List<Operation> newOperations) {
+        return deferral == Deferral.ALL || deferral == Deferral.UNCONDITIONAL_WRITES
+                && newOperations.stream().allMatch(WriteBuffer::isUnconditionalWrite);
+    }
+
+    private static boolean isUnconditionalWrite(Operation operation) {
+        return switch (operation.getKindCase()) {
+            case PUT, DELETE -> true;
+            case ADD -> !operation.getAdd().hasMinimum();
+            case INCREMENT -> !operation.getIncrement().hasMinimum() && !operation.getIncrement().hasMaximum();
+            default -> false;
+        };
     }
 
     List<Operation> getOperations() {

@@ -110,7 +110,7 @@ final class NarayanaAdapter extends ManagerAdapter {
     /** The number of other resources that precede the branch, since Narayana calls them in the order of enlistment. */
     @Override
     protected Object findSiblingGroup(Xid xid) {
-        TransactionImple transaction = TransactionImple.getTransaction(new XidImple(xid).getTransactionUid());
+        TransactionImple transaction = findTransaction(xid);
         if (transaction == null) {
             return null;
         }
@@ -118,5 +118,17 @@ final class NarayanaAdapter extends ManagerAdapter {
         AtomicInteger otherCount = new AtomicInteger();
         transaction.getResources().forEach((resource, info) -> otherCount.addAndGet(isXalogResource(resource) ? 0 : 1));
         return otherCount.get();
+    }
+
+    /** A subclass is a subordinate transaction, whose parent may already have collected votes. */
+    @Override
+    protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
+        TransactionImple transaction = findTransaction(xid);
+        return siblingGroup.equals(0) && transaction != null && transaction.getClass() == TransactionImple.class
+                && !arjPropertyManager.getCoordinatorEnvironmentBean().isAsyncPrepare();
+    }
+
+    private static TransactionImple findTransaction(Xid xid) {
+        return TransactionImple.getTransaction(new XidImple(xid).getTransactionUid());
     }
 }

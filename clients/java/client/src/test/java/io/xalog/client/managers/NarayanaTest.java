@@ -2,12 +2,15 @@ package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
@@ -30,6 +33,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.AfterAll;
@@ -216,6 +220,66 @@ class NarayanaTest extends TransactionManagerTest {
         resumeNodes();
         commit.get();
         assertEquals(List.of(0L, 1L), readCounters(key));
+    }
+
+    private boolean isLockedOnFirstNode() {
+        try (XalogClient reader =
+                XalogClient.newBuilder(nodes.get(0).getEndpoint()).setLockTimeout(Duration.ZERO).build()) {
+            reader.get(key);
+            return false;
+        } catch (XalogException exception) {
+            assertEquals(ErrorCode.ERROR_CODE_LOCK_CONFLICT, exception.getCode());
+            return true;
+        }
+    }
+
+    @Test
+    void retriedWorkSendsUnconditionalWritesWithParallelPrepares() throws Exception {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistSession(0).increment(key, 1);
+            enlistThirdSession().increment(key, 1);
+            assertFalse(isLockedOnFirstNode());
+            nodes.get(0).getProcess().sendSignal("STOP");
+            Future<Void> commit = commitInBackground();
+            waitUntil("the sibling is prepared", () -> countThirdInDoubt() == 1);
+            resumeNodes();
+            commit.get();
+        });
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    /** That resource may release its read locks at its vote. */
+    @Test
+    void retriedWorkLocksAtOnceAfterAnotherResource() throws Exception {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistPrepareHook(null);
+            enlistSession(0).increment(key, 1);
+            assertTrue(isLockedOnFirstNode());
+            manager.commit();
+        });
+    }
+
+    @Test
+    void retriedWorkLocksBeforeALaterResourceVotes() throws Exception {
+        AtomicBoolean wasLocked = new AtomicBoolean();
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistSession(0).increment(key, 1);
+            enlistPrepareHook(() -> wasLocked.getAndSet(isLockedOnFirstNode()));
+            manager.commit();
+        });
+        assertTrue(wasLocked.get());
+    }
+
+    @Test
+    void retriedWorkReportsAFailedBoundAtTheCall() throws Exception {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            assertThrows(ConditionFailedException.class, () -> enlistSession(0).increment(key, -1, 0));
+            manager.rollback();
+        });
     }
 
     @Test

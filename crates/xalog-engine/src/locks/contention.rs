@@ -26,6 +26,9 @@ const OLDER_WAIT_HOLD_COUNT: u32 = 8;
 const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
 /// A slow holder lengthens a turn by at most this many hold times.
 const MAX_TURN_EXTENSION_HOLD_COUNT: u32 = 4;
+/// Of the hold time plus the holder's age, which is half a hold time on average. With longer turns new requests
+/// take the key while the backlog reaches its deadline. See `journal/narayana-profile.md`.
+const TURN_LENGTH_PERCENT: u32 = 60;
 const INITIAL_HOLD_TIME_US: u32 = 2000;
 /// One commit in this many updates the hold time, which every thread shares.
 const HOLD_SAMPLE_INTERVAL: u64 = 7;
@@ -33,14 +36,6 @@ const HOLD_SAMPLE_INTERVAL: u64 = 7;
 const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
 /// Keys with equal hashes share a schedule.
 const SCHEDULE_COUNT: usize = 4096;
-
-macro_rules! read_variable {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default));
-        *VALUE
-    }};
-}
 
 /// What one request says about its waits.
 #[derive(Clone, Copy)]
@@ -112,7 +107,7 @@ impl ContentionPolicy {
 
     pub fn get_wait_limit(&self, terms: &WaitTerms) -> WaitLimit {
         match terms.retry_period {
-            Some((start_time, _)) => WaitLimit { max_exclusive_count: read_variable!("WAITERS", 1.0) as usize, retry_start_time: Some(start_time) },
+            Some((start_time, _)) => WaitLimit { max_exclusive_count: 1, retry_start_time: Some(start_time) },
             None if terms.queues_freely => WaitLimit::UNLIMITED,
             None => {
                 let count = MAX_EXPECTED_WAIT.div_duration_f32(self.get_hold_time()) as usize;
@@ -125,7 +120,7 @@ impl ContentionPolicy {
     pub fn get_wait_timeout(&self, terms: &WaitTerms, holder_start_time: Option<Instant>) -> Duration {
         let Some((start_time, _)) = terms.retry_period else { return terms.lock_timeout };
         let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        self.get_hold_time().max(MIN_WAIT_TIMEOUT) * if is_older { read_variable!("OLD", OLDER_WAIT_HOLD_COUNT as f32) as u32 } else { read_variable!("YOUNG", 1.0) as u32 }
+        self.get_hold_time().max(MIN_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
     /// Returns how long a refused request should stay away. Refused writers get successive turns, about as
@@ -139,7 +134,8 @@ impl ContentionPolicy {
     ) -> Duration {
         let last_turn_us = &self.last_turns_us[FixedState::default().hash_one(key) as usize % SCHEDULE_COUNT];
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
-        let turn_length = (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)).mul_f32(read_variable!("SPACING", 1.0));
+        let turn_length =
+            (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)) * TURN_LENGTH_PERCENT / 100;
         let stall_delay = (hold_age / 2).min(MAX_STALL_DELAY);
         // A lost update only gives two requests one turn.
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));

@@ -5,7 +5,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. */
+/**
+ * Repeats a transaction after lock conflicts, overload and connection failures, when the node advises it. Under
+ * Narayana, the work's writes that have no result and no bound may acquire their locks only at the commit.
+ */
 public final class Retries {
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

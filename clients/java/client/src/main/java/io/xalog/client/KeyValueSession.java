@@ -65,7 +65,8 @@ public abstract sealed class KeyValueSession extends KeyValueReader permits Loca
 
     /**
      * Runs {@link Operations} whose results the caller does not need. They may be buffered until the next
-     * request, which then reports their failure; see {@link XalogClient.Builder#setDeferredLocking} and {@link Retries}.
+     * request, which then reports their failure; see {@link XalogClient.Builder#setDeferredLocking} and
+     * {@link Retries}.
      */
     public final void submit(Operation... operations) {
         getBranch().submit(() -> List.of(operations));

@@ -138,8 +138,9 @@ Rejected: accepting any log that is one batch short, which would accept a disk i
 Limits: a rollback to an image taken during the write of the last confirmed batch is now as undetectable as one to an image taken just after it. A last batch that has lost both of its tags, or a group that was cut on a full volume, leaves no evidence and still needs the operator.
 A node without members in its state file remembers a failed startup's epoch only until it exits; `add-mirror` then asks for an empty directory.
 
-Two more appeared on 6b9b2ed:
+Three more appeared after those fixes:
 
 - With mirror damage and full volumes made more frequent (not committed), seed 121400982 damaged a log's only batch. That log opens as intact without a tip, and reported itself as admitted. No handshake revoked that, so the new guard refused every snapshot. Admission now needs a tip.
 - In seed 81400505 **the check was outdated**. A full mirror deletes obsolete tables by design. Its promoted copy used to rebuild the index before it served; it now repairs those tables online and answers `OVERLOADED` meanwhile.
-  If a mirror's volume was full in the seed and the copy opens with missing tables, the check accepts their repair and first waits 5 s, the bound of the other repair checks. It still tolerates no error.
+  If a mirror's volume was full in the seed and the copy opens with missing tables, the check treats them like injected table damage: it accepts the repair, and repeats the recovery's `GetBranch` after `OVERLOADED`.
+- Seed 151500672, with the same frequent faults, deleted a segment of an installation that a crash had interrupted. The mirror could never start again. The installation now completes, and the copy opens as a damaged one.

@@ -240,7 +240,14 @@ impl Staging {
                 return Ok((segment, length));
             }
             // A power loss during an extension can leave part of a block, which readers ignore.
-            let file_length = self.files.get_length(&self.files.log_directory.join(segment.to_string()))?;
+            let file_length = match self.files.get_length(&self.files.log_directory.join(segment.to_string()))
+            {
+                // A committed installation must complete, or the directory never opens. The copy is then a damaged one.
+                Err(LogError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                    source_length.into()
+                }
+                result => result?,
+            };
             let mut length = (file_length - file_length % BLOCK_SIZE as u64) as u32;
             if segment == synced_end.segment {
                 // A concurrent append may have extended the file without having synced it yet.
@@ -323,6 +330,22 @@ mod tests {
             disk.write_file(log_copy.join(path.file_name().unwrap()), &disk.read_file(&path));
         }
         assert_eq!(Replica::open(environment, Path::new("/copy")).unwrap().get_tip(), Some(tip));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_installation_that_has_lost_a_segment_leaves_a_damaged_copy() {
+        for keeps_tail in [false, true] {
+            let (_disk, replica, mut snapshot) = create_replica().await;
+            let segment = SegmentId::from_sealed_number(snapshot.manifest.next_sealed_number);
+            snapshot.manifest.next_sealed_number += 1;
+            snapshot.manifest.segments.insert(segment, BLOCK_SIZE as u32);
+            let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail };
+            Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
+            replica.close();
+            let reopened = Replica::open(&replica.files.environment, Path::new("/data")).unwrap();
+            let damage = reopened.get_damage().unwrap().to_string();
+            assert!(damage.contains(&segment.to_string()), "{damage}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,7 +16,7 @@ use crate::{
 const REPAIR_POINTS: [&str; 3] = ["repair.after_plan", "repair.after_checkpoint", "repair.after_sort"];
 const SCRUB_START_DELAY: Duration = Duration::from_secs(30);
 /// The first scrubbing pass, and the repairs that it causes, end within this time.
-pub const SCRUB_DURATION: Duration = Duration::from_secs(5);
+const SCRUB_DURATION: Duration = Duration::from_secs(5);
 
 /// Lets the scrubber of a new process find all damage to the index, and the node repair it.
 pub async fn wait_for_scrubbing() {

@@ -16,7 +16,6 @@ use xalog_platform::{
 
 use crate::{
     coverage::Coverage,
-    index_damage::SCRUB_DURATION,
     inspection::LogContents,
     model::{Model, SCAN_RESPONSE_BYTES},
     panics::catch_task_panics,
@@ -89,7 +88,7 @@ pub struct World {
     pub coverage: Coverage,
     /// Otherwise, a rebuild in spite of a checkpoint is a violation: it would hide a faulty checkpoint.
     pub is_index_damaged: bool,
-    /// A mirror may have deleted tables for space. Their repair then precedes the first request.
+    /// A mirror may have deleted tables for space. That justifies a repair if tables are missing at the start.
     pub(crate) may_lack_tables: bool,
     /// Ends a full disk during the check of a recovery, which may wait for a repair that needs space.
     pub(crate) full_disk_timeout: Option<Duration>,
@@ -235,7 +234,6 @@ impl World {
         ensure!(may_rebuild || !progress.is_rebuilding(), "the node rejected its own checkpoint");
         if self.may_lack_tables && engine.get_status().index.damaged_table_count > 0 {
             self.model.may_have_damaged_tables = true;
-            tokio::time::sleep(SCRUB_DURATION).await;
         }
         let process = Process {
             engine,

@@ -144,3 +144,5 @@ Three more appeared after those fixes:
 - In seed 81400505 **the check was outdated**. A full mirror deletes obsolete tables by design. Its promoted copy used to rebuild the index before it served; it now repairs those tables online and answers `OVERLOADED` meanwhile.
   If a mirror's volume was full in the seed and the copy opens with missing tables, the check treats them like injected table damage: it accepts the repair, and repeats the recovery's `GetBranch` after `OVERLOADED`.
 - Seed 151500672, with the same frequent faults, deleted a segment of an installation that a crash had interrupted. The mirror could never start again. The installation now completes, and the copy opens as a damaged one.
+
+Without mirrors, seeds 1260091 and 3370039 rebuilt the whole index for one truncated table of heuristic decisions. The checkpoint's copy of such a table was read back from the new file, and one failed read silently left it out. The writer now keeps the bytes.

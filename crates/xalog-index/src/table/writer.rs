@@ -19,7 +19,10 @@ use crate::{
     key::{get_key_space, hash_key},
     padded_key::PaddedKey,
     storage::Storage,
-    tuning::{BLOCKS_PER_PARTITION, MAX_OUTCOME_SAMPLE_COUNT, MAX_PARTITION_COUNT, TABLE_WRITE_SIZE},
+    tuning::{
+        BLOCKS_PER_PARTITION, MAX_COPIED_TABLE_SIZE, MAX_OUTCOME_SAMPLE_COUNT, MAX_PARTITION_COUNT,
+        TABLE_WRITE_SIZE,
+    },
 };
 
 struct TableWriter {
@@ -27,6 +30,8 @@ struct TableWriter {
     file: Arc<dyn File>,
     /// The bytes that follow the first `written_length`.
     buffer: Vec<u8>,
+    /// The written bytes, for [`TableFile::copy`]. Reading them back could fail.
+    copy: Option<Vec<u8>>,
     written_length: u64,
     synced_length: u64,
     first_key: Key,
@@ -57,6 +62,7 @@ impl TableWriter {
             last_key: first_key.clone(),
             block: BlockBuilder::default(),
             block_fence: Key::default(),
+            copy: None,
             blocks: Vec::new(),
             hashes: Vec::new(),
             partitions: Vec::new(),
@@ -160,6 +166,10 @@ impl TableWriter {
             .map_err(|error| storage.report_io_error(self.number, error))?;
         storage.written_bytes.fetch_add(self.buffer.len() as u64, Ordering::Relaxed);
         self.written_length += self.buffer.len() as u64;
+        self.copy.take_if(|_| self.written_length > MAX_COPIED_TABLE_SIZE);
+        if let Some(copy) = &mut self.copy {
+            copy.extend_from_slice(&self.buffer);
+        }
         self.buffer.clear();
         Ok(())
     }
@@ -187,12 +197,11 @@ impl TableWriter {
             self.sync_file(storage)?;
         }
         let Self { number, entry_count, tombstone_count, outcome_count, .. } = self;
-        Ok(Table {
-            file: TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count }),
-            first_key: self.first_key,
-            last_key: self.last_key[..].into(),
-            is_trimmed: false,
-        })
+        let file = TableFile::new(FileMetadata { number, root, entry_count, tombstone_count, outcome_count });
+        if let Some(bytes) = self.copy {
+            file.copy.get_or_init(|| bytes);
+        }
+        Ok(Table { file, first_key: self.first_key, last_key: self.last_key[..].into(), is_trimmed: false })
     }
 }
 
@@ -234,6 +243,9 @@ impl<'a> RunWriter<'a> {
             writer.sync_file(storage)?;
         }
         let file = TableFile::new(FileMetadata { number, ..original.file.metadata });
+        if let Some(copy) = original.file.copy.get() {
+            file.copy.get_or_init(|| copy.clone());
+        }
         let table = Table { file, ..original.clone() };
         self.tables.push(table.clone());
         Ok(table)
@@ -267,7 +279,9 @@ impl<'a> RunWriter<'a> {
     fn start_table(&mut self, key: &PaddedKey, entry: EncodedEntry<'_>) -> Result<(), IndexError> {
         self.finish_table()?;
         let number = self.allocate_number();
-        self.current.insert(TableWriter::create(self.storage, number, key)?).add(self.storage, key, entry)
+        let table = self.current.insert(TableWriter::create(self.storage, number, key)?);
+        table.copy = (Some(get_key_space(key)) == self.storage.options.copied_key_space).then(Vec::new);
+        table.add(self.storage, key, entry)
     }
 
     fn finish_table(&mut self) -> Result<(), IndexError> {

@@ -77,3 +77,11 @@ fn seed_determines_every_count_and_every_byte_on_disk() {
         assert!(run_seed(seed) == on_other_thread.join().unwrap(), "seed {seed} is not deterministic");
     }
 }
+
+/// These seeds fail the first read of a new table of heuristic decisions, and later truncate it.
+#[test]
+fn a_read_error_does_not_remove_a_table_copy_from_the_checkpoint() {
+    for seed in [1260091, 3370039] {
+        crate::mirrored::run_campaign(Topology::SingleNode, "", seed..seed + 1);
+    }
+}

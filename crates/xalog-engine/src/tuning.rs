@@ -105,6 +105,26 @@ pub const COMPACTION_PRESSURE_STEP: f64 = 0.02;
 
 // The lock policy; see `journal/lock-policy.md`
 
+pub const DEFAULT_LOCK_TIMEOUT_MS: u32 = 1000;
+/// A caller that neither retries nor sets a lock timeout is refused if its wait would be longer.
+pub const MAX_EXPECTED_LOCK_WAIT: Duration = Duration::from_millis(100);
+pub const MIN_DEFAULT_WAITER_COUNT: usize = 8;
+/// A caller that retries waits for one hold time, or for this many if it is older than the holder.
+pub const OLDER_WAIT_HOLD_COUNT: u32 = 8;
+/// The resolution of timers.
+pub const MIN_LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
+/// A slow holder lengthens a turn by at most this many hold times.
+pub const MAX_TURN_EXTENSION_HOLD_COUNT: u32 = 4;
+/// Of the hold time plus the holder's age, which is half a hold time on average. With longer turns new requests
+/// take the key while the backlog reaches its deadline. See `journal/narayana-profile.md`.
+pub const TURN_LENGTH_PERCENT: u32 = 60;
+pub const INITIAL_HOLD_TIME_US: u32 = 2000;
+/// One commit in this many updates the hold time, which every thread shares.
+pub const HOLD_SAMPLE_INTERVAL: u64 = 7;
+/// The longest `retry_after_us` for a stalled holder, and so the longest that its key is idle afterwards.
+pub const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
+/// Keys with equal hashes share a schedule.
+pub const RETRY_SCHEDULE_COUNT: usize = 4096;
 /// Increments queue behind a request that waits for the escrow holders, so that it cannot starve. Once the
 /// oldest holder has had its lock for this long, they pass that request instead.
 pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);

@@ -14,59 +14,45 @@ use foldhash::fast::FixedState;
 use tokio::time::Instant;
 use xalog_proto::ExecuteRequest;
 
-use crate::locks::{LockMode, WaitLimit};
-
-const DEFAULT_LOCK_TIMEOUT_MS: u32 = 1000;
-/// A caller that neither retries nor sets a lock timeout is refused if its wait would be longer.
-const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(100);
-const MIN_DEFAULT_WAITER_COUNT: usize = 8;
-/// A caller that retries waits for one hold time, or for this many if it is older than the holder.
-const OLDER_WAIT_HOLD_COUNT: u32 = 8;
-/// The resolution of timers.
-const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(1);
-/// A slow holder lengthens a turn by at most this many hold times.
-const MAX_TURN_EXTENSION_HOLD_COUNT: u32 = 4;
-/// Of the hold time plus the holder's age, which is half a hold time on average. With longer turns new requests
-/// take the key while the backlog reaches its deadline. See `journal/narayana-profile.md`.
-const TURN_LENGTH_PERCENT: u32 = 60;
-const INITIAL_HOLD_TIME_US: u32 = 2000;
-/// One commit in this many updates the hold time, which every thread shares.
-const HOLD_SAMPLE_INTERVAL: u64 = 7;
-/// The longest advice on account of a stalled holder, and so the longest that its key is idle afterwards.
-const MAX_STALL_DELAY: Duration = Duration::from_millis(500);
-/// Keys with equal hashes share a schedule.
-const SCHEDULE_COUNT: usize = 4096;
+use crate::{
+    locks::{LockMode, WaitLimit},
+    tuning::{
+        DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT,
+        MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
+        OLDER_WAIT_HOLD_COUNT, RETRY_SCHEDULE_COUNT, TURN_LENGTH_PERCENT,
+    },
+};
 
 /// What one request says about its waits.
 #[derive(Clone, Copy)]
-pub struct WaitTerms {
+pub struct WaitParameters {
     /// For all of its waits together.
     pub lock_timeout: Duration,
     /// The caller chose `lock_timeout`, or holds no lock elsewhere.
-    queues_freely: bool,
+    permits_unlimited_queue: bool,
     /// Set if the caller retries: the start of its first attempt, and its deadline.
     retry_period: Option<(Instant, Instant)>,
 }
 
-impl WaitTerms {
+impl WaitParameters {
     pub fn for_read(lock_timeout_ms: Option<u32>) -> Self {
         let lock_timeout = Duration::from_millis(lock_timeout_ms.unwrap_or(DEFAULT_LOCK_TIMEOUT_MS).into());
-        Self { lock_timeout, queues_freely: true, retry_period: None }
+        Self { lock_timeout, permits_unlimited_queue: true, retry_period: None }
     }
 
     pub fn for_execute(request: &ExecuteRequest) -> Self {
-        let mut terms = Self {
-            queues_freely: request.lock_timeout_ms.is_some(),
+        let mut parameters = Self {
+            permits_unlimited_queue: request.lock_timeout_ms.is_some(),
             ..Self::for_read(request.lock_timeout_ms)
         };
         if let Some(remaining_time_ms) = request.remaining_time_ms {
             let [age, remaining_time] = [request.transaction_age_ms, remaining_time_ms]
                 .map(|time_ms| Duration::from_millis(time_ms.into()));
             let now = Instant::now();
-            terms.lock_timeout = terms.lock_timeout.min(remaining_time);
-            terms.retry_period = Some((now.checked_sub(age).unwrap_or(now), now + remaining_time));
+            parameters.lock_timeout = parameters.lock_timeout.min(remaining_time);
+            parameters.retry_period = Some((now.checked_sub(age).unwrap_or(now), now + remaining_time));
         }
-        terms
+        parameters
     }
 }
 
@@ -83,7 +69,7 @@ impl Default for ContentionPolicy {
         Self {
             start_time: Instant::now(),
             hold_time_us: INITIAL_HOLD_TIME_US.into(),
-            last_turns_us: (0..SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
+            last_turns_us: (0..RETRY_SCHEDULE_COUNT).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 }
@@ -105,34 +91,39 @@ impl ContentionPolicy {
         Duration::from_micros(self.hold_time_us.load(Ordering::Relaxed).into())
     }
 
-    pub fn get_wait_limit(&self, terms: &WaitTerms) -> WaitLimit {
-        match terms.retry_period {
+    pub fn get_wait_limit(&self, parameters: &WaitParameters) -> WaitLimit {
+        match parameters.retry_period {
             Some((start_time, _)) => WaitLimit { max_exclusive_count: 1, retry_start_time: Some(start_time) },
-            None if terms.queues_freely => WaitLimit::UNLIMITED,
+            None if parameters.permits_unlimited_queue => WaitLimit::UNLIMITED,
             None => {
-                let count = MAX_EXPECTED_WAIT.div_duration_f32(self.get_hold_time()) as usize;
+                let count = MAX_EXPECTED_LOCK_WAIT.div_duration_f32(self.get_hold_time()) as usize;
                 WaitLimit { max_exclusive_count: count.max(MIN_DEFAULT_WAITER_COUNT), retry_start_time: None }
             }
         }
     }
 
     /// No node sees a deadlock across nodes. Its younger party times out first, so that the older one proceeds.
-    pub fn get_wait_timeout(&self, terms: &WaitTerms, holder_start_time: Option<Instant>) -> Duration {
-        let Some((start_time, _)) = terms.retry_period else { return terms.lock_timeout };
+    pub fn get_wait_timeout(
+        &self,
+        parameters: &WaitParameters,
+        holder_start_time: Option<Instant>,
+    ) -> Duration {
+        let Some((start_time, _)) = parameters.retry_period else { return parameters.lock_timeout };
         let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        self.get_hold_time().max(MIN_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
+        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
-    /// Returns how long a refused request should stay away. Refused writers get successive turns, about as
+    /// Returns the retry delay of a refused request. Refused writers get successive turns, about as
     /// far apart as the key can serve them. `hold_age` is the age of the key's oldest lock.
     pub fn schedule_retry(
         &self,
         key: &[u8],
         mode: LockMode,
-        terms: &WaitTerms,
+        parameters: &WaitParameters,
         hold_age: Duration,
     ) -> Duration {
-        let last_turn_us = &self.last_turns_us[FixedState::default().hash_one(key) as usize % SCHEDULE_COUNT];
+        let last_turn_us =
+            &self.last_turns_us[FixedState::default().hash_one(key) as usize % RETRY_SCHEDULE_COUNT];
         let (now, hold_time) = (Instant::now(), self.get_hold_time());
         let turn_length =
             (hold_time + hold_age.min(MAX_TURN_EXTENSION_HOLD_COUNT * hold_time)) * TURN_LENGTH_PERCENT / 100;
@@ -140,7 +131,7 @@ impl ContentionPolicy {
         // A lost update only gives two requests one turn.
         let last_turn = self.start_time + Duration::from_micros(last_turn_us.load(Ordering::Relaxed));
         let turn = last_turn.max(now + stall_delay) + turn_length;
-        let Some((start_time, deadline)) = terms.retry_period else { return turn - now };
+        let Some((start_time, deadline)) = parameters.retry_period else { return turn - now };
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
         let has_turn = turn - now < remaining_time / 2;

@@ -7,7 +7,7 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{LockMode, ReleaseSequence};
 use crate::{format::branch_id::BranchId, tuning::MAX_WAITER_SEARCH_LENGTH};
 
-/// On what terms a request waits; see [`crate::locks::contention`].
+/// The conditions under which a request waits; see [`crate::locks::contention`].
 #[derive(Clone, Copy)]
 pub struct WaitLimit {
     /// The most exclusive requests that may be waiting, this one included. With 0, no request waits.

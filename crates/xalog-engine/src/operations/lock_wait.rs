@@ -17,17 +17,17 @@ use crate::{
 impl OperationExecutor<'_> {
     /// The timeout starts at the first wait, and covers all waits of the request together.
     pub fn start_lock_timeout(&mut self) -> Instant {
-        *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.wait_terms.lock_timeout)
+        *self.lock_deadline.get_or_insert_with(|| Instant::now() + self.wait_parameters.lock_timeout)
     }
 
     pub fn may_wait(&self) -> bool {
-        !self.wait_terms.lock_timeout.is_zero()
+        !self.wait_parameters.lock_timeout.is_zero()
             && self.lock_deadline.is_none_or(|deadline| Instant::now() < deadline)
     }
 
     pub fn get_wait_limit(&self) -> WaitLimit {
         if self.may_wait() {
-            self.node.contention.get_wait_limit(&self.wait_terms)
+            self.node.contention.get_wait_limit(&self.wait_parameters)
         } else {
             WaitLimit::NO_WAIT
         }
@@ -79,7 +79,7 @@ impl OperationExecutor<'_> {
     /// `future` waits for the holders of `key`. Returns `None` at a timeout.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
         let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
-        let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_terms, holder_start_time);
+        let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
         timeout_at(self.start_lock_timeout().min(Instant::now() + wait_timeout), future).await.ok()
     }
 
@@ -93,11 +93,11 @@ impl OperationExecutor<'_> {
         let message = format!(
             "key {} is locked by {holder}; {reason}lock_timeout_ms is {}",
             describe_key(key),
-            self.wait_terms.lock_timeout.as_millis()
+            self.wait_parameters.lock_timeout.as_millis()
         );
         let hold_age =
             node.locks.get_oldest_hold(key).map_or(Duration::ZERO, |hold| hold.grant_time.elapsed());
-        let delay = node.contention.schedule_retry(key, mode, &self.wait_terms, hold_age);
+        let delay = node.contention.schedule_retry(key, mode, &self.wait_parameters, hold_age);
         let mut refusal = RequestError::new(ErrorCode::LockConflict, message);
         refusal.error.blocking_xid = blocker.map(|blocker| blocker.to_xid());
         refusal.error.retry_after_us = delay.as_micros().try_into().unwrap_or(u32::MAX);

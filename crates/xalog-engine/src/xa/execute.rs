@@ -20,7 +20,7 @@ use crate::{
         branch_id::BranchId,
         records::{LogRecord, Outcome, PrepareRecord, encode_record},
     },
-    locks::{contention::WaitTerms, escrow::SharedCounter},
+    locks::{contention::WaitParameters, escrow::SharedCounter},
     node::Node,
     operations::{OperationExecutor, stores_values},
     reads::ReadPriority,
@@ -84,7 +84,7 @@ impl Node {
         let completion = Completion::try_from(request.completion).map_err(|_| {
             RequestError::from_invalid_argument(format!("completion {} is unknown", request.completion))
         })?;
-        let wait_terms = WaitTerms::for_execute(&request);
+        let wait_parameters = WaitParameters::for_execute(&request);
         if request.bind_to_stream && presence.is_none() {
             return Err(RequestError::from_invalid_argument("bind_to_stream requires a Multiplex stream"));
         }
@@ -108,7 +108,8 @@ impl Node {
         };
         let mut guard =
             DropGuard(Some(|| self.roll_back_if_active(&mut self.state.branches.lock_shard(&id), &branch)));
-        let mut executor = OperationExecutor::new(self, &id, &branch.workspace, wait_terms, read_priority);
+        let mut executor =
+            OperationExecutor::new(self, &id, &branch.workspace, wait_parameters, read_priority);
         let mut results = executor.run_operations(request.operations).await;
         let mut large_payload = None;
         if completion != Completion::Unspecified && results.is_ok() && self.has_large_record(&branch) {
@@ -380,7 +381,7 @@ impl Node {
             self,
             &owner,
             &workspace,
-            WaitTerms::for_read(request.lock_timeout_ms),
+            WaitParameters::for_read(request.lock_timeout_ms),
             ReadPriority::for_new_work(client),
         );
         let results = executor.run_operations(request.operations).await?;

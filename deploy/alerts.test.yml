@@ -39,6 +39,10 @@ tests:
       - {series: 'xalog_serving{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_counting_mirrors{instance="unconfirmed"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="unconfirmed"}', values: 1x40}
+      - {series: 'xalog_serving{instance="blocked"}', values: 0x40}
+      - {series: 'xalog_member_leader{instance="blocked"}', values: 1x40}
+      - {series: 'xalog_counting_mirrors{instance="blocked"}', values: 0x40}
+      - {series: 'xalog_mirrors{instance="blocked"}', values: 2x40}
       - {series: 'xalog_serving{instance="unmirrored"}', values: 1x40}
       - {series: 'xalog_mirrors{instance="unmirrored"}', values: 0x40}
       - {series: 'xalog_counting_mirrors{instance="unmirrored"}', values: 0x40}
@@ -70,6 +74,9 @@ tests:
           - {labels: '{alertname="XalogNodeDown",instance="down"}', value: 1}
           - {labels: '{alertname="XalogNodeNotServing",instance="recovering"}', value: 1}
           - {labels: '{alertname="XalogStoreStale",instance="stale"}', value: 1}
+          - {labels: '{alertname="XalogNodeNotServing",instance="blocked"}', value: 1}
+          - {labels: '{alertname="XalogNoMirrorCounts",instance="blocked"}', value: 1}
+          - {labels: '{alertname="XalogMirrorDegraded",instance="blocked"}', value: 1}
           - {labels: '{alertname="XalogNoMirrorCounts",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogMirrorDegraded",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogMirrorDegraded",instance="degraded"}', value: 1}

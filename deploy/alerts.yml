@@ -14,7 +14,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering, joining its group or without a leader"
+          summary: "{{ $labels.instance }} is still recovering, joining its group or without a quorum"
           description: xalog status shows which, and the progress of an index rebuild.
       - alert: XalogStoreStale
         expr: xalog_stale == 1
@@ -23,7 +23,7 @@ groups:
           summary: "{{ $labels.instance }} lacks records that it acknowledged"
           description: It runs on an old copy of its disk and refuses every request.
       - alert: XalogNoMirrorCounts
-        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and xalog_serving == 1
+        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and (xalog_serving == 1 or xalog_member_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

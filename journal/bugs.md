@@ -146,3 +146,11 @@ Three more appeared after those fixes:
 - Seed 151500672, with the same frequent faults, deleted a segment of an installation that a crash had interrupted. The mirror could never start again. The installation now completes, and the copy opens as a damaged one.
 
 Without mirrors, seeds 1260091 and 3370039 rebuilt the whole index for one truncated table of heuristic decisions. The checkpoint's copy of such a table was read back from the new file, and one failed read silently left it out. The writer now keeps the bytes.
+
+## Leadership transfers and a member's state
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A transfer to a member whose disk had stalled exited with 4, "not an admitted follower", although another member had been elected. My first guess, a race under load, was wrong. | The command's second attempt was refused, and that error replaced the result of the first. | It exits with 5 and names the elected member. |
+| A transfer to a member that reported `following` was refused. | That state needs one heartbeat of a new leader, whose session retries only after 100 ms. | The leader waits up to 2 s for the session, also on SIGTERM. |
+| `/health` answered 200 on a leader that could commit nothing. | Only `xalog status` checked for an admitted follower. | The server reports `blocked`. |

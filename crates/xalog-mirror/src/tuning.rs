@@ -75,7 +75,7 @@ pub const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Writes depend on the retained follower alone for at most this long. The next attempt waits as long.
 pub const REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// For the successor to catch up while the leader still serves, and again for its election.
+/// For each of the successor's session, its catch-up while the leader still serves, and its election.
 pub const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the successor to confirm the last batch. It may be megabytes behind, and giving up costs a snapshot.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);

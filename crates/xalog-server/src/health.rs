@@ -1,5 +1,5 @@
 //! `grpc.health.v1.Health`. A node is `SERVING` when it has recovered and its store is not stale.
-//! An admitted follower is too, except for the service `ResourceManager`.
+//! An admitted follower is too, except for the service `ResourceManager`. A leader needs such a follower.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use crate::{node::ServerState, tuning::HEALTH_WATCH_INTERVAL};
 pub(crate) struct HealthService(pub Arc<ServerState>);
 
 async fn check_service(node: &ServerState, service: &str) -> ServingStatus {
-    match node.get_phase().get_state().await {
+    match node.get_state(&node.get_phase()).await {
         _ if !["", SERVICE_NAME].contains(&service) => ServingStatus::ServiceUnknown,
         NodeState::Serving => ServingStatus::Serving,
         NodeState::Following if service.is_empty() => ServingStatus::Serving,

@@ -33,7 +33,7 @@ impl Snapshot {
     /// Runs off the request threads, because the engine visits every prepared branch and segment.
     pub async fn collect(node: &ServerState) -> Self {
         let phase = node.get_phase();
-        let state = phase.get_state().await;
+        let state = node.get_state(&phase).await;
         let mut metrics = list_metrics! {
             serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
             following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";

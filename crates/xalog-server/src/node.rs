@@ -47,29 +47,6 @@ pub(crate) enum Phase {
     Stopping,
 }
 
-impl Phase {
-    pub async fn get_state(&self) -> NodeState {
-        match self {
-            Self::Recovering(progress) if progress.is_rebuilding() => NodeState::Rebuilding,
-            Self::Recovering(_) => NodeState::Recovering,
-            // Unlike the engine's status, this probe takes no mutex that requests need.
-            Self::Serving(engine) => {
-                match engine
-                    .handle_request(Request::GetStoreInfo(Default::default()), &Arc::default())
-                    .await
-                    .response
-                {
-                    Response::Error(error) if error.code() == ErrorCode::StaleStore => NodeState::Stale,
-                    Response::Error(_) => NodeState::Stopping,
-                    _ => NodeState::Serving,
-                }
-            }
-            Self::Following(report) => get_follower_state(report),
-            Self::Stopping => NodeState::Stopping,
-        }
-    }
-}
-
 pub(crate) struct ServerState {
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
@@ -102,6 +79,30 @@ impl ServerState {
         match (self.phase.borrow().clone(), self.member.as_deref().map(GroupMember::get_report)) {
             (_, Some(report)) if report.role != MemberRole::Leader => Phase::Following(report),
             (phase, _) => phase,
+        }
+    }
+
+    pub async fn get_state(&self, phase: &Phase) -> NodeState {
+        match phase {
+            Phase::Recovering(progress) if progress.is_rebuilding() => NodeState::Rebuilding,
+            Phase::Recovering(_) => NodeState::Recovering,
+            // Unlike the engine's status, this probe takes no mutex that requests need.
+            Phase::Serving(engine) => {
+                match engine
+                    .handle_request(Request::GetStoreInfo(Default::default()), &Arc::default())
+                    .await
+                    .response
+                {
+                    Response::Error(error) if error.code() == ErrorCode::StaleStore => NodeState::Stale,
+                    Response::Error(_) => NodeState::Stopping,
+                    _ if self.member.as_deref().is_some_and(GroupMember::is_leader_without_quorum) => {
+                        NodeState::Blocked
+                    }
+                    _ => NodeState::Serving,
+                }
+            }
+            Phase::Following(report) => get_follower_state(report),
+            Phase::Stopping => NodeState::Stopping,
         }
     }
 

@@ -39,7 +39,7 @@ pub(crate) async fn serve_router(listener: TcpListener, router: Router) -> std::
 }
 
 async fn get_health(State(node): State<Arc<ServerState>>) -> impl IntoResponse {
-    let state = node.get_phase().get_state().await;
+    let state = node.get_state(&node.get_phase()).await;
     let code = if matches!(state, NodeState::Serving | NodeState::Following) {
         StatusCode::OK
     } else {

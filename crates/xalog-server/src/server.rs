@@ -163,7 +163,7 @@ impl Recovery {
                 let percent = 100 * completed_bytes / total_bytes.max(1);
                 tracing::info!(percent, completed_bytes, total_bytes, "rebuilding the index from the log");
             } else {
-                match node.get_phase().get_state().await {
+                match node.get_state(&node.get_phase()).await {
                     NodeState::Following => {}
                     NodeState::Joining => {
                         tracing::info!("catching up, or waiting for the other members; see `xalog mirrors`")

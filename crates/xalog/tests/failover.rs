@@ -218,6 +218,39 @@ async fn a_leader_has_a_successor_before_it_exits_on_sigterm() {
 }
 
 #[tokio::test]
+async fn the_leadership_returns_to_a_member_as_soon_as_it_reports_following() {
+    let (group, [leader, follower, _]) = start_filled_group().await;
+    for index in [follower, leader].repeat(3) {
+        group.wait_for_state(index, NodeState::Following).await;
+        let address = group.members[index].get_endpoint();
+        group.run_command(index, &["transfer-leadership", "--to", &address]).assert_success();
+    }
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn a_transfer_to_a_stopped_member_or_an_unknown_address_is_refused() {
+    let (mut group, [leader, stopped, _]) = start_filled_group().await;
+    group.members[stopped].kill().unwrap();
+    let is_unreachable = async || group.run_command(leader, &["mirrors"]).stdout.contains("unreachable");
+    wait_until("the session has failed", is_unreachable).await;
+    let run_transfer = |address: &str| group.run_command(leader, &["transfer-leadership", "--to", address]);
+    let address = group.members[stopped].get_endpoint();
+    run_transfer(&address).assert_failure(4, "not an admitted follower");
+    run_transfer(&address.replace("127.0.0.1", "localhost")).assert_failure(4, "not a member");
+    check_store(&group).await;
+}
+
+#[tokio::test]
+async fn mirrors_fails_on_a_member_that_has_not_joined() {
+    let mut group = TestGroup::create(3);
+    group.members[1].start().unwrap();
+    for arguments in [&["mirrors"][..], &["mirrors", "--json"]] {
+        group.run_command(1, arguments).assert_failure(6, "has not joined its group");
+    }
+}
+
+#[tokio::test]
 async fn a_store_moves_by_replacing_its_leader_and_a_lost_follower() {
     let mut group = TestGroup::create(5);
     group.start_members().await;
@@ -249,8 +282,12 @@ async fn status_finds_a_leader_that_has_replaced_a_listed_member() {
 }
 
 #[tokio::test]
-async fn status_fails_while_the_leader_has_no_admitted_follower() {
-    let (mut group, [leader, lost, restarted]) = start_filled_group().await;
+async fn status_and_health_fail_while_the_leader_has_no_admitted_follower() {
+    let (mut group, [leader, lost, restarted]) = (TestGroup::create(3), [0, 1, 2]);
+    group.members[leader].serve_arguments.extend(METRICS_ARGUMENTS.map(String::from));
+    group.start_members().await;
+    group.transfer_leadership(leader).await;
+    fill_store(&group).await;
     group.members[lost].kill().unwrap();
     // The pause keeps the leader from stepping down while no follower answers.
     group.members[leader].pause().unwrap();
@@ -259,6 +296,9 @@ async fn status_fails_while_the_leader_has_no_admitted_follower() {
     group.members[leader].resume().unwrap();
     let run_status = || run_xalog(&["status", "--endpoint", &group.get_endpoint()]);
     wait_until("status fails", async || run_status().exit_code != Some(0)).await;
+    // The state is `blocked`, or `electing` if a late reply has made the leader step down.
+    let health = get_http(&group.members[leader], "/health");
+    assert!(health.starts_with("HTTP/1.0 503"), "{health}");
     group.run_command(restarted, &ADMIT_COMMAND).assert_success();
     check_store(&group).await;
     run_status().assert_success();

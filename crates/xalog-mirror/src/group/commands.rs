@@ -36,6 +36,10 @@ impl GroupMember {
                 };
                 run_blocking(&self.node.environment, move || follower.force_admission()).await?;
             }
+            // An empty list would mean a store without mirrors.
+            _ if self.list_members().is_empty() && !self.election.lock().is_leader() => {
+                fail!(Unreachable, "this member is starting or has not joined its group; ask another member")
+            }
             _ => {}
         }
         Ok(self.list_members())
@@ -50,6 +54,11 @@ impl GroupMember {
             members.dedup_by(|right, left| left.address == right.address);
         }
         members
+    }
+
+    /// True if this member leads a group, and no follower can confirm a batch or a read.
+    pub fn is_leader_without_quorum(&self) -> bool {
+        self.require_leadership().is_ok_and(|set| set.state.lock().get_confirmed_tip().is_none())
     }
 
     fn require_leadership(&self) -> Result<std::sync::Arc<MirrorSet>> {
@@ -79,8 +88,12 @@ impl GroupMember {
         }) {
             return Ok(());
         }
-        let installation_guard = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.installation_lock.write()).await;
-        let (tip, required_address) = (set.get_tip(), address.map(str::to_owned));
+        if let Some(address) = address
+            && !set.state.lock().membership.contains_address(address)
+        {
+            fail!(Refused, "{address:?} is not a member of this group; see `xalog mirrors`");
+        }
+        let required_address = address.map(str::to_owned);
         let find_successor = move |state: &SetState| {
             let is_eligible = |(address, mirror): &(&String, &MirrorState)| {
                 required_address.as_ref().is_none_or(|required| required == *address)
@@ -89,7 +102,17 @@ impl GroupMember {
             let followers = state.list_members().filter(is_eligible);
             followers.filter_map(|(_, mirror)| Some((mirror.confirmed_tip?, mirror.id))).max()
         };
+        // A follower reports `following` from a new leader's first heartbeat, which may precede its session.
+        // The session may need an installation, so this wait precedes `installation_lock`.
         let find = find_successor.clone();
+        let has_successor = move |state: &SetState| find(state).is_some();
+        tokio::select! {
+            biased;
+            error = self.wait_for_step_down() => fail!(Unreachable, "{error}"),
+            _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.state.wait_until(has_successor)) => {}
+        }
+        let installation_guard = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.installation_lock.write()).await;
+        let (tip, find) = (set.get_tip(), find_successor.clone());
         let is_settled = move |state: &SetState| find(state).is_none_or(|(confirmed, _)| confirmed >= tip);
         let _ = timeout(LEADERSHIP_TRANSFER_TIMEOUT, set.state.wait_until(is_settled)).await;
         let Some((_, id)) = find_successor(&set.state.lock()).filter(|(confirmed, _)| *confirmed >= tip)

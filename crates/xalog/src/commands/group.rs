@@ -50,8 +50,17 @@ async fn call_leader(
 async fn transfer_leadership(connection: &ConnectionArguments, address: Option<String>) -> Result<String> {
     let request = Request::TransferLeadership { address: address.clone() };
     let mut leader = String::new();
-    for _ in 0..MAX_TRANSFER_ATTEMPT_COUNT {
-        let (old_leader, members) = call_leader(connection, request.clone()).await?;
+    for attempt_index in 0..MAX_TRANSFER_ATTEMPT_COUNT {
+        let (old_leader, members) = match call_leader(connection, request.clone()).await {
+            // A refusal would hide that the previous attempt has caused an election.
+            Err(error)
+                if attempt_index > 0 && matches!(error.downcast_ref(), Some(MirrorError::Refused(_))) =>
+            {
+                let message = format!("the members elected {leader} instead; {error:#}");
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
+            result => result?,
+        };
         leader = match find_leader(&members) {
             Some(leader) => leader.into(),
             None => call_leader(connection, Request::ListMirrors).await?.0,

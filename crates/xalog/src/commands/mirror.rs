@@ -139,7 +139,7 @@ fn format_phase(phase: MirrorPhase) -> &'static str {
     }
 }
 
-/// Asks every address of `endpoint`, and returns the first list that has entries. A joining member's has none.
+/// Asks every address of `endpoint`, and returns the first list that has entries. A joining member may fail.
 pub(super) async fn list_mirrors(
     connection: &ConnectionArguments,
     endpoint: &str,

@@ -79,7 +79,7 @@ fn list_notes(status: &NodeStatus) -> String {
     ];
     let mut notes: Vec<String> =
         notes.into_iter().filter(|(name, _)| get_value(name) > 0.0).map(|(_, note)| note).collect();
-    if is_leader_without_quorum(status) {
+    if status.state() == NodeState::Blocked {
         notes.insert(0, "requests wait for an admitted follower".into());
     }
     notes.join("; ")
@@ -115,16 +115,8 @@ fn format_error_state(error: &ClientError) -> &'static str {
     if error.get_node_error().is_some() { "refused" } else { "unreachable" }
 }
 
-/// Such a leader keeps its state, but can answer no read or write.
-fn is_leader_without_quorum(status: &NodeStatus) -> bool {
-    status.state() == NodeState::Serving
-        && get_metric(status, "member_leader") > 0.0
-        && get_metric(status, "counting_mirrors") == 0.0
-}
-
 fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStatus> {
     match result.as_ref().map(NodeStatus::state) {
-        Ok(_) if result.as_ref().is_ok_and(is_leader_without_quorum) => Some(ExitStatus::Retryable),
         Ok(NodeState::Serving | NodeState::Following) => None,
         Ok(NodeState::Stale) => Some(ExitStatus::DamagedStore),
         Ok(_) => Some(ExitStatus::Retryable),
@@ -135,8 +127,7 @@ fn find_exit_status(result: &Result<NodeStatus, ClientError>) -> Option<ExitStat
 
 /// Several members need a leader, whereas a follower that is named alone does not.
 fn find_store_exit_status(member_results: &[Result<NodeStatus, ClientError>]) -> Option<ExitStatus> {
-    let is_serving =
-        |status: &NodeStatus| status.state() == NodeState::Serving && !is_leader_without_quorum(status);
+    let is_serving = |status: &NodeStatus| status.state() == NodeState::Serving;
     match member_results {
         [result] => find_exit_status(result),
         _ if member_results.iter().flatten().any(is_serving) => None,

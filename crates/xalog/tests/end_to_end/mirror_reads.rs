@@ -35,8 +35,8 @@ async fn reads_probes_and_health_checks_append_no_record() {
         let values = try_join_all((0..100).map(|_| try_get(&client, "row"))).await.unwrap();
         assert!(values.iter().all(|value| value.as_deref() == Some("value")));
         assert!(list_in_doubt(&client).await.is_empty());
-        assert!(get_http(&node, "/health").starts_with("HTTP/1.0 200"));
-        assert!(get_http(&node, "/metrics").starts_with("HTTP/1.0 200"));
+        assert!(get_http(&node.process, "/health").starts_with("HTTP/1.0 200"));
+        assert!(get_http(&node.process, "/metrics").starts_with("HTTP/1.0 200"));
     }
     // This commit's record follows any that is not synced yet.
     try_put(&client, "row", "newer").await.unwrap();
@@ -50,7 +50,7 @@ async fn a_stalled_mirror_delays_reads_and_no_probe() {
     node.process.mirrors[0].pause().unwrap();
     let mut read = client.read(create_get("row", Duration::ZERO)).boxed();
     get_synced_position(&client).await;
-    assert!(get_http(&node, "/health").starts_with("HTTP/1.0 200"));
+    assert!(get_http(&node.process, "/health").starts_with("HTTP/1.0 200"));
 
     let mut unary_read = unary_client.read(create_get("row", Duration::ZERO)).boxed();
     assert!(timeout(SHORT_TIMEOUT, &mut unary_read).await.is_err());

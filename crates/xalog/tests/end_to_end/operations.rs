@@ -96,7 +96,7 @@ async fn metrics_count_what_happened_and_match_the_documents() {
     prepare_branch(&client, "holder", vec![put("key", "value")]).await;
     try_put(&client, "other", "value").await.unwrap();
     assert_refused(try_get(&client, "key").await, ErrorCode::LockConflict);
-    let metrics = get_http(&node, "/metrics");
+    let metrics = get_http(&node.process, "/metrics");
     for (series, expected) in [
         ("xalog_serving", 1.0),
         ("xalog_in_doubt_branches", 1.0),
@@ -131,7 +131,7 @@ async fn metrics_count_what_happened_and_match_the_documents() {
 async fn metrics_report_the_oldest_active_branch_and_retained_outcomes() {
     let node = TestNode::start_with(&[&METRICS_ARGUMENTS[..], &["--segment-size=64KiB"]].concat());
     let client = node.create_client();
-    let get_metric = |name| find_sample(&get_http(&node, "/metrics"), name);
+    let get_metric = |name| find_sample(&get_http(&node.process, "/metrics"), name);
     let [mut older, mut newer] = ["older", "newer"].map(|name| create_branch(&client, name));
     older.execute(vec![xalog_client::operation::put("a", "")]).await.unwrap();
     let start_time = std::time::Instant::now();
@@ -170,8 +170,8 @@ async fn health_status_and_metrics_answer_during_recovery_and_requests_wait_for_
 
     let client = node.crash_and_restart();
     let response = client.read(create_get("key", LONG_TIMEOUT));
-    assert!(get_http(&node, "/health").starts_with("HTTP/1.0 503"));
-    assert_eq!(find_sample(&get_http(&node, "/metrics"), "xalog_serving"), 0.0);
+    assert!(get_http(&node.process, "/health").starts_with("HTTP/1.0 503"));
+    assert_eq!(find_sample(&get_http(&node.process, "/metrics"), "xalog_serving"), 0.0);
     let result = node.run_command(&["status"]);
     assert!(result.exit_code == Some(5) && result.stdout.contains("recovering"), "{result:?}");
     let channel =
@@ -183,7 +183,7 @@ async fn health_status_and_metrics_answer_during_recovery_and_requests_wait_for_
     drop(fs::File::create(&checkpoint_path).unwrap());
     assert_eq!(changes.message().await.unwrap().unwrap().status(), ServingStatus::Serving);
     assert_eq!(response.await.unwrap().results[0].value(), b"value");
-    assert!(get_http(&node, "/health").starts_with("HTTP/1.0 200"));
+    assert!(get_http(&node.process, "/health").starts_with("HTTP/1.0 200"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -197,8 +197,8 @@ async fn a_stale_store_is_not_healthy() {
         client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await,
         ErrorCode::StaleStore,
     );
-    assert!(get_http(&node, "/health").ends_with("stale\n"));
-    assert_eq!(find_sample(&get_http(&node, "/metrics"), "xalog_stale"), 1.0);
+    assert!(get_http(&node.process, "/health").ends_with("stale\n"));
+    assert_eq!(find_sample(&get_http(&node.process, "/metrics"), "xalog_stale"), 1.0);
     node.run_command(&["status"]).assert_failure(8, "not serving");
 }
 

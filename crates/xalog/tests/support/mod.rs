@@ -129,8 +129,8 @@ impl CommandResult {
 pub const METRICS_ARGUMENTS: [&str; 4] = ["--metrics-listen", "127.0.0.1:0", "--log-format", "json"];
 
 /// Returns the whole response from the metrics address that the node logged last.
-pub fn get_http(node: &TestNode, path: &str) -> String {
-    let log = fs::read_to_string(&node.process.log_path).unwrap();
+pub fn get_http(process: &LocalNode, path: &str) -> String {
+    let log = fs::read_to_string(&process.log_path).unwrap();
     let event: serde_json::Value =
         serde_json::from_str(log.lines().rfind(|line| line.contains("/metrics")).unwrap()).unwrap();
     let mut socket = TcpStream::connect(event["address"].as_str().unwrap()).unwrap();

@@ -10,7 +10,8 @@ async fn a_node_reloads_its_files_and_keeps_the_previous_ones_while_they_are_unu
     let (directory, flags) = write_files(&old_tls);
     let node =
         TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
-    let has_metric = |line: &str| get_http(&node, "/metrics").contains(&format!("\nxalog_tls_{line}"));
+    let has_metric =
+        |line: &str| get_http(&node.process, "/metrics").contains(&format!("\nxalog_tls_{line}"));
     let connected_client = create_client(&node, Some(old_tls.clone()));
     connected_client.wait_until_ready(LONG_TIMEOUT).await.unwrap();
     assert!(has_metric("certificate_expiry_timestamp_seconds 4102444800") && has_metric("reload_failed 0"));

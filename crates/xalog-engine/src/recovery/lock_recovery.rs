@@ -6,6 +6,8 @@ use std::{
     thread,
 };
 
+use tokio::runtime::Handle;
+
 use crate::{
     admission::Admission,
     checkpoint::EncodedBranches,
@@ -109,7 +111,10 @@ pub fn recover_with_locks(
 ) -> Result<(RecoveredState, RestoredLocks), StoreError> {
     let restored = RestoredLocks::default();
     let (sender, receiver) = mpsc::channel();
+    let runtime = Handle::try_current();
     let restore_branches = || {
+        // A lock records its grant time. Outside the runtime that would be the real time in a simulation too.
+        let _context = runtime.as_ref().map(Handle::enter);
         let branches = encoded_branches.decode_branches();
         let votes: Vec<Arc<PrepareRecord>> =
             branches.iter().flat_map(|(branches, _)| branches).map(|branch| branch.vote.clone()).collect();

@@ -86,3 +86,21 @@ async fn backlog_that_follows_the_advice_needs_few_attempts_and_none_starves() {
     let attempt_count: u32 = join_all((0..500).map(run_booking)).await.into_iter().sum();
     assert!(attempt_count < 4 * 500, "{attempt_count} attempts");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_that_is_restored_from_a_checkpoint_ages_by_the_clock_of_the_runtime() {
+    // Separates the simulated clock from the real one.
+    sleep(Duration::from_secs(3600)).await;
+    let node = create_holder().await;
+    let get_retry_delay_us = async |node: &TestNode, name| {
+        let request = ExecuteRequest { lock_timeout_ms: Some(0), ..build_write(name) };
+        let error = node.execute(request).await.unwrap_err();
+        assert_eq!(error.code(), LockConflict);
+        error.retry_after_us
+    };
+    node.engine.write_checkpoint().await.unwrap();
+    let node = node.lose_power().await;
+    assert!(get_retry_delay_us(&node, "early").await < 100_000);
+    sleep(Duration::from_secs(1)).await;
+    assert!(get_retry_delay_us(&node, "late").await >= 500_000);
+}

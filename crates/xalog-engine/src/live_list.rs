@@ -135,3 +135,39 @@ impl LiveListReader {
         Ok(self.live_offsets.binary_search(&offset).is_err())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+    use crate::{Engine, EngineOptions, RecoveryProgress, create_store};
+
+    #[tokio::test(start_paused = true)]
+    async fn the_list_with_the_highest_horizon_decides_in_any_order_of_segments() {
+        let environment = SimulatedScheduler::new(0).create_environment(&SimulatedDisk::new(0));
+        let (data_directory, progress) = (Path::new("/data"), RecoveryProgress::default());
+        create_store(&environment, data_directory).unwrap();
+        let engine = Engine::open(environment, data_directory, EngineOptions::default(), &progress).unwrap();
+        let (directory, segment) = (engine.get_log().get_directory(), SegmentId::from_head_number(1));
+        let [older, newer] = [(10, vec![100, 200]), (20, vec![100])].map(|(horizon, offsets)| {
+            write_live_lists(directory, horizon, [(segment, offsets)].into_iter()).unwrap().0
+        });
+        for list_segments in [[older, newer], [newer, older]] {
+            let mut reader = LiveListReader::open(directory, list_segments.into_iter()).unwrap();
+            for (offset, version, is_dead) in
+                [(100, 5, false), (200, 5, true), (300, 15, true), (400, 20, false)]
+            {
+                let entry =
+                    Entry { version, value: Value::Location { segment: segment.0, offset, length: 1 } };
+                assert_eq!(
+                    reader.is_dead(&entry).unwrap(),
+                    is_dead,
+                    "offset {offset} with {list_segments:?}"
+                );
+            }
+        }
+    }
+}

@@ -84,7 +84,7 @@ The three changes were not measured apart. On a small volume, the first version 
 ## Correctness
 
 Fifteen planted bugs aim at marks, the swap, tombstones and lists. Four of an original sixteen survived 10,000 schedules, all in lists, because few schedules had enough tombstones to write one.
-With `always_writes_live_lists` in half of the stores the simulation catches three of them. The fourth, a rebuild that prefers the older of two lists, is untested, and its patch was removed: the older
+With `always_writes_live_lists` in half of the stores the simulation catches three of them. The fourth, a rebuild that prefers the older of two lists, has only a unit test, and its patch was removed: the older
 list is dead no later than any tombstone that the newer one frees. The bugs were run as switches in one build, not one patch at a time.
 
 778,000 schedules showed no lost or revived row. They did report 68 other violations: 60 index repairs that did not end, two checkpoints rejected after index damage (seeds 1260091 and 3370039 at `4d349d0`),

@@ -79,6 +79,21 @@ stall must now last for 1 s.
 
 `a_process_that_takes_the_reserve_too_only_delays_decisions` passed 36 of 36 runs, six at a time on eight shared cores.
 
+## Full between two checkpoints
+
+A test that fills a 512 MiB volume with branches of 1.3 MB was once refused after 23,600 rows, where it needs 24,576. A record never spans segments, and segment sizes follow the write rate, so the
+unused tail of a segment was between 6% and 25%, depending on the machine's load. The cleaner can free those tails, but it planned only after checkpoints, 48 MiB apart, and so often started once the volume was full.
+
+| Change | Why |
+|---|---|
+| The cleaner plans again when the free space has fallen by an eighth | The allowed dead data depends on it. |
+| The throttle reaches its lowest rate four segments before values are refused | A pass takes space before it frees any. |
+| Files that wait for recycling are deleted eight segments before that refusal | Otherwise the victims keep their space. Pinned files stay, so that snapshots and backups continue. |
+
+These were not measured apart. Eight runs at once stored 24,720 to 25,360 rows before, and 26,240 to 26,640 after. Four simulated volumes of 160 to 208 MiB with tails of 30% refused their first value at 47 to 54%
+of their size, and now do at 64 to 72%. The lowest rate is 2 MiB/s and not zero, so a cleaner that stalls for long still lets the volume fill.
+Extending a segment for the record that does not fit would avoid the tails. That was not built, because it changes the size of the reserve and a mirror's use of space.
+
 ## A full volume
 
 The node keeps a `reserve` file on each volume of the store, sized for one cleaning pass, three segments, a checkpoint and a merge of the index.

@@ -64,6 +64,10 @@ The first run of 1,000,000 schedules never finished: 8 of its 10 threads were pa
 the simulation closed the engine while an injected stall still held one of its tasks, and that one wait had no
 timeout. The stall now ends first, and the close has the same timeout as every other wait.
 
+Later, two runs of one mirrored seed gave different counts on a loaded machine. The test passed 100 of 100 repetitions, but 120 traces of that seed all differed, and
+only in `retry_after_us`. Recovery restores locks on a second thread, and outside the runtime Tokio's `Instant::now` reads the real clock. A lock's age also decides when an
+escrow waiter is granted. The thread now enters the runtime, and three traces of each of 40 seeds are identical in all four modes. Compare traces first: counts hide most differences.
+
 ## The disk model and the coordinated mode
 
 | Event | May happen | Never happens |

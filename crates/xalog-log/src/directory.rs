@@ -364,6 +364,12 @@ impl LogDirectory {
         segments.into_iter().try_for_each(|segment| self.delete_file(segment))
     }
 
+    /// Unlike [`Self::delete_unused_files`], breaks no pin.
+    pub fn delete_recyclable_files(&self) -> Result<(), LogError> {
+        let files = self.recyclable_files.lock().take_all_files();
+        files.into_iter().try_for_each(|(segment, _)| self.delete_file(segment))
+    }
+
     pub fn get_recyclable_bytes(&self) -> u64 {
         self.recyclable_files.lock().sum_lengths()
     }

@@ -59,7 +59,8 @@ async fn run_monitor(node: &Arc<Node>) {
 
 fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
     node.space.update_state(&node.log, needs, node.cleaner.needs_deletes())?;
-    if node.space.is_full() || node.log.is_out_of_space() {
+    let free_bytes = node.space.get_free_bytes_for_values();
+    if node.space.is_full() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes) {
         node.cleaner.trigger.wake_workers();
     }
     Ok(())

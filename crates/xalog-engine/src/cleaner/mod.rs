@@ -31,12 +31,14 @@ use self::{
     policy::{CleaningMode, compute_space_pressure},
     swap::Swapper,
     sweep::SweepPlan,
+    tuning::REPLANNING_FREE_SHARE,
 };
 pub use self::{tuning::THREAD_COUNT, usage::measure_space};
 use crate::{
     background::trigger::{Trigger, answer_requests},
     checkpoint::{Checkpointer, STORAGE_FULL_RETRY_INTERVAL},
     error::StoreError,
+    space::compute_cleaning_margin,
     state::segments::{Availability, SegmentUsage},
     store_view::StoreView,
 };
@@ -46,6 +48,7 @@ use crate::{
 struct Backlog {
     max_log_bytes: u64,
     dead_bytes: u64,
+    free_bytes: u64,
     /// A pass or a sweep is running or due.
     has_work: bool,
 }
@@ -76,14 +79,23 @@ impl Cleaner {
     /// 0 where new branches begin to be slowed, and 1 where they stop. It is 0 unless a pass or a checkpoint
     /// is going to remove files, so throttling always ends.
     pub fn compute_pressure(&self, store: StoreView<'_>) -> f64 {
-        let Some(Backlog { max_log_bytes, dead_bytes, has_work }) = *self.backlog.lock() else { return 0.0 };
+        let Some(Backlog { max_log_bytes, dead_bytes, has_work, .. }) = *self.backlog.lock() else {
+            return 0.0;
+        };
         let will_remove_files = has_work || !store.state.segments.lock().retired.is_empty();
         if !(store.options.is_cleaner_enabled && will_remove_files) || self.pause_lock.try_read().is_err() {
             return 0.0;
         }
         let log_bytes = store.log.get_manifest().sum_segment_lengths() + store.log.get_recyclable_bytes();
         let free_bytes = store.space.get_free_bytes_for_values();
-        compute_space_pressure(log_bytes as f64 - max_log_bytes as f64, dead_bytes, free_bytes)
+        let margin_bytes = compute_cleaning_margin(store.log);
+        compute_space_pressure(log_bytes as f64 - max_log_bytes as f64, dead_bytes, free_bytes, margin_bytes)
+    }
+
+    /// The allowed dead data falls with the free space, and a volume can fill between two checkpoints.
+    pub fn is_plan_outdated(&self, free_bytes: u64) -> bool {
+        let backlog = *self.backlog.lock();
+        backlog.is_some_and(|backlog| (free_bytes as f64) < REPLANNING_FREE_SHARE * backlog.free_bytes as f64)
     }
 
     /// Each of [`THREAD_COUNT`] workers runs this.

@@ -126,6 +126,7 @@ impl Cleaner {
         *self.backlog.lock() = Some(Backlog {
             max_log_bytes: compute_max_log_bytes(live_bytes, output_size, slack_bytes),
             dead_bytes,
+            free_bytes,
             has_work: work.is_some() || has_other_work,
         });
 

@@ -227,13 +227,14 @@ impl Policy {
 }
 
 /// 0 where new branches begin to be slowed, and 1 where they stop. `excess_bytes` is what the log's files have
-/// above [`compute_max_log_bytes`], and `free_bytes` what the volume has left for new values.
-pub fn compute_space_pressure(excess_bytes: f64, dead_bytes: u64, free_bytes: u64) -> f64 {
-    let free_bytes = free_bytes.max(1) as f64;
+/// above [`compute_max_log_bytes`], and `free_bytes` what the volume has left for new values. The last
+/// `margin_bytes` of those are for the cleaner.
+pub fn compute_space_pressure(excess_bytes: f64, dead_bytes: u64, free_bytes: u64, margin_bytes: u64) -> f64 {
+    let writable_bytes = free_bytes.saturating_sub(margin_bytes).max(1) as f64;
     // The excess may take half of the space that was free without it. The second term is for a volume that
     // would be full before there is any excess.
-    (excess_bytes / free_bytes)
-        .max(1.0 - 2.0 * MAX_DEAD_BYTES_PER_FREE_BYTE as f64 * free_bytes / dead_bytes as f64)
+    (excess_bytes / free_bytes.max(1) as f64)
+        .max(1.0 - 2.0 * MAX_DEAD_BYTES_PER_FREE_BYTE as f64 * writable_bytes / dead_bytes as f64)
 }
 
 /// Limited by the free space, so that cleaning starts before the volume is full.

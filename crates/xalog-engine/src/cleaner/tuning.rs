@@ -10,6 +10,8 @@ pub const DEAD_RATIO: f64 = 0.39;
 pub const MAX_TOLERATED_RATIO: f64 = 0.15;
 /// It also starts when dead data exceeds this multiple of the free space, and new branches slow from twice that.
 pub const MAX_DEAD_BYTES_PER_FREE_BYTE: u64 = 4;
+/// The cleaner plans again, without a checkpoint, once the free space is below this share of that at its last plan.
+pub const REPLANNING_FREE_SHARE: f64 = 0.875;
 /// With less free space than this for each byte of retired victims, the next pass waits for their removal.
 pub const FREE_BYTES_PER_RETIRED_BYTE: u64 = 4;
 /// The lowest horizons are advanced when they keep more tombstones than this share of live data.

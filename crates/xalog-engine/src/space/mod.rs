@@ -33,6 +33,13 @@ const MAX_DECISION_DELAY: Duration = Duration::from_secs(1);
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// New segments take at most this fraction of the free space each.
 const SEGMENTS_PER_FREE_SPACE: u64 = 16;
+/// The outputs of two passes, and two spare segments.
+const CLEANING_MARGIN_SEGMENT_COUNT: u64 = 4;
+
+/// The space that running passes and the allocator may take before a checkpoint removes any victim.
+pub fn compute_cleaning_margin(log: &Log) -> u64 {
+    CLEANING_MARGIN_SEGMENT_COUNT * log.get_target_segment_size()
+}
 
 pub struct DiskSpace {
     reserve: Arc<Reserve>,
@@ -210,6 +217,9 @@ impl DiskSpace {
         }
         if is_full || log.is_out_of_space() {
             log.delete_unused_files()?;
+        } else if self.get_free_bytes_for_values() < 2 * compute_cleaning_margin(log) {
+            // A victim that waits to be recycled frees nothing. Pinned files stay until the volume is full.
+            log.get_directory().delete_recyclable_files()?;
         }
         Ok(())
     }

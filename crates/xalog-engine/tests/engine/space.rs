@@ -125,3 +125,25 @@ async fn a_full_volume_still_serves_decisions_and_deletes_and_then_recovers() {
     sleep(Duration::from_secs(30)).await;
     node.start("after", vec![put("b", [0; 10_000])], Commit).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_fills_between_two_checkpoints_is_cleaned_before_it_refuses_a_value() {
+    // Two values fit in a segment of 4 MiB, and leave 30% of it unused.
+    const VALUE_LENGTH: usize = 1440 << 10;
+    for capacity_mib in [160, 176, 192, 208] {
+        let node = TestNode::create(EngineOptions::default());
+        node.disk.set_capacity(capacity_mib << 20);
+        let mut row_count = 0;
+        let error = loop {
+            let name = format!("row{row_count}");
+            match node.start(&name, vec![put(&name, vec![1; VALUE_LENGTH])], Commit).await {
+                Ok(_) => row_count += 1,
+                Err(error) => break error,
+            }
+            sleep(Duration::from_millis(60)).await;
+        };
+        assert_eq!(error.code(), ErrorCode::StorageFull);
+        let used_percent = 100 * (row_count * VALUE_LENGTH) as u64 / (capacity_mib << 20);
+        assert!(used_percent >= 60, "values were refused at {used_percent}% of {capacity_mib} MiB");
+    }
+}

@@ -136,13 +136,15 @@ Wrong guess: that the first five seeds had one cause, in the new replay of a fol
 Rejected: accepting any log that is one batch short, which would accept a disk image from before that batch; and falling back to a locked scan, whose lock would last until the branch ends.
 
 Limits: a rollback to an image taken during the write of the last confirmed batch is now as undetectable as one to an image taken just after it. A last batch that has lost both of its tags, or a group that was cut on a full volume, leaves no evidence and still needs the operator.
+A torn tail names no incarnation. So the same holds for an image taken between a new epoch's promise and its first batch, while the confirmed log ends within an earlier torn tail's length.
 A node without members in its state file remembers a failed startup's epoch only until it exits; `add-mirror` then asks for an empty directory.
 
 Three more appeared after those fixes:
 
 - With mirror damage and full volumes made more frequent (not committed), seed 121400982 damaged a log's only batch. That log opens as intact without a tip, and reported itself as admitted. No handshake revoked that, so the new guard refused every snapshot. Admission now needs a tip.
 - In seed 81400505 **the check was outdated**. A full mirror deletes obsolete tables by design. Its promoted copy used to rebuild the index before it served; it now repairs those tables online and answers `OVERLOADED` meanwhile.
-  If a mirror's volume was full in the seed and the copy opens with missing tables, the check treats them like injected table damage: it accepts the repair, and repeats the recovery's `GetBranch` after `OVERLOADED`.
+  If that mirror has deleted tables and its copy opens with missing tables, the check treats them like injected table damage: it accepts the repair, and repeats the recovery's `GetBranch` after `OVERLOADED`.
+  The first version had this exception for every mirror once any volume had been full: 1,134 of 4,315 verified copies in 857 seeds. It now applies to 9.
 - Seed 151500672, with the same frequent faults, deleted a segment of an installation that a crash had interrupted. The mirror could never start again. The installation now completes, and the copy opens as a damaged one.
 
 Without mirrors, seeds 1260091 and 3370039 rebuilt the whole index for one truncated table of heuristic decisions. The checkpoint's copy of such a table was read back from the new file, and one failed read silently left it out. The writer now keeps the bytes.

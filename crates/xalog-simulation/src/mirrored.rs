@@ -107,10 +107,12 @@ impl World {
             Ok(Mirror::open(&environment, Path::new(DATA_DIRECTORY))?.get_status().tip)
         };
         let tips = run_simulated(async { disks.iter().map(read_tip).collect::<Result<Vec<_>>>() })?;
-        let (_, disk) = tips.into_iter().zip(disks).max_by_key(|(tip, _)| *tip).context("no mirror")?;
+        let copies =
+            disks.into_iter().zip(deployment.mirrors.iter().map(|machine| machine.has_deleted_tables()));
+        let (_, (disk, may_lack_tables)) =
+            tips.into_iter().zip(copies).max_by_key(|(tip, _)| *tip).context("no mirror")?;
         deployment.record_event("a mirror is verified");
-        let had_full_volume = deployment.coverage.get_count("mirroring", "a mirror's volume is full") > 0;
-        self.verify_copy(deployment, disk, self.model.clone(), had_full_volume)
+        self.verify_copy(deployment, disk, self.model.clone(), may_lack_tables)
     }
 
     /// A mirror would repair the node, which would hide a fault in an interrupted catch-up.

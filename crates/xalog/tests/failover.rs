@@ -220,7 +220,7 @@ async fn a_leader_has_a_successor_before_it_exits_on_sigterm() {
 #[tokio::test]
 async fn the_leadership_returns_to_a_member_as_soon_as_it_reports_following() {
     let (group, [leader, follower, _]) = start_filled_group().await;
-    for index in [follower, leader].repeat(3) {
+    for index in [follower, leader].repeat(8) {
         group.wait_for_state(index, NodeState::Following).await;
         let address = group.members[index].get_endpoint();
         group.run_command(index, &["transfer-leadership", "--to", &address]).assert_success();

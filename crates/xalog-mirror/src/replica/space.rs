@@ -76,6 +76,8 @@ impl Replica {
         // Until the snapshot is installed, whoever serves the copy has to rebuild the index.
         let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
         if available_bytes + self.staging.measure_files(is_obsolete_table)? >= required_bytes {
+            // The simulation accepts a missing table only on a mirror that has reached this point.
+            drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
             self.staging.delete_files(|_, name| is_obsolete_table(name))?;
             return Ok(self.staging.sync_directories()?);
         }

@@ -33,6 +33,21 @@ pub struct MirrorMachine {
     pub needs_repair: bool,
     /// It stays down for this many more ticks.
     downtime: u32,
+    /// [`Self::has_deleted_tables`] for the processes before `host`.
+    had_deleted_tables: bool,
+}
+
+impl MirrorMachine {
+    /// Whether one of its processes has deleted tables of its checkpoint to free space.
+    pub fn has_deleted_tables(&self) -> bool {
+        let has_visited =
+            |host: &Host| host.scheduler.get_visit_counts().contains_key("mirror.before_table_deletion");
+        self.had_deleted_tables || self.host.as_ref().is_some_and(has_visited)
+    }
+
+    fn set_host(&mut self, host: Option<Host>) {
+        (self.had_deleted_tables, self.host) = (self.has_deleted_tables(), host);
+    }
 }
 
 pub struct Deployment {
@@ -118,6 +133,7 @@ impl Deployment {
             is_rolled_back: false,
             needs_repair: false,
             downtime: 0,
+            had_deleted_tables: false,
         });
         self.is_redundant = false;
     }
@@ -158,7 +174,7 @@ impl Deployment {
 
     /// The tasks of the process stay, but reach neither the disk nor the network.
     pub fn stop_mirror(&mut self, index: usize) {
-        self.mirrors[index].host = None;
+        self.mirrors[index].set_host(None);
         self.mirrors[index].disk.set_capacity(UNLIMITED_CAPACITY);
         self.crash_disk(&self.mirrors[index].disk.clone());
     }
@@ -213,7 +229,7 @@ impl Deployment {
                         }
                     }),
                 );
-                self.mirrors[index].host = Some(host);
+                self.mirrors[index].set_host(Some(host));
             }
             Err(error) => {
                 let is_full = matches!(&error, MirrorError::Store(error) if error.is_storage_full());

@@ -86,6 +86,8 @@ pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A member that is unresponsive for this long has failed.
 pub const ELECTION_TIMEOUT_TICKS: u32 = 8;
+/// A returning member is reported as caught up once its log is at most this far behind the leader's.
+pub const MAX_LAG_TICKS: u32 = 3;
 /// A member waits this long for each better candidate, which avoids split votes.
 pub const CANDIDATE_DELAY_TICKS: u32 = 3;
 /// After this many failed elections in a row, a member lets the others go first. The first failure may be

@@ -22,7 +22,8 @@ pub(crate) fn create_not_leader_error(leader: Option<LeaderHint>) -> Error {
 
 pub(crate) fn get_follower_state(report: &MemberReport) -> NodeState {
     match report {
-        MemberReport { is_admitted: false, .. } => NodeState::Joining,
+        MemberReport { is_admitted: false, .. }
+        | MemberReport { has_caught_up: false, leader: Some(_), .. } => NodeState::Joining,
         MemberReport { role: MemberRole::Follower, leader: Some(_), .. } => NodeState::Following,
         _ => NodeState::Electing,
     }

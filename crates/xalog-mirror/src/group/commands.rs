@@ -6,7 +6,7 @@ use super::member::GroupMember;
 use crate::{
     error::{Result, fail},
     mirror_set::MirrorSet,
-    protocol::{MirrorSummary, Request, run_blocking},
+    protocol::{MirrorPhase, MirrorSummary, Request, run_blocking},
     set_state::{MirrorState, SetState},
     tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT},
 };
@@ -49,7 +49,14 @@ impl GroupMember {
     pub fn list_members(&self) -> Vec<MirrorSummary> {
         let mut members = self.election.lock().list_members();
         if self.election.lock().is_leader() {
-            members.splice(0..0, self.node.list_mirrors());
+            let mut sessions = self.node.list_mirrors();
+            for session in sessions.iter_mut().filter(|session| session.phase == MirrorPhase::Counting) {
+                let member = members.iter().find(|member| member.address == session.address);
+                if member.is_some_and(|member| member.phase == MirrorPhase::CatchingUp) {
+                    session.phase = MirrorPhase::CatchingUp;
+                }
+            }
+            members.splice(0..0, sessions);
             members.sort_by(|left, right| left.address.cmp(&right.address));
             members.dedup_by(|right, left| left.address == right.address);
         }

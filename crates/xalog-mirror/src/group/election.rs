@@ -6,15 +6,15 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xalog_log::get_epoch_counter;
+use xalog_log::{LogTip, get_epoch_counter};
 
 use super::MEMBER_COUNT;
 use crate::{
     protocol::{MirrorPhase, MirrorSummary, ReplicaStatus},
     state::{Member, Membership},
     tuning::{
-        CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, PREPARATION_TIMEOUT_TICKS,
-        QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
+        CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, MAX_LAG_TICKS,
+        PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
     },
 };
 
@@ -49,6 +49,8 @@ pub struct Heartbeat {
     pub role: MemberRole,
     /// `PRE_VOTE`: the sender is a follower that has lost its leader.
     pub grants_pre_vote: bool,
+    /// See [`MemberReport::has_caught_up`].
+    pub has_caught_up: bool,
     /// The sender was chosen in a leadership transfer.
     pub is_successor: bool,
     /// The member that the sender chose when it stepped down.
@@ -78,6 +80,9 @@ pub struct LeaderHint {
 pub struct MemberReport {
     pub role: MemberRole,
     pub is_admitted: bool,
+    /// It has been within `MAX_LAG_TICKS` of a leader since its admission, which needs only a tip that
+    /// may be seconds old. A later admission would leave the group without a quorum for longer.
+    pub has_caught_up: bool,
     pub promised_epoch: u64,
     /// Of its last synced record.
     pub last_sequence: u64,
@@ -91,6 +96,12 @@ struct PeerRecord {
     heartbeat: Heartbeat,
     /// Since its last reply, which shows that both directions of the link work.
     unresponsive_tick_count: u32,
+}
+
+/// A leader's tip from a heartbeat of the last [`MAX_LAG_TICKS`].
+struct RecentTip {
+    tip: LogTip,
+    age_tick_count: u32,
 }
 
 /// `VOTER_ADMISSION`: a member that is not admitted may have lost promises and records.
@@ -116,6 +127,8 @@ pub struct Election {
     /// Of a leader: since its tip or `log_phase` changed.
     stalled_tick_count: u32,
     log_phase: LogPhase,
+    recent_tip: Option<RecentTip>,
+    has_caught_up: bool,
     slow_recovery_tick_count: u32,
     /// Since a leader last recovered.
     failed_election_count: u32,
@@ -136,6 +149,8 @@ impl Election {
             eligible_tick_count: 0,
             stalled_tick_count: 0,
             log_phase: LogPhase::Recovering,
+            recent_tip: None,
+            has_caught_up: false,
             slow_recovery_tick_count: 0,
             failed_election_count: 0,
             step_down_reason: "",
@@ -178,6 +193,7 @@ impl Election {
             status: self.status.clone(),
             role: self.role,
             grants_pre_vote: self.grants_pre_vote(),
+            has_caught_up: self.has_caught_up,
             is_successor: self.successor_id == Some(self.status.id),
             successor_id: self.successor_id,
             slow_recovery_tick_count: self.slow_recovery_tick_count,
@@ -227,6 +243,9 @@ impl Election {
         {
             (self.leader_id, self.successor_id) = (Some(heartbeat.status.id), None);
             self.unresponsive_tick_count = 0;
+            if self.recent_tip.is_none() {
+                self.recent_tip = heartbeat.status.tip.map(|tip| RecentTip { tip, age_tick_count: 0 });
+            }
             if heartbeat.status.tip.is_some_and(|tip| tip.incarnation == heartbeat.status.promised_epoch) {
                 (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
             }
@@ -255,6 +274,10 @@ impl Election {
         {
             *tick_count = tick_count.saturating_add(1);
         }
+        self.recent_tip.take_if(|recent| {
+            recent.age_tick_count += 1;
+            recent.age_tick_count > MAX_LAG_TICKS
+        });
         self.eligible_tick_count = self.count_better_candidates().map_or(0, |_| self.eligible_tick_count + 1);
         if !self.status.membership.has_elections {
             return;
@@ -350,6 +373,8 @@ impl Election {
         self.peers.retain(|id, _| status.membership.contains_id(*id));
         // A mirror's stored admission does not hold in a group.
         let is_admitted = status.is_admitted && status.membership.has_elections;
+        let has_recent_tip = self.recent_tip.as_ref().is_some_and(|recent| status.tip >= Some(recent.tip));
+        self.has_caught_up = is_admitted && (self.has_caught_up || has_recent_tip || self.is_leader());
         self.status = ReplicaStatus { is_admitted, incarnations: Vec::new(), ..status };
     }
 
@@ -400,6 +425,7 @@ impl Election {
         MemberReport {
             role: self.role,
             is_admitted: self.status.is_admitted,
+            has_caught_up: self.has_caught_up,
             promised_epoch: self.status.promised_epoch,
             last_sequence: self.status.tip.map_or(0, |tip| tip.sequence),
             leader: self.find_leader(),
@@ -420,7 +446,7 @@ impl Election {
                 phase: match heartbeat {
                     None => MirrorPhase::Unreachable,
                     Some(Heartbeat { role: MemberRole::Leader, .. }) => MirrorPhase::Leading,
-                    Some(heartbeat) if heartbeat.status.is_admitted => MirrorPhase::Counting,
+                    Some(heartbeat) if heartbeat.has_caught_up => MirrorPhase::Counting,
                     Some(_) => MirrorPhase::CatchingUp,
                 },
                 lag_record_count: heartbeat.map_or(0, |heartbeat| last_sequence - get_sequence(heartbeat)),
@@ -433,7 +459,7 @@ impl Election {
 
 #[cfg(test)]
 mod tests {
-    use xalog_log::{Location, LogTip, SegmentId};
+    use xalog_log::{Location, SegmentId};
 
     use super::*;
 
@@ -503,6 +529,30 @@ mod tests {
         assert!(group.run_ticks(100, |_, _| true).is_empty());
         assert!(group.run_ticks(ELECTION_TIMEOUT_TICKS - 1, isolate_leader).is_empty());
         assert_eq!(group.run_ticks(1, isolate_leader), [1]);
+    }
+
+    /// Member 2 restarts, is admitted, and then follows a growing log with a lag of `lag_tick_count`.
+    fn readmit_lagging_follower(lag_tick_count: u32) -> Group {
+        let mut group = Group::new();
+        for sequence in 100..200 {
+            group.0[0].status.tip = create_tip(sequence);
+            group.run_ticks(1, |_, _| true);
+            let (tip, is_admitted) = (create_tip(sequence - u64::from(lag_tick_count)), sequence > 100);
+            group.0[2].observe_follower(ReplicaStatus { tip, is_admitted, ..group.0[2].status.clone() });
+        }
+        group
+    }
+
+    #[test]
+    fn an_admitted_follower_that_lags_votes_but_is_reported_as_catching_up() {
+        for (lag_tick_count, expected_phase) in
+            [(MAX_LAG_TICKS, MirrorPhase::Counting), (MAX_LAG_TICKS + 1, MirrorPhase::CatchingUp)]
+        {
+            let mut group = readmit_lagging_follower(lag_tick_count);
+            assert_eq!(group.0[0].list_members()[2].phase, expected_phase);
+            assert_eq!(group.0[2].create_report().has_caught_up, expected_phase == MirrorPhase::Counting);
+            assert_eq!(group.run_ticks(ELECTION_TIMEOUT_TICKS, isolate_leader), [2]);
+        }
     }
 
     #[test]

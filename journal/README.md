@@ -78,6 +78,7 @@ An option marked † was rejected by argument, and not built.
 | [Other workloads](wide-workloads.md) | Paced `Recover` scans; one read for adjacent values | Pages of 10,000 branches; one buffered extent |
 | [Java write buffering](java-deferred-locking.md) | Only writes to locked keys, unless deferred locking is on | Buffering every write by default, which permits write skew |
 | [Narayana's serial calls](java-sibling-requests.md) | Siblings' prepares at the first prepare, and their commits after the first commit | Pipelined operations; Narayana's asynchronous settings |
+| [Profile under Narayana](narayana-profile.md) | Retried work defers its unconditional writes, and locks in parallel: 2.9 to 3.7 times PostgreSQL in short runs | Other lock policies; one network thread; all commits at once |
 | [A dead client's keys](bound-branches.md) | Branches bound to a stream, and the node's pings | A short keepalive timeout†; heartbeat requests† |
 | [Managers' default settings](java-manager-defaults.md) | Refuse unsafe settings; a log ID in each prepare | Matching the manager's name alone; a stack of associations |
 | [Java retries](java-retries.md) | Branches report to the thread's current attempt | Searching the exception's causes†; a variant for each transaction API† |

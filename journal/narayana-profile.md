@@ -57,7 +57,7 @@ On 8-core VMs with one JVM. The skewed runs have 256 threads:
 [java-sibling-requests.md](java-sibling-requests.md) rejected that for three reasons, which do not apply here:
 
 1. Another participant may release read locks first. Narayana prepares in the order of enlistment, so only branches before every other resource defer, and none does with
-   `asyncPrepare` or in a subordinate transaction. Those two conditions have no test.
+   `asyncPrepare` or in a subordinate transaction. The [review](#review) corrected this rule.
 2. Bookings can deadlock across nodes. For retried work, the nodes end that after one hold time.
 3. "Sold out" would move to the commit. An operation with a bound is still sent at once, so the sailing's branch keeps its three round trips.
 
@@ -81,3 +81,15 @@ In ten more pairs on the 8-core VMs, with deferred writes, shorter turns left th
 
 Skewed rows reach 3.4, 2.9 and 3.7 times PostgreSQL, with a lower p99 in two rounds; not in the quiet one. The sailing still misses 30,000/s, and its old and new client did not alternate.
 The wrong guess was that the lock policy limited the rate: no policy changed it by more than the noise.
+
+## Review
+
+Reading Narayana's source and the retry rule found four faults:
+
+- **Write skew.** Narayana prepares a `FirstResource` first, whenever it was enlisted, so it could release read locks before the deferred writes had theirs. A last interposed
+  synchronization now sends them if the transaction has any other resource. Refusing the prepare and retrying was rejected, because each such transaction would run twice.
+- The client read `asyncPrepare` from the bean, but Narayana copies it once. It now reads that copy.
+- After an inner transaction's commit, a conflict at the outer commit cannot be retried, so deferral turned a retry into a failure. The inner transaction's first operation now sends the outer writes.
+- Work was repeated although its rollback had found an operator's commit, which applied that branch twice. This did not depend on deferral.
+
+Not measured: the cost of two synchronizations for each branch. A reader that is enlisted before the only writer votes `XA_OK`, so that transaction no longer commits in one phase.

@@ -65,6 +65,22 @@ final class Branch {
         if (attempt != null) {
             attempt.addBranch(this);
         }
+        if (buffer.defersUnconditionalWrites()) {
+            adapter.runBeforeOtherVotes(xid, this::endDefaultDeferral);
+        }
+    }
+
+    /** Sends the writes that are deferred only because of {@link Retries}, and sends later ones at once. */
+    void endDefaultDeferral() {
+        if (!buffer.defersUnconditionalWrites()) {
+            return;
+        }
+        synchronized (executionLock) {
+            buffer.disableDeferral();
+            if (hasDeferredLocks() && canStartPrepare() && getFailure() == null) {
+                execute(List::of);
+            }
+        }
     }
 
     XalogClient getClient() {
@@ -114,6 +130,13 @@ final class Branch {
         hasNoEffect = true;
     }
 
+    /** An operator may have committed the branch before its rollback. */
+    void recordRollbackFailure(XalogException exception) {
+        if (attempt != null && exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
+            attempt.recordFailure(exception);
+        }
+    }
+
     boolean hasTimedOut() {
         return hasTimedOut;
     }
@@ -151,6 +174,10 @@ final class Branch {
                 checkCanCommit();
                 if (earlyVote != null) {
                     throw new IllegalStateException("XID " + xid + " is already being prepared");
+                }
+                if (attempt != null) {
+                    // After this transaction's commit, a conflict at the outer one's commit could not be retried.
+                    attempt.listOuterBranches(this).forEach(Branch::endDefaultDeferral);
                 }
                 List<Operation> operations = supplier.get();
                 if (mayBuffer && buffer.tryAppend(operations)) {
@@ -280,6 +307,7 @@ final class Branch {
             (rollback == null ? client.getNode().startRollbackOnce(xid) : rollback).run();
             return true;
         } catch (XalogException exception) {
+            recordRollbackFailure(exception);
             // An operator can commit a branch that has voted early.
             return !isCompleting && (earlyVote == null || !exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED));
         }

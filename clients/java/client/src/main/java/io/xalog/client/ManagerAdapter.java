@@ -53,9 +53,17 @@ public abstract class ManagerAdapter {
         return null;
     }
 
-    /** Whether the manager collects the votes of siblingGroup before it asks any other participant for its vote. */
+    /** Whether the manager collects the votes of siblingGroup before those of the other participants so far. */
     protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
         return false;
+    }
+
+    /**
+     * Runs action before the first vote if the transaction then has a resource other than xalog's. An exception rolls
+     * the transaction back. Requires {@link #isPreparedFirst}.
+     */
+    protected void runBeforeOtherVotes(Xid xid, Runnable action) {
+        action.run();
     }
 
     protected static boolean isXalogResource(XAResource resource) {

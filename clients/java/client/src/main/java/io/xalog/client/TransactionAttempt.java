@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import com.google.protobuf.ByteString;
 import io.xalog.v1.ExecuteRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,14 @@ final class TransactionAttempt {
 
     synchronized void addBranch(Branch branch) {
         branches.add(branch);
+    }
+
+    /** The branches that started before the first branch of innerBranch's global transaction. */
+    synchronized List<Branch> listOuterBranches(Branch innerBranch) {
+        ByteString innerId = innerBranch.getXid().message().getGlobalTransactionId();
+        return branches.stream()
+                .takeWhile(branch -> !branch.getXid().message().getGlobalTransactionId().equals(innerId))
+                .toList();
     }
 
     /** Keeps the first failure, which caused the others, unless a later one forbids a retry. */

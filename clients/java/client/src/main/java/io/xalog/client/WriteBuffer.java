@@ -21,7 +21,7 @@ final class WriteBuffer {
     /** The operations that may acquire their locks during the prepare phase. */
     enum Deferral { NONE, UNCONDITIONAL_WRITES, ALL }
 
-    private final Deferral deferral;
+    private volatile Deferral deferral;
     private final List<Operation> operations = new ArrayList<>();
     private final Set<ByteString> exclusiveKeys = new HashSet<>();
     private long byteCount;
@@ -66,6 +66,14 @@ final class WriteBuffer {
             case INCREMENT -> !operation.getIncrement().hasMinimum() && !operation.getIncrement().hasMaximum();
             default -> false;
         };
+    }
+
+    boolean defersUnconditionalWrites() {
+        return deferral == Deferral.UNCONDITIONAL_WRITES;
+    }
+
+    void disableDeferral() {
+        deferral = Deferral.NONE;
     }
 
     List<Operation> getOperations() {

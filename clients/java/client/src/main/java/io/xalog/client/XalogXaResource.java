@@ -219,6 +219,9 @@ final class XalogXaResource implements XAResource, Serializable {
                 throw createStateException(xid, BranchState.BRANCH_STATE_UNSPECIFIED);
             }
         } catch (XalogException failure) {
+            if (branch != null) {
+                branch.recordRollbackFailure(failure);
+            }
             checkIsReadOnly(failure);
         }
     }

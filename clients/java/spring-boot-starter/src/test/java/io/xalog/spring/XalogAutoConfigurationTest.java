@@ -124,6 +124,22 @@ class XalogAutoConfigurationTest {
     }
 
     @Test
+    void retriedWorkRepeatsAfterAConflictAtTheCommit() throws Exception {
+        createSailing("conflict", 5);
+        LocalTransaction lockHolder = observers.get(1).beginTransaction();
+        lockHolder.getForUpdate("conflict".getBytes(UTF_8));
+        AtomicInteger commitAttemptCount = new AtomicInteger();
+        application.bookSlot("conflict", NO_HOOK, () -> {
+            if (commitAttemptCount.incrementAndGet() == 2) {
+                lockHolder.close();
+            }
+            return null;
+        });
+        assertEquals(2, commitAttemptCount.get());
+        assertCounters("conflict", 4, 100);
+    }
+
+    @Test
     void innerTransactionsAreIndependentOfTheOuter() throws Exception {
         createSailing("outer", 5);
         application.bookSlot("outer", NO_HOOK, () ->

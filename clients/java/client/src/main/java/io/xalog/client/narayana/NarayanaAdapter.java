@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.coordinator.ActionManager;
+import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
+import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.arjuna.coordinator.TxControl;
 import com.arjuna.ats.arjuna.objectstore.RecoveryStore;
 import com.arjuna.ats.arjuna.objectstore.StoreManager;
 import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqJournalEnvironmentBean;
 import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
+import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
@@ -18,10 +22,12 @@ import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
 import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
 import io.xalog.client.ManagerAdapter;
+import jakarta.transaction.Synchronization;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.Xid;
 
@@ -125,7 +131,40 @@ final class NarayanaAdapter extends ManagerAdapter {
     protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
         TransactionImple transaction = findTransaction(xid);
         return siblingGroup.equals(0) && transaction != null && transaction.getClass() == TransactionImple.class
-                && !arjPropertyManager.getCoordinatorEnvironmentBean().isAsyncPrepare();
+                && !TxControl.getAsyncPrepare();
+    }
+
+    /** Narayana prepares a FirstResource first, even if it is enlisted last. */
+    @Override
+    protected void runBeforeOtherVotes(Xid xid, Runnable action) {
+        Runnable checkResources = () -> {
+            if (!Objects.equals(findSiblingGroup(xid), 0)) {
+                action.run();
+            }
+        };
+        // Synchronizations can enlist resources. An interposed one that is added during the commit follows them.
+        addSynchronization(xid, false, () -> addSynchronization(xid, true, checkResources, action), action);
+    }
+
+    /** Runs fallback at once if Narayana rejects the synchronization. */
+    private static void addSynchronization(Xid xid, boolean isInterposed, Runnable action, Runnable fallback) {
+        SynchronizationImple synchronization = new SynchronizationImple(new BeforeCompletion(action), isInterposed);
+        BasicAction transaction = ActionManager.manager().get(new XidImple(xid).getTransactionUid());
+        if (!(transaction instanceof TwoPhaseCoordinator coordinator)
+                || coordinator.addSynchronization(synchronization) != AddOutcome.AR_ADDED) {
+            fallback.run();
+        }
+    }
+
+    private record BeforeCompletion(Runnable action) implements Synchronization {
+        @Override
+        public void beforeCompletion() {
+            action.run();
+        }
+
+        @Override
+        public void afterCompletion(int status) {
+        }
     }
 
     private static TransactionImple findTransaction(Xid xid) {

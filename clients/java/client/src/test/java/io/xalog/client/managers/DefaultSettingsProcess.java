@@ -3,9 +3,11 @@ package io.xalog.client.managers;
 import static io.xalog.testing.HookResource.CRASH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
+import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.atomikos.AtomikosResource;
@@ -57,6 +59,8 @@ final class DefaultSettingsProcess {
             case "begin" -> manager.begin();
             case "write-first" -> writeKey(clients.get(0));
             case "write-second" -> writeKey(clients.get(1));
+            case "write-with-retries" -> Retries.runTransaction(Duration.ofMinutes(1), () -> writeKey(clients.get(0)));
+            case "clear-async-prepare" -> arjPropertyManager.getCoordinatorEnvironmentBean().setAsyncPrepare(false);
             case "crash-in-prepare" -> manager.getTransaction().enlistResource(new HookResource(CRASH, null));
             case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
             case "commit" -> manager.commit();

@@ -16,6 +16,7 @@ import io.xalog.client.XalogXid;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.Completion;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.io.IOException;
@@ -200,6 +201,23 @@ class DefaultSettingsTest extends NodeFixture {
         waitUntil("the other JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
 
         startApplication(manager, "jvm", "booking-10");
+        waitForOutcome(VALUE);
+    }
+
+    /** Narayana reads asyncPrepare once, so a later change of the bean has no effect. */
+    @ParameterizedTest
+    @CsvSource({"false,begin", "true,begin", "true,clear-async-prepare begin"})
+    void retriedWorkLocksAtOnceOnlyWithAsyncPrepare(boolean isAsync, String commands) throws Exception {
+        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("async"));
+        properties.put("CoordinatorEnvironmentBean.asyncPrepare", String.valueOf(isAsync));
+        ChildProcess jvm = startJvm(Manager.NARAYANA, "jvm", properties);
+        assertEquals("ok", runCommands(jvm, "register init connect " + commands + " write-with-retries"));
+        if (isAsync) {
+            assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(KEY));
+        } else {
+            assertArrayEquals(null, client.get(KEY));
+        }
+        assertEquals("ok", runCommands(jvm, "commit"));
         waitForOutcome(VALUE);
     }
 }

@@ -1,6 +1,7 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -10,21 +11,28 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
+import com.arjuna.ats.jta.common.jtaPropertyManager;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
+import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
+import io.xalog.client.XalogXid;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
+import jakarta.transaction.HeuristicMixedException;
 import jakarta.transaction.RollbackException;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.Transaction;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -34,19 +42,34 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.transaction.xa.XAResource;
+import org.jboss.tm.FirstResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Adds the tests of overlapped requests. A paused node stops the manager, so later nodes show what was sent early. */
 class NarayanaTest extends TransactionManagerTest {
     private XalogNode thirdNode;
     /** Never waits for a lock. */
     private XalogClient thirdClient;
+    /** Like thirdClient, but without setDeferredLocking. */
+    private XalogClient defaultLockingClient;
+
+    /** Narayana prepares it before the resources that were enlisted earlier. */
+    private static final class FirstHookResource extends HookResource implements FirstResource {
+        private static final long serialVersionUID = 1L;
+
+        FirstHookResource(Callable<?> prepareHook) {
+            super(prepareHook, null);
+        }
+    }
 
     NarayanaTest() {
         super(Manager.NARAYANA);
@@ -65,11 +88,13 @@ class NarayanaTest extends TransactionManagerTest {
                 .setDeferredLocking(true)
                 .build();
         thirdClient.getStoreId();
+        defaultLockingClient = XalogClient.newBuilder(thirdNode.getEndpoint()).setLockTimeout(Duration.ZERO).build();
     }
 
     @AfterAll
     void stopThirdNode() {
         thirdClient.close();
+        defaultLockingClient.close();
         thirdNode.close();
     }
 
@@ -78,10 +103,15 @@ class NarayanaTest extends TransactionManagerTest {
         for (XalogNode node : nodes) {
             node.getProcess().sendSignal("CONT");
         }
+        thirdNode.getProcess().sendSignal("CONT");
     }
 
     private XalogSession enlistThirdSession() throws Exception {
-        XalogSession session = thirdClient.createSession();
+        return enlistSession(thirdClient);
+    }
+
+    private XalogSession enlistSession(XalogClient client) throws Exception {
+        XalogSession session = client.createSession();
         manager.getTransaction().enlistResource(session.getXAResource());
         return session;
     }
@@ -210,7 +240,13 @@ class NarayanaTest extends TransactionManagerTest {
         manager.begin();
         enlistSession(1).increment(key, 1);
         enlistThirdSession().get(key);
-        nodes.get(1).getProcess().sendSignal("STOP");
+        assertReaderKeepsItsLock(1);
+        assertEquals(List.of(0L, 1L), readCounters(key));
+    }
+
+    /** Commits a transaction that has read the key on the third node, while the writer's node is paused. */
+    private void assertReaderKeepsItsLock(int writerIndex) throws Exception {
+        nodes.get(writerIndex).getProcess().sendSignal("STOP");
         Future<Void> commit = commitInBackground();
         waitUntil("the reader is prepared", () -> countThirdInDoubt() == 1);
         try (LocalTransaction writer = thirdClient.beginTransaction()) {
@@ -219,7 +255,6 @@ class NarayanaTest extends TransactionManagerTest {
         }
         resumeNodes();
         commit.get();
-        assertEquals(List.of(0L, 1L), readCounters(key));
     }
 
     private boolean isLockedOnFirstNode() {
@@ -280,6 +315,205 @@ class NarayanaTest extends TransactionManagerTest {
             assertThrows(ConditionFailedException.class, () -> enlistSession(0).increment(key, -1, 0));
             manager.rollback();
         });
+    }
+
+    /** The resource is enlisted as late as possible, as by the flush of a persistence context. */
+    @Test
+    void retriedWorkLocksBeforeAFirstResourceVotes() throws Exception {
+        AtomicBoolean wasLocked = new AtomicBoolean();
+        FutureTask<Boolean> enlistment = new FutureTask<>(() -> manager.getTransaction()
+                .enlistResource(new FirstHookResource(() -> wasLocked.getAndSet(isLockedOnFirstNode()))));
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistSession(0).increment(key, 1);
+            jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry()
+                    .registerInterposedSynchronization(new Synchronization() {
+                        @Override
+                        public void beforeCompletion() {
+                            enlistment.run();
+                        }
+
+                        @Override
+                        public void afterCompletion(int status) {
+                        }
+                    });
+            manager.commit();
+        });
+        assertTrue(enlistment.get());
+        assertTrue(wasLocked.get());
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void retriedWorkLocksAtOnceInASubordinateTransaction() throws Exception {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            var subordinate =
+                    SubordinationManager.getTransactionImporter().importTransaction(new XalogXid(1, key, key));
+            manager.resume(subordinate);
+            try {
+                enlistSession(0).increment(key, 1);
+                assertTrue(isLockedOnFirstNode());
+            } finally {
+                manager.suspend();
+                subordinate.doRollback();
+            }
+        });
+    }
+
+    /** Otherwise a transaction that reads the writer's key and writes the reader's key could commit too. */
+    @Test
+    void retriedWorkKeepsItsReadLocksUntilItsWritesAreLocked() throws Exception {
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistSession(defaultLockingClient).get(key);
+            enlistSession(0).increment(key, 1);
+        });
+        assertReaderKeepsItsLock(0);
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void retriedWorkReadsItsWritesAfterResumeAndJoin() throws Exception {
+        byte[] endKey = Arrays.copyOf(key, key.length + 1);
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            XalogSession session = enlistSession(0);
+            session.put(key, key);
+            manager.getTransaction().delistResource(session.getXAResource(), XAResource.TMSUSPEND);
+            manager.resume(manager.suspend());
+            manager.getTransaction().enlistResource(session.getXAResource());
+            assertFalse(isLockedOnFirstNode());
+            assertArrayEquals(key, session.scan(key, endKey).get(0).value());
+            session.delete(key);
+            assertEquals(List.of(), session.scan(key, endKey, ScanOption.REVERSE, ScanOption.READ_COMMITTED));
+            session.increment(endKey, 1);
+            manager.getTransaction().delistResource(session.getXAResource(), XAResource.TMSUCCESS);
+            XalogSession joinedSession = enlistSession(0);
+            assertEquals(1, ByteBuffer.wrap(joinedSession.getCommitted(endKey)).getLong());
+            joinedSession.increment(endKey, 1);
+            manager.commit();
+        });
+        assertEquals(List.of(2L, 0L), readCounters(endKey));
+    }
+
+    /** Commits work in a transaction whose first attempt finds the key locked on the third node. */
+    private void runWithConflict(AtomicInteger attemptCount, Retries.VoidWork<Exception> work) throws Exception {
+        LocalTransaction lockHolder = thirdClient.beginTransaction();
+        try {
+            lockHolder.getForUpdate(key);
+            Retries.runTransaction(Duration.ofMinutes(1), () -> {
+                if (attemptCount.incrementAndGet() == 2) {
+                    lockHolder.close();
+                }
+                manager.begin();
+                try {
+                    work.run();
+                } finally {
+                    manager.commit();
+                }
+            });
+        } finally {
+            lockHolder.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"conflict", "empty conflict", "reader conflict", "conflict reader", "writer conflict",
+        "conflict writer", "writer conflict other"})
+    void retriedWorkRepeatsAfterAConflictAtTheCommit(String participants) throws Exception {
+        AtomicInteger commitCallCount = new AtomicInteger();
+        runWithConflict(new AtomicInteger(), () -> {
+            for (String participant : participants.split(" ")) {
+                switch (participant) {
+                    case "conflict" -> enlistSession(defaultLockingClient).increment(key, 1);
+                    case "empty" -> enlistSession(0);
+                    case "reader" -> enlistSession(0).get(key);
+                    case "writer" -> enlistSession(0).increment(key, 1);
+                    default -> enlistPrepareHook(null);
+                }
+            }
+            commitCallCount.incrementAndGet();
+        });
+        assertEquals(2, commitCallCount.get());
+        assertEquals(participants.contains("writer") ? 1L : 0L, readCounters(key).get(0));
+        assertEquals(1, ByteBuffer.wrap(thirdClient.get(key)).getLong());
+    }
+
+    @Test
+    void retriedWorkFindsItsConflictBeforeAnInnerTransactionCommits() throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        runWithConflict(attemptCount, () -> {
+            enlistSession(defaultLockingClient).increment(key, 1);
+            commitInnerIncrement();
+        });
+        assertEquals(2, attemptCount.get());
+        assertEquals(List.of(1L, 0L), readCounters(key));
+        assertEquals(1, ByteBuffer.wrap(thirdClient.get(key)).getLong());
+    }
+
+    @Test
+    void retriedWorkDoesNotRepeatAfterAnInnerCommit() {
+        assertThrows(RollbackException.class, () -> runWithConflict(new AtomicInteger(), () -> {
+            commitInnerIncrement();
+            enlistSession(defaultLockingClient).increment(key, 1);
+        }));
+        assertEquals(List.of(1L, 0L), readCounters(key));
+        assertNull(thirdClient.get(key));
+    }
+
+    /** Equivalent to REQUIRES_NEW. */
+    private void commitInnerIncrement() throws Exception {
+        Transaction outer = manager.suspend();
+        try {
+            manager.begin();
+            try {
+                enlistSession(0).increment(key, 1);
+            } finally {
+                manager.commit();
+            }
+        } finally {
+            manager.resume(outer);
+        }
+    }
+
+    @Test
+    void retriedWorkDoesNotRepeatAfterAHeuristicCommit() throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        FutureTask<Void> operator = new FutureTask<>(() -> {
+            waitUntil("the first branch is prepared", () -> recoverXids(0).length == 1);
+            nodes.get(0).decideHeuristically("commit", recoverXids(0)[0].toString());
+            resumeNodes();
+            return null;
+        });
+        assertThrows(HeuristicMixedException.class, () -> runWithConflict(attemptCount, () -> {
+            enlistSession(0).increment(key, 1);
+            enlistSession(defaultLockingClient).increment(key, 1);
+            if (attemptCount.get() == 1) {
+                defaultLockingClient.getStoreId();
+                thirdNode.getProcess().sendSignal("STOP");
+                new Thread(operator).start();
+            }
+        }));
+        operator.get();
+        forgetBranches(0);
+        assertEquals(1, attemptCount.get());
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void retriedWorkDoesNotRepeatAfterAnUnknownOutcome() {
+        AtomicInteger attemptCount = new AtomicInteger();
+        try (XalogClient client =
+                XalogClient.newBuilder(nodes.get(0).getEndpoint()).setRequestTimeout(Duration.ofSeconds(4)).build()) {
+            client.getStoreId();
+            assertThrows(HeuristicMixedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+                assertEquals(1, attemptCount.incrementAndGet());
+                manager.begin();
+                enlistSession(client).increment(key, 1);
+                nodes.get(0).getProcess().sendSignal("STOP");
+                manager.commit();
+            }));
+        }
     }
 
     @Test

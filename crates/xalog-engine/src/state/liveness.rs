@@ -17,6 +17,7 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
+use parking_lot::RwLock;
 use xalog_log::SegmentId;
 
 use crate::format::keys::ROW_SPACE;
@@ -31,14 +32,16 @@ impl KeyHash {
     }
 }
 
-/// Keys of which a value has died at an unknown location.
+/// Keys of which a value has died at an unknown location, or `None` if there is no such key. Clones share
+/// the set, so a clone may also contain keys that were added after it. Those only cost a lookup.
 #[derive(Clone, Default)]
-pub struct UnlocatedKeys(Arc<HashSet<KeyHash, FixedState>>);
+pub struct UnlocatedKeys(Option<Arc<RwLock<HashSet<KeyHash, FixedState>>>>);
 
 impl UnlocatedKeys {
     /// Writes outside the row space never name what they replace.
     pub fn may_contain(&self, key: &[u8]) -> bool {
-        key[0] != ROW_SPACE || (!self.0.is_empty() && self.0.contains(&KeyHash::from_key(key)))
+        key[0] != ROW_SPACE
+            || self.0.as_ref().is_some_and(|keys| keys.read().contains(&KeyHash::from_key(key)))
     }
 }
 
@@ -184,7 +187,7 @@ impl LivenessTracker {
 
     pub fn add_unlocated_key(&mut self, key_hash: KeyHash) {
         if !self.segments.is_empty() {
-            Arc::make_mut(&mut self.unlocated_keys.0).insert(key_hash);
+            self.unlocated_keys.0.get_or_insert_default().write().insert(key_hash);
         }
     }
 
@@ -208,6 +211,17 @@ impl LivenessTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_overwrite_during_a_copy_does_not_clone_the_unlocated_keys() {
+        let (mut tracker, victim) = (LivenessTracker::default(), SegmentId(1));
+        let keys = [1, 2, 3].map(|suffix| [ROW_SPACE, suffix]);
+        tracker.start_tracking(victim);
+        tracker.add_unlocated_key(KeyHash::from_key(&keys[0]));
+        let cursor = tracker.start_copy(victim);
+        tracker.add_unlocated_key(KeyHash::from_key(&keys[1]));
+        assert_eq!(keys.map(|key| cursor.unlocated_keys.may_contain(&key)), [true, true, false]);
+    }
 
     #[test]
     fn a_version_that_does_not_fit_in_its_mark_needs_a_lookup() {

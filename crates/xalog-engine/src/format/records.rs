@@ -85,6 +85,11 @@ pub enum Access {
         value: i64,
         replaced: Option<ReplacedValue>,
     },
+    /// The put that commits increments to a damaged value. Its payload has an invalid checksum, so reads
+    /// fail even if the replaced value, which lacks the increments, becomes readable again.
+    DamagedCounter {
+        replaced: Option<ReplacedValue>,
+    },
 }
 
 impl Access {
@@ -92,7 +97,7 @@ impl Access {
         match self {
             Self::Shared => "shared",
             Self::Exclusive => "exclusive",
-            Self::Put { .. } | Self::Counter { .. } => "put",
+            Self::Put { .. } | Self::Counter { .. } | Self::DamagedCounter { .. } => "put",
             Self::Delete { .. } => "delete",
             Self::Increment(_) => "increment",
         }
@@ -108,7 +113,9 @@ impl Access {
         match *self {
             Self::Shared | Self::Exclusive | Self::Increment(_) => None,
             Self::Put { length, replaced } => Some((Some(length), replaced)),
-            Self::Counter { replaced, .. } => Some((Some(COUNTER_LENGTH), replaced)),
+            Self::Counter { replaced, .. } | Self::DamagedCounter { replaced } => {
+                Some((Some(COUNTER_LENGTH), replaced))
+            }
             Self::Delete { replaced } => Some((None, replaced)),
         }
     }
@@ -317,6 +324,12 @@ pub(crate) fn encode_record(
         let value: &[u8] = match access {
             Access::Put { .. } if payload.is_none() => values.next().expect("each put has a value"),
             Access::Counter { value, .. } => &value.to_be_bytes(),
+            Access::DamagedCounter { .. } => {
+                let value = [0; COUNTER_LENGTH as usize];
+                record.extend_payload(&compute_value_checksum(key, &value).map(|byte| !byte));
+                record.extend_payload(&value);
+                continue;
+            }
             _ => continue,
         };
         record.extend_payload(&compute_value_checksum(key, value));

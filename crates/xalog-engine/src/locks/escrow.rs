@@ -57,11 +57,15 @@ pub struct CommittedValue {
 }
 
 impl CommittedValue {
+    const DAMAGED_VERSION: u64 = u64::MAX;
+
     /// A rebuild found the value damaged. The holders can still be decided, but the key stays damaged.
-    pub const DAMAGED: Self = Self { value: 0, version: u64::MAX, location: None };
+    pub fn from_damaged_value(location: Option<ReplacedValue>) -> Self {
+        Self { value: 0, version: Self::DAMAGED_VERSION, location }
+    }
 
     pub fn is_damaged(self) -> bool {
-        self.version == Self::DAMAGED.version
+        self.version == Self::DAMAGED_VERSION
     }
 }
 

@@ -62,13 +62,13 @@ impl HeldCounters {
             };
             if entry.version != committed.version {
                 let stored = read_stored_value(directory, key, entry.value, ReadMode::Blocking);
-                // A mirror would later restore the value without the increments that commit meanwhile. So with
-                // mirrors the start fails, and is repeated with a mirror's copy.
+                // A holder's commit makes the damage permanent. So with mirrors the start fails, and is
+                // repeated with a mirror's copy.
                 if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored
                     && !has_mirrors
                 {
                     tracing::error!(%error, "a counter that prepared branches hold is damaged");
-                    *committed = CommittedValue::DAMAGED;
+                    *committed = CommittedValue::from_damaged_value(ReplacedValue::from_value(entry.value));
                     continue;
                 }
                 let stored = stored.map_err(|failure| match failure {
@@ -129,11 +129,14 @@ impl HeldCounters {
     /// `writes` are those of the update with the sequence number `version`, whose payload starts at `payload`.
     pub fn apply_writes(&mut self, writes: &[LockedKey], payload: Location, version: u64) {
         for (locked, write) in writes.iter().zip(list_writes(writes, payload)) {
-            if let Access::Counter { value, .. } = locked.access
-                && let Some(counter) = self.0.get_mut(write.key)
-            {
-                counter.committed =
-                    CommittedValue { value, version, location: ReplacedValue::from_value(write.value) };
+            let location = ReplacedValue::from_value(write.value);
+            let committed = match locked.access {
+                Access::Counter { value, .. } => CommittedValue { value, version, location },
+                Access::DamagedCounter { .. } => CommittedValue::from_damaged_value(location),
+                _ => continue,
+            };
+            if let Some(counter) = self.0.get_mut(write.key) {
+                counter.committed = committed;
             }
         }
     }

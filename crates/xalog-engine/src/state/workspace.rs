@@ -34,7 +34,7 @@ impl Access {
         match self {
             Self::Shared => LockMode::Shared,
             Self::Exclusive | Self::Put { .. } | Self::Delete { .. } => LockMode::Exclusive,
-            Self::Increment(_) | Self::Counter { .. } => LockMode::Escrow,
+            Self::Increment(_) | Self::Counter { .. } | Self::DamagedCounter { .. } => LockMode::Escrow,
         }
     }
 }

@@ -49,6 +49,9 @@ impl Node {
             let counter = counter.lock();
             let committed = counter.get_committed();
             if committed.is_damaged() {
+                let access = Access::DamagedCounter { replaced: committed.location };
+                writes.push(LockedKey { key: key.clone(), access });
+                counters.push((counter, reservation, None));
                 continue;
             }
             let value = reservation.add_to(committed.value).expect("a granted reservation can always commit");
@@ -56,7 +59,7 @@ impl Node {
                 key: key.clone(),
                 access: Access::Counter { value, replaced: committed.location },
             });
-            counters.push((counter, reservation, value));
+            counters.push((counter, reservation, Some(value)));
         }
         let content = LogRecord::Update { decision, writes };
         let record = encode_record(&content, &values, large_payload.as_deref());
@@ -67,10 +70,14 @@ impl Node {
         self.state.cache_values(&writes, payload, &values);
         let counter_writes = list_writes(&writes, payload).skip(writes.len() - counters.len());
         for ((mut counter, reservation, value), write) in counters.into_iter().zip(counter_writes) {
-            assert!(counter.get_committed().version < sequence, "the versions of a counter must ascend");
-            let location = ReplacedValue::from_value(write.value);
-            counter.committed = Some(CommittedValue { value, version: sequence, location });
             counter.release_reservation(Some(reservation), sequence);
+            let location = ReplacedValue::from_value(write.value);
+            let Some(value) = value else {
+                counter.committed = Some(CommittedValue::from_damaged_value(location));
+                continue;
+            };
+            assert!(counter.get_committed().version < sequence, "the versions of a counter must ascend");
+            counter.committed = Some(CommittedValue { value, version: sequence, location });
             self.state.index.replace_cached_value(write.key, write.value, &value.to_be_bytes());
         }
         if let Some(decision) = &decision {

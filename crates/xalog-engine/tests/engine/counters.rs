@@ -1,6 +1,6 @@
 //! Escrow counters.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
@@ -122,6 +122,43 @@ async fn damaged_value_of_a_held_counter_does_not_prevent_a_rebuild() {
     assert_eq!(get_code(node.read(get("sailing")).await), DataCorrupted);
     node.start("repair", vec![delete("sailing"), increment("sailing", 7)], Commit).await.unwrap();
     assert_eq!(node.rebuild().await.read_counter("sailing").await, 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_segment_does_not_revert_the_commits_on_a_damaged_counter() {
+    for rebuilds in [false, true] {
+        let slot_count: i64 = 0x0123_4567_89ab_cdef;
+        let node = create_sailing(slot_count + 1).await;
+        let holder_names = ["first", "second", "third"];
+        for name in holder_names {
+            node.start(name, sell_slots(5), Prepare).await.unwrap();
+        }
+        node.start("sale", sell_slots(1), Commit).await.unwrap();
+        // Damage to the last batch would count as a torn write.
+        node.start("later", vec![put("other", "")], Commit).await.unwrap();
+        let find_value = |path: PathBuf| {
+            let bytes = node.disk.read_file(&path);
+            Some((path, bytes.windows(8).position(|window| window == slot_count.to_be_bytes())? as u64))
+        };
+        let (path, offset) = node.disk.list_files(DATA_DIRECTORY).into_iter().find_map(find_value).unwrap();
+        node.disk.flip_bit(&path, offset, 0);
+        let mut node = node.rebuild().await;
+        node.engine.write_checkpoint().await.unwrap();
+        node.disk.flip_bit(&path, offset, 0);
+        assert_eq!(get_code(node.start("refused", sell_slots(1), Commit).await), DataCorrupted);
+
+        for name in holder_names {
+            node.commit(name).await.unwrap();
+            node = if rebuilds { node.rebuild().await } else { node.lose_power().await };
+        }
+        assert_eq!(get_code(node.read(get("sailing")).await), DataCorrupted);
+        node.overwrite_other_keys(0, 400_000).await;
+        node.engine.clean_log().await.unwrap();
+        let node = node.rebuild().await;
+        assert_eq!(get_code(node.read(get("sailing")).await), DataCorrupted);
+        node.start("repair", vec![delete("sailing"), increment("sailing", 7)], Commit).await.unwrap();
+        assert_eq!(node.rebuild().await.read_counter("sailing").await, 7);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,10 +11,17 @@ Each was reproduced first, by the test that now guards it. No simulation had fou
 | A deleted row came back after a swap | A group's located rows were swapped, and then a table read for its other rows failed with `ENOMEM`. A write before the retry named the output, which is not tracked. After a checkpoint the retry swapped the row again. | A retry compares every row with the index. |
 | A deleted row came back after an index repair | A segment of live lists with a damaged first record counted as an ordinary one. The later scan was to report the damage, but a mirror can repair it first. | The scan fails at a list that was not loaded, and the repair is repeated. |
 | A committed increment was lost | A rebuild marked a held counter as damaged, and its holder committed without a write. A mirror then restored the old value. | With mirrors the start fails, and is repeated with a mirror's copy. |
+| The same increment was lost without a mirror, once the segment was readable again | The commit wrote nothing, so the index still pointed at the old value. The mirror's fix covered only one way to restore it. | The commit writes a value with an invalid checksum. A replay, a rebuild and the cleaner treat it as any damaged value. |
 | One missing table made every mirror delete its index | A snapshot omits an incomplete index, and an installation deletes what the snapshot lacks. | A mirror's snapshot lists every table. One that neither side has is sent as zeros. |
 
 The first was found through a changed test. The test of a swap whose table read fails had become a test that a swap reads no table, although unlocated keys still do.
 The random schedules inject no `ENOMEM`.
+
+For the damaged counter, refusing the commit would have left a prepared branch undecidable, and a tombstone would have read as an absent key. Logging the delta would let a restored
+segment give the right sum, but needs a value that depends on another record, in every read and in the cleaner.
+
+After a repair, each overwrite in an older segment is an unlocated key, and that set was copied on write, under the segment table's lock, for each victim. The passes now share it behind
+a read-write lock, which an empty set skips. A key that is added during a pass only costs a lookup. The time saved was not measured.
 
 ## Checks that had become weaker
 
@@ -34,8 +41,8 @@ A quarter of the group simulation's seeds now damage the tables of any member. I
 A repair needs space for its sort, and a sweep needs the repair. On a full simulated volume of 24 MiB, one lost table of 28 was repaired. With all 28 lost, 26 were still damaged
 after 60 s, and a rebuild had no room either. The operator must then add space.
 
-The following come from reading alone:
+A damaged table together with a damaged record that no mirror has fails every repair. On a real process, `xalog clean` then exits with 7 and `xalog export` with 5, so the runbook's
+export was no recovery for this case. Restoring a backup and reapplying later commits from `xalog dump` is one, and is now tested. A store with neither a mirror nor a backup has only
+the dump. The repair cannot skip the record: it may be the newest write of a lost key, which would then answer with an older value.
 
-- A repair pauses the cleaner and its throttle for a pass over the log, so the volume can fill meanwhile. A damaged record that no mirror has fails every repair, and so every sweep.
-- After a repair, each overwrite in an older segment is an unlocated key, and that set is copied under the segment table's lock for each victim.
-- Without a mirror, copying a damaged counter's segment back from a backup would restore a value that lacks the increments committed since the rebuild.
+From reading alone: a repair pauses the cleaner and its throttle for a pass over the log, so the volume can fill meanwhile. The runbook states these limits.

@@ -225,3 +225,54 @@ async fn a_coordinator_uses_a_restored_store_only_after_its_loss_is_accepted() {
     resolve(&store_id).assert_success();
     commit_put().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_backup_and_a_dump_recover_a_store_whose_index_repair_fails_at_a_damaged_record() {
+    let mut fixture = Fixture::start();
+    let client = fixture.node.create_client();
+    try_put(&client, "damaged-record", "first").await.unwrap();
+    put_rows(&client, b'a').await;
+    fixture.back_up().assert_success();
+    try_put(&client, "later", "second").await.unwrap();
+    fixture.node.run_command(&["checkpoint"]).assert_success();
+    fixture.node.process.kill().unwrap();
+    let damaged_directory = fixture.node.process.data_directory.clone();
+    let path = damaged_directory.join("log/head-000000000000.segment");
+    let offset = fs::read(&path).unwrap().windows(14).position(|window| window == b"damaged-record").unwrap();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(b"?", offset as u64).unwrap();
+    let index_paths =
+        fs::read_dir(damaged_directory.join("index")).unwrap().map(|entry| entry.unwrap().path());
+    for path in index_paths.filter(|path| path.extension() == Some("table".as_ref())) {
+        fs::remove_file(path).unwrap();
+    }
+
+    fixture.node.crash_and_restart();
+    wait_until("the failed repair names the damaged segment", async || {
+        fs::read_to_string(&fixture.node.process.log_path).unwrap().lines().any(|line| {
+            line.contains("the repair of the index has failed") && line.contains("head-000000000000.segment")
+        })
+    })
+    .await;
+    let export_path = fixture.node.directory.path().join("rows.jsonl");
+    let export_arguments = ["export", export_path.to_str().unwrap(), "--retry-timeout", "0s"];
+    fixture.node.run_command(&export_arguments).assert_failure(5, ".table is damaged");
+    fixture.node.run_command(&["clean"]).assert_failure(7, ".table is damaged");
+
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    let client = fixture.node.crash_and_restart();
+    let dump = run_xalog(&[
+        "dump",
+        "--json",
+        "--key",
+        "later",
+        "--data-directory",
+        damaged_directory.to_str().unwrap(),
+    ]);
+    let record: serde_json::Value = serde_json::from_str(&dump.stdout).unwrap();
+    try_put(&client, "later", record["keys"][0]["value"].as_str().unwrap().to_owned()).await.unwrap();
+    put_rows(&client, b'b').await;
+    fixture.node.run_command(&["clean"]).assert_success();
+    for (key, expected_value) in [("damaged-record", "first"), ("later", "second")] {
+        assert_eq!(try_get(&client, key).await.unwrap().as_deref(), Some(expected_value));
+    }
+}

@@ -92,4 +92,6 @@ Reading Narayana's source and the retry rule found four faults:
 - After an inner transaction's commit, a conflict at the outer commit cannot be retried, so deferral turned a retry into a failure. The inner transaction's first operation now sends the outer writes.
 - Work was repeated although its rollback had found an operator's commit, which applied that branch twice. This did not depend on deferral.
 
+A subordinate's XID names its parent, so the lookup of the transaction excludes it before the check of its class does.
+
 Not measured: the cost of two synchronizations for each branch. A reader that is enlisted before the only writer votes `XA_OK`, so that transaction no longer commits in one phase.

@@ -10,9 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.arjuna.ats.arjuna.common.Uid;
 import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.jca.SubordinationManager;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
@@ -20,7 +22,6 @@ import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
-import io.xalog.client.XalogXid;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
@@ -348,7 +349,7 @@ class NarayanaTest extends TransactionManagerTest {
     void retriedWorkLocksAtOnceInASubordinateTransaction() throws Exception {
         Retries.runTransaction(Duration.ofMinutes(1), () -> {
             var subordinate =
-                    SubordinationManager.getTransactionImporter().importTransaction(new XalogXid(1, key, key));
+                    SubordinationManager.getTransactionImporter().importTransaction(new XidImple(new Uid()));
             manager.resume(subordinate);
             try {
                 enlistSession(0).increment(key, 1);

@@ -155,4 +155,5 @@ Without mirrors, seeds 1260091 and 3370039 rebuilt the whole index for one trunc
 |---|---|---|
 | A transfer to a member whose disk had stalled exited with 4, "not an admitted follower", although another member had been elected. My first guess, a race under load, was wrong. | The command's second attempt was refused, and that error replaced the result of the first. | It exits with 5 and names the elected member. |
 | A transfer to a member that reported `following` was refused. | That state needs one heartbeat of a new leader, whose session retries only after 100 ms. | The leader waits up to 2 s for the session, also on SIGTERM. |
+| A transfer soon after an election elected another member. | The target had no heartbeat of the leader yet, or observed its own promise or admission a tick late. | The leader waits up to 1 s for a heartbeat that shows them. With one attempt per command, 16 consecutive transfers failed in 13 of 16 runs before, and in 0 of 45 after. |
 | `/health` answered 200 on a leader that could commit nothing. | Only `xalog status` checked for an admitted follower. | The server reports `blocked`. |

@@ -8,7 +8,7 @@ use crate::{
     mirror_set::MirrorSet,
     protocol::{MirrorPhase, MirrorSummary, Request, run_blocking},
     set_state::{MirrorState, SetState},
-    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT},
+    tuning::{DRAIN_TIMEOUT, LEADERSHIP_TRANSFER_TIMEOUT, MEMBER_HEARTBEAT_TIMEOUT},
 };
 
 /// A leader that has stopped writing must step down, even if the operator's call is cancelled.
@@ -127,6 +127,10 @@ impl GroupMember {
             let subject = address.map_or("no member is".into(), |address| format!("{address} is not"));
             fail!(Refused, "{subject} an admitted follower that keeps up; see `xalog mirrors`")
         };
+        let readiness = self
+            .election
+            .wait_until(move |election| !election.is_leader() || election.is_successor_ready(id));
+        let _ = timeout(MEMBER_HEARTBEAT_TIMEOUT, readiness).await;
         // A batch that the successor lacked would be a diverged tail here, which only a snapshot replaces.
         let step_down_guard = StepDownGuard { member: self, successor_id: id };
         let drain_log = async {

@@ -51,6 +51,8 @@ pub struct Heartbeat {
     pub grants_pre_vote: bool,
     /// See [`MemberReport::has_caught_up`].
     pub has_caught_up: bool,
+    /// The leader whose step-down the sender would notice without a timeout.
+    pub leader_id: Option<u64>,
     /// The sender was chosen in a leadership transfer.
     pub is_successor: bool,
     /// The member that the sender chose when it stepped down.
@@ -90,6 +92,10 @@ pub struct MemberReport {
     pub leader: Option<LeaderHint>,
     /// The elections that this process has started.
     pub election_count: u64,
+}
+
+fn get_view(status: &ReplicaStatus) -> impl Eq + use<> {
+    (status.promised_epoch, status.membership.version)
 }
 
 struct PeerRecord {
@@ -194,6 +200,7 @@ impl Election {
             role: self.role,
             grants_pre_vote: self.grants_pre_vote(),
             has_caught_up: self.has_caught_up,
+            leader_id: self.leader_id,
             is_successor: self.successor_id == Some(self.status.id),
             successor_id: self.successor_id,
             slow_recovery_tick_count: self.slow_recovery_tick_count,
@@ -366,7 +373,6 @@ impl Election {
 
     fn set_status(&mut self, status: ReplicaStatus) {
         // The first heartbeat of a new leader or membership may follow the promise.
-        let get_view = |status: &ReplicaStatus| (status.promised_epoch, status.membership.version);
         if get_view(&status) != get_view(&self.status) {
             self.unresponsive_tick_count = 0;
         }
@@ -407,6 +413,16 @@ impl Election {
             (self.role, self.step_down_reason) = (MemberRole::Opening, reason);
             self.unresponsive_tick_count = ELECTION_TIMEOUT_TICKS;
         }
+    }
+
+    /// Whether the member with `id` would be the first candidate after a transfer to it. It needs a heartbeat
+    /// of this leader, and observes its own promise, membership and admission up to a tick late.
+    pub fn is_successor_ready(&self, id: u64) -> bool {
+        self.list_followers().any(|Heartbeat { status, leader_id, .. }| {
+            (status.id, *leader_id) == (id, Some(self.status.id))
+                && status.is_admitted
+                && get_view(status) == get_view(&self.status)
+        })
     }
 
     pub fn transfer_leadership(&mut self, successor_id: u64) {
@@ -587,6 +603,28 @@ mod tests {
         group.run_ticks(1, |_, _| true);
         group.0[0].transfer_leadership(1);
         assert_eq!(group.run_ticks(1, |_, _| true), [1]);
+    }
+
+    #[test]
+    fn a_successor_is_ready_only_if_it_would_be_the_first_candidate() {
+        for (has_heartbeat, has_membership, is_admitted) in
+            [(true, true, true), (false, true, true), (true, false, true), (true, true, false)]
+        {
+            let mut group = Group::new();
+            group.0[1].status.is_admitted = is_admitted;
+            let status = group.0[1].status.clone();
+            group.0[1].status.membership.version.0 -= u64::from(!has_membership);
+            group.run_ticks(1, |sender, recipient| has_heartbeat || (sender, recipient) != (0, 1));
+            let is_ready = group.0[0].is_successor_ready(1);
+            assert_eq!(is_ready, has_heartbeat && has_membership && is_admitted);
+
+            group.0[0].transfer_leadership(1);
+            let heartbeat = group.0[0].create_heartbeat();
+            group.0[1].receive_heartbeat(&heartbeat);
+            group.0[1].observe_follower(status);
+            group.0[0].observe_follower(group.0[0].status.clone());
+            assert_eq!(group.run_ticks(100, |_, _| true) == [1], is_ready);
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use super::mirror::{NodeLink, check_store_id, find_leader, list_mirrors, parse_m
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// A member that has just joined misses a transfer that precedes the leader's first heartbeat.
+/// The other members wait only one candidate delay for a successor that is starved of CPU time.
 const MAX_TRANSFER_ATTEMPT_COUNT: usize = 2;
 
 /// Sends `request` to the leader, once a member of `--endpoint` knows one that answers. Returns the

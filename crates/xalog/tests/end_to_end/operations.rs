@@ -110,6 +110,11 @@ async fn metrics_count_what_happened_and_match_the_documents() {
     }
     assert!(find_sample(&metrics, "xalog_sync_duration_seconds_count") >= 2.0);
 
+    // Only the members of a group export the metrics of elections.
+    let mut group = group::TestGroup::create(3);
+    group.members[0].serve_arguments.extend(METRICS_ARGUMENTS.map(String::from));
+    group.start_members().await;
+    let metrics = metrics + &get_http(&group.members[0], "/metrics");
     let names: Vec<&str> =
         metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.split(' ').next()).collect();
     for name in &names {

@@ -38,7 +38,7 @@ None of 9.7 million bookings failed, and the audit passed.
 | Kill | 468, 755, 664 | 1.5, 6.4, 7.4; the last two began in a transfer's backlog |
 | Pause for 2 s, then kill | **1,165**, 559 | 4.5, 3.5 |
 
-The 1,165 ms include 566 ms for replaying 159 MB that the standby had not reached. Two transfers to a member that still lagged cost 1,187 and 1,626 ms. In the second, that member exited just after its election with "cannot open the store: the log is closed".
+The 1,165 ms include 566 ms for replaying 159 MB that the standby had not reached. Two transfers to a member that still lagged cost 1,187 and 1,626 ms. In the second, that member exited just after its election with "cannot open the store: the log is closed". A promotion cancels the zero fill of a spare segment, and the follower had recorded that cancellation as a disk failure. A member that has just caught up has no file to recycle, so it is the most exposed. `a_follower_is_promoted_while_it_fills_a_spare_segment` failed with the same error and passes with the fix; I did not repeat the run.
 
 **Under Narayana**, two stores with skew 0.7 shared three machines. That benchmark is a closed loop and holds no extra prepared branches. Neither run was at 70%. Both audits passed.
 

@@ -71,7 +71,8 @@ impl Allocator {
                 self.directory
                     .add_head_segment(length, ReplicationRole::Follower, &self.is_cancelled)
                     .inspect_err(|error| {
-                        if !error.is_storage_full() {
+                        // A promotion cancels the fill with `Closed`, which leaves only an unlisted file.
+                        if !error.is_storage_full() && !matches!(error, LogError::Closed) {
                             self.failure.get_or_init(|| error.clone());
                         }
                     })?;

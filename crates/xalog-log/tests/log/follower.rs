@@ -1,10 +1,11 @@
 //! A follower's allocation of spare segments, on the simulated disk.
 
-use std::{path::Path, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::{FollowerLog, IoAction, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::{
+    Environment,
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
     simulated_scheduler::SimulatedScheduler,
 };
@@ -117,4 +118,55 @@ async fn a_damaged_last_group_is_reported_until_the_next_append() {
     }
     append_next_batch(&source, &mut follower).await.unwrap();
     assert_eq!(follower.get_torn_tail_length(), 0);
+}
+
+/// On a real disk, because the promotion must interrupt another thread.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_is_promoted_while_it_fills_a_spare_segment() {
+    const SPARE_SIZE: u64 = 256 << 20;
+    let (environment, root) = (Environment::from_os(), tempfile::tempdir().unwrap());
+    let [source_path, copy_path] = ["source", "copy"].map(|name| root.path().join(name));
+    let create_options = || LogOptions { segment_size: SEGMENT_SIZE, ..Default::default() };
+    let write_records = async |mut log: RecoveringLog| {
+        log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+        let log = log.start().unwrap();
+        for _ in 0..20 {
+            let sequence = log.append(&RecordBuffer::from_metadata(vec![7; 100])).sequence;
+            log.wait_until_durable(sequence).await.unwrap();
+        }
+        log
+    };
+    let open_source = || RecoveringLog::open(&environment, &source_path, create_options()).unwrap();
+    let list_files = |path| fs::read_dir(path).unwrap().map(Result::unwrap);
+    create_log(&environment, &source_path).unwrap();
+    write_records(open_source()).await.close().await;
+    fs::create_dir(&copy_path).unwrap();
+    for file in list_files(&source_path) {
+        fs::copy(file.path(), copy_path.join(file.file_name())).unwrap();
+    }
+    let source = write_records(open_source()).await;
+
+    // The first batch of a segment starts the allocation of a spare.
+    let mut follower = FollowerLog::open(&environment, &copy_path, None).unwrap();
+    loop {
+        let start = follower.get_tip().unwrap().next_batch;
+        let batch = source.get_directory().read_batches(start, source.get_tip().next_batch, 1).unwrap();
+        let segment_size = if start.offset == 0 { SPARE_SIZE } else { SEGMENT_SIZE };
+        follower.append_batches(&batch, segment_size).unwrap().unwrap();
+        if start.offset == 0 {
+            break;
+        }
+    }
+    while !list_files(&copy_path).any(|file| file.metadata().is_ok_and(|metadata| metadata.len() > 1 << 20)) {
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    let promoted = write_records(follower.into_recovering_log(&environment, create_options()).unwrap()).await;
+    let sequence = promoted.get_durable_sequence();
+    promoted.close().await;
+    source.close().await;
+    assert_eq!(
+        FollowerLog::open(&environment, &copy_path, None).unwrap().get_tip().unwrap().sequence,
+        sequence
+    );
 }

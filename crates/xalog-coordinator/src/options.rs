@@ -6,8 +6,9 @@ use crate::{CoordinatorId, KeyQueues, OpenError, StoreKey};
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorOptions {
-    /// `Multiplex` streams to each node. One stream is encoded by one task at a time, so raise this
-    /// above about 100,000 transactions a second on one node.
+    /// `Multiplex` streams to each node. One stream uses one task here and one thread of the node.
+    /// Add one for about every 100,000 transactions a second on one node, or every 4,000 if they read
+    /// from its disk.
     pub streams_per_node: usize,
     /// Longest wait for a node's response, in addition to the request's lock timeout.
     pub request_timeout: Duration,

@@ -130,12 +130,34 @@ The leader's machine spends about 110 µs of CPU on a booking, and the single no
 
 ## A store larger than memory
 
-`cold-steady-state.toml` has 8 GB of rows, and each member was limited to 1 GiB. **The time until p99 is normal was not measured**, because both runs were overloaded throughout. Both audits passed.
+`cold-steady-state.toml` has 8 GB of rows, and each member was limited to 1 GiB. Both open loops were overloaded throughout, and both audits passed.
 
-| Leader | Offered | Bookings/s | Failed or never started |
-|---|---|---|---|
-| The first, just after loading; 30 s | 1,024 in flight | 16,792 | 0 |
-| Promoted followers; two kills, with gaps of 1,178 and 1,190 ms | 11,750/s | 5,106 | 1,972,790 |
-| A promoted follower; no fault | 8,000/s, up to 1,024 in flight | 4,960 | 568,481 |
+| Leader | Offered | Connections | Bookings/s | Failed or never started |
+|---|---|---|---|---|
+| The first, just after loading; 30 s | 1,024 in flight | 4 | 16,792 | 0 |
+| Promoted followers; two kills, with gaps of 1,178 and 1,190 ms | 11,750/s | 1 | 5,106 | 1,972,790 |
+| A promoted follower; no fault | 8,000/s, up to 1,024 in flight | 1 | 4,960 | 568,481 |
 
-In the last run the leader's machine was 57% busy, with 3% I/O wait and 1% steal, so steal does not explain it. Whether promotion, cleaning or the network causes the difference is open. The next experiment is a closed loop before and after one transfer.
+I had suspected the promotion. **The cause is the connection count.** `xalog bench` chooses its coordinators by the generator's load, so the open loops had one connection. A connection [stays on one request thread](threading.md), and [cold reads](cold-reads.md) cost that thread about 180 µs for each booking.
+
+The reproduction used 8-core VMs, 4.75 million rows (2 GB), `--cache-size 64MiB` and a limit of 448 MiB. Each row is one run on the same store. Only the run at 10,000/s has an audit; I interrupted the others. I did not repeat the 8 GB runs.
+
+| Leader | Offered | Connections | Bookings/s | Disk reads for each |
+|---|---|---|---|---|
+| The first; 39 s, with cleaning in the last 15 | 1,024 in flight | 4 | 23,800 | 2.0 to 2.4 |
+| Promoted by a transfer in that run; 27 s, from 5 s after it | 1,024 in flight | 4 | 20,300 | 2.5 to 2.7 |
+| The same process; 21 s, with one request thread 98% busy | 14,000/s | **1** | **5,500** | 2.5 to 2.7 |
+| Promoted; 130 s, three kills | 10,000/s, of which 1% roll back | 4 | 9,900 | 2.3 to 2.6 between kills |
+| Promoted; 116 s, three kills | 14,000/s, up to 14,000 in flight | 8 | About 8,000 on two machines, 13,000 on the third | 3.4 to 4.6 |
+| Promoted by a kill at the start; 94 s, nothing refused, 2% steal | 14,000/s, up to 1,024 in flight | 8 | 12,800 | 2.3 to 2.6 |
+
+Between the first two rows the machine changed, and the cleaner's output rose from about 1 to 2 KB for each booking. The index cache was full in both. I have no cause for the difference between the second and the last row, which had the same machine, but four coordinators and one.
+
+**After a leader's kill** at 10,000/s, which is half of a promoted leader's peak, the commit gaps were 545, 451 and 495 ms. p99 was normal after **5.8, 1.7 and 7.5 s**: under 116 ms, twice the run's median. The killed member restarted after 5 s, and its catch-up may have prolonged the first and the third. None of 1.3 million bookings failed, and the audit passed.
+
+Only the documentation changed: the coordinator's options advised a second stream above 100,000 transactions a second. These remain:
+
+- **One connection is limited to about 5,500 cold bookings/s**, while the other request threads idle. The coordinator's default is one for each node, and a Java client has one. Handing cold reads to other threads was not built.
+- **Overload wastes disk reads.** In 15 s of the fifth row, the leader committed 117,628 branches, refused 201,001 as `OVERLOADED`, and made 472,029 disk reads. At 2.5 for each commit, that leaves 0.9 for each refusal, which agrees with `RWF_NOWAIT` starting the device read before admission. That machine also lost 10 to 19% to steal, so I do not know how much throughput the refusals cost.
+- **The warm-up ignores the memory limit.** A promoted leader read its 3 GB log through 448 MiB: 31 to 69 KB for each booking in its first seconds, against 16 to 23 later. It skips logs above 4 GiB. I did not measure without it.
+- With a limit of 256 MiB and the default cache of 256 MiB, which is below the documented sizing, the kernel killed two leaders in turn.

@@ -99,4 +99,4 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md).
+[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).

@@ -34,7 +34,7 @@ append and sync took 0.18 to 0.38 ms. Its host has other tenants, whose load can
 xalog's other runs last 3 to 4 s. It had 4 coordinators for 128 clients, 6 for 512 and 8 for 3,072. In the 60 s runs, p99.9 is 37 to 51 ms and the worst latency 200 to 541 ms,
 probably because the node [throttles](../docs/architecture.md#checkpoints-and-restart) when the cleaner falls behind.
 
-![p50 and p99 against branches a second, for xalog and RocksDB](../docs/single-node.svg)
+![p50 and p99 against branches a second, for xalog and RocksDB](single-node.svg)
 
 ### The SQL peers
 
@@ -123,7 +123,7 @@ Ext4 without a journal writes the file's inode in about a third of these syncs, 
 
 ### Latency against throughput
 
-![p50 and p99 against bookings a second, for xalog and the roofline program](../docs/fleet.svg)
+![p50 and p99 against bookings a second, for xalog and the roofline program](fleet.svg)
 
 The dots are runs of `fleet.toml` with default flags, and the lines join their medians. The runs at 10,000 and 45,000 bookings/s took 3 s.
 `scripts/plot` draws such a plot from any reports, one series for each file. It needs matplotlib.
@@ -431,12 +431,12 @@ The load is 22,500 branches/s, with 5,000 prepared. The targets are 0.3 s, and 1
 | The same, 20 GB | 2 | 146, 180 | 48, 69 | Over 8 s |
 | `many-files --crashes 3 --observation-time 4s`: 41,000 segments, 2,850 tables | 3 | 224 to 365 | 15 to 28 | Not meaningful |
 
-![Throughput and p99 around a restart](../docs/restart.svg)
+![Throughput and p99 around a restart](restart.svg)
 
 The plot shows the slowest of the first row's restarts. The 0.6 s before exec are the remount. To draw it again:
 
 ```sh
-xalog bench-storage restart --timeline --json | scripts/plot-restart > docs/restart.svg
+xalog bench-storage restart --timeline --json | scripts/plot-restart > restart.svg
 ```
 
 - Only the second row has the [shorter checkpoint interval](../docs/architecture.md#checkpoints-and-restart) beside stalled branches; the others replayed up to 48 MiB.

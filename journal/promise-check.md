@@ -161,3 +161,11 @@ The rules of the model are all in the code. Faults 3 to 5 are liveness and 2 and
 **The checker was wrong twice.** A decision may get `OVERLOADED` while a table is repaired, and is now repeated; protocol.md had said to use a new XID. And a duplicate of a first `Execute` may start a new branch after a restart has ended the active one.
 
 **Not checked:** the three clients and the coordinator (their search for the leader was only read), stalled or full disks under load, a crash during a replacement, `admit-member`, TLS, and separate machines.
+
+## The last runs before 0.2.0
+
+The model-written check passed on 4f4dd4b, and on 6f77c22 with 1,147,523 requests and 336 faults.
+
+A first run on 6f77c22 failed: a member died of SIGHUP while the check had it stopped with SIGSTOP. The shell that had started the run in the background exited in that same second.
+Two `sleep` processes reproduce it: the stopped one dies of SIGHUP, and the running one survives. So it is not a fault of xalog, and it probably explains the unexplained signals of
+[an earlier review](one-sync-review.md) too. The passing run used the same seed, in the foreground.

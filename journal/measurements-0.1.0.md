@@ -795,3 +795,77 @@ A 1.76 GB store in the page cache of a virtual machine with 4 AMD EPYC cores, co
 | `backup`, full | 1.2; 1.4; 1.6 s |
 | `backup`, repeated without changes (one run) | 0.19 s, 2.4 MiB copied |
 | `restore` | 1.1; 1.4; 2.7 s |
+
+## The storage and mirror figures of its manual
+
+A is the 32-core VM, B an 8-core one, C has 2 cores for each node, and D 4 cores each for a node, its mirror and the load.
+
+### Stores larger than memory
+
+One run each, from a cold start, with Zipf 0.7 and the default cache of 256 MiB. The memory limit includes the page cache.
+
+```sh
+sudo xalog bench-storage memory --node-memory-limit 2GiB
+```
+
+| Rows | Hardware | Branches/s | p99, ms | Disk reads per lookup | Peak resident, MiB |
+|---|---|---|---|---|---|
+| 20 million, for 8 s | 8 cores of A | 42,634 | 22 | 0.85 | 434 |
+| 40 million (17 GiB of log), for 15 s | B | 22,776 | 40 | 1.07 | 475 |
+
+The node reaches about 70% of the disk's random reads, over eight connections; one connection reaches about 6,500 branches/s. Deleting 15.6 million rows with 128-byte keys at once took 571 MiB, so allow for that under a memory cap.
+
+### Restart
+
+The node loses power at 22,500 branches/s, with 5,000 prepared, just before a checkpoint. The time runs from exec until the locks are back, `Recover` has listed every branch and a cold read has returned.
+
+| `sudo xalog bench-storage` | Hardware | Crashes | Restart, ms | p99 is normal after |
+|---|---|---|---|---|
+| `restart`: 400 MB | 8 cores of A | 3 | 109 to 120 | 1.6 to 2.3 s |
+| `restart --saturate` | B | 10 | 139 to 461 | 1.1 to 3.4 s |
+| `growth`: 20 GB | B | 2 | 146, 180 | Over 8 s |
+| `many-files`: 41,000 segments | B | 3 | 224 to 365 | |
+
+By extrapolation, 2 TB takes 0.3 to 0.5 s. A restarted node is then bound by its cold reads: at 20 GB it served 11,000 to 24,500 branches/s, and 164,000 bookings failed.
+
+![Throughput and p99 around a restart of 400 MB on hardware B](restart.svg)
+
+### Failures under load
+
+```sh
+sudo xalog storm --workload workloads/fleet.toml --duration 3s
+```
+
+On A, at 10,000 bookings/s, [20 of 40 nodes lose power](../docs/testing.md#xalog-storm) with 100,000 branches in doubt. The last one serves after 146 to 157 ms, and all branches are resolved 106 to 169 ms later. The other nodes keep their rate. They share the disk, and their p99 rises from 15 to 17 ms to between 59 and 79 in the worst second.
+
+On C, in one run at 200,000 bookings/s, a node was down for 5 s. Throughput fell by the 7.5% of bookings that need it, and their backlog was gone 9 s after its restart. Three of 3.6 million bookings failed.
+
+### Space
+
+Hardware B, one run each.
+
+| `xalog bench-storage` | Result |
+|---|---|
+| `space --written-size 8GB`: 2 GB live | Uniform: the log peaks at 3,180 MiB, with write amplification 2.62. Zipf 0.7: 3,241 MiB and 2.42 |
+| `stalled`: 75 GB written beside 5,000 branches in doubt | The same disk use as with none; restarts take 0.95 times as long (95% interval 0.87 to 1.16) |
+| `deletes` | 4,338 MiB of log falls to 47 |
+| `outcomes`: 100 million retained | 86 to 89 bytes each; a rebuild of the index takes 121 to 147 s |
+| `cleaning --duration 60s` | 22,500 branches/s at p99 of 19 ms |
+
+In the full-volume tests, values fill 62 to 72% of a 1 GiB volume before `STORAGE_FULL`.
+
+`xalog bench-storage --help` lists every scenario; `operations` times reads, scans and large values. `growth` and `memory` need about 30 GB of disk. A power loss needs root; `--no-power-loss` uses SIGKILL and a cold cache.
+
+### Mirrors
+
+Hardware D: `xalog bench --workload workloads/single-node.toml --endpoints NODE --concurrency N --duration 8s`, alternately with and without a mirror.
+
+| Measurement | Result |
+|---|---|
+| 4,096 in flight | 35,515 to 51,882 branches/s, 71 to 82% of the unmirrored rate; 50 to 67% on a link of 55 to 82 MB/s |
+| 512; 64 in flight | 58 to 77%; 51 to 66% |
+| One client, 2.0 to 2.3 ms from the mirror | p50 of 7.5 to 8.1 ms, against 0.8 to 1.1 |
+| Filling an empty directory with 2.1 GB | 10.1 to 10.5 s, the network's limit |
+| `promote` and `serve` | 0.10 to 0.13 s when idle; 1.3 to 1.7 s after a crash at full load |
+
+Each sync waits for a round trip, so keep more bookings in flight on a distant mirror. A branch sends it 1.5 KB of log, and up to 0.6 KB of checkpoints. By extrapolation, copying 2 TB takes three hours at 200 MB/s, so promote a mirror instead.

@@ -139,3 +139,14 @@ ROUND_COUNT=1 WORKLOADS=skewed BACKENDS=xalog DURATION_SECONDS=60 WARMUP_SECONDS
 | | PostgreSQL | 3 + 20 | 152 | 1,139 | 8,159 | 18 | 19,930 | 365 |
 
 Counters, hot keys and JTA ran once each. `bench-storage restart` and `storm` were not run.
+
+## Hot keys and restarts at 6f77c22
+
+An idle 32-core VM with syncs of 0.25 to 0.36 ms, without LTO. The slow hot-key runs above did not repeat.
+
+| Run | Result |
+|---|---|
+| `hot-keys.toml`, one process, 8 s | 11,291, 10,896, 12,570/s; p99 444, 500, 438 ms |
+| 16 processes, in alternation | 6,435, 6,877, 9,012/s; p99 655, 590, 414 ms |
+| `bench-storage restart` | 108, 86, 90, 121 and 120 ms; p99 normal after 1.7 to 2.9 s. A run that our timeout ended before its audit had 129, 90, 88 and 80 |
+| `storm`, 3 s | The last node served after 191 ms, and everything was resolved 171 ms later |

@@ -150,3 +150,4 @@ An idle 32-core VM with syncs of 0.25 to 0.36 ms, without LTO. The slow hot-key 
 | 16 processes, in alternation | 6,435, 6,877, 9,012/s; p99 655, 590, 414 ms |
 | `bench-storage restart` | 108, 86, 90, 121 and 120 ms; p99 normal after 1.7 to 2.9 s. A run that our timeout ended before its audit had 129, 90, 88 and 80 |
 | `storm`, 3 s | The last node served after 191 ms, and everything was resolved 171 ms later |
+| `bench-backup`, 40 nodes at 30,000/s, the remaining 9 rounds | Pauses of 3.3 to 7.2 ms; every audit passed |

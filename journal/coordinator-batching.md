@@ -19,6 +19,10 @@ With one lock of a counter's mutex for each increment instead of three, on two 8
 
 Both gain alike, so the gain is the batching's. Our guess that the counter's mutex dominates was wrong at four cores: contended mutexes are 1.0 to 1.5% of the profile.
 
+**At eight cores the key's mutexes are the bottleneck.** In one run of 16 s each at 6f77c22 without LTO, one counter committed 117,331/s and a million 170,640. Contended mutexes and
+the scheduler had 17% of the samples against 5%, and the cores were 32% idle against 23%. The counter and its lock bucket are the only state that the two runs share differently; the
+profile has no call graph to tell them apart. That rate is 8.5 µs for a booking, and 80% of a million counters would need 7.3.
+
 ## An unknown outcome under overload
 
 A coordinator gave up on a slow node after another process had fenced the transaction's votes. Every participant refused its rollback, and it reported `OutcomeUnknown`.

@@ -38,7 +38,9 @@ enum Content {
 /// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer` or `damaged_tip`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
-    staging: Staging,
+    pub staging: Staging,
+    /// Segments and tables that a snapshot must replace, although their versions match.
+    pub damaged_names: Mutex<BTreeSet<String>>,
     content: Mutex<Content>,
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
@@ -86,6 +88,7 @@ impl Replica {
         let replica = Self {
             staging: Staging::new(files.clone()),
             files,
+            damaged_names: Mutex::default(),
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
@@ -322,7 +325,7 @@ impl Replica {
         Ok((Response::Done, data))
     }
 
-    fn describe_store(&self) -> Result<Snapshot> {
+    pub fn describe_store(&self) -> Result<Snapshot> {
         let _guard = self.removed_segments.lock();
         let (directory, tip) = self.require_log()?;
         let checkpoint = self.files.read_checkpoint().map(|(bytes, _)| bytes);
@@ -352,16 +355,19 @@ impl Replica {
             fail!(Refused, "{directory:?} holds store {own_id}, not store {}", identity.store_id);
         }
         let (own_tip, is_covered) = (self.get_tip(), self.get_covering_log(tip).is_some());
-        let mut own_files =
-            self.files.read_checkpoint().map_or(Vec::new(), |(_, header)| self.files.list_tables(&header).0);
+        let mut own_files = match self.files.read_checkpoint() {
+            Some((_, header)) => self.files.list_tables(&header)?.0,
+            None => Vec::new(),
+        };
         if let Some(manifest) = self.get_manifest() {
-            own_files.extend(self.files.list_segments(&manifest, identity.salt, own_tip));
+            own_files.extend(self.files.list_segments(&manifest, identity.salt, own_tip)?);
         }
         let mut own_files: BTreeMap<String, FileEntry> =
             own_files.into_iter().map(|file| (file.name.clone(), file)).collect();
         if let Some(LogError::Corrupted { path, .. } | LogError::Io { path, .. }) = self.get_damage() {
             own_files.retain(|name, _| !path.ends_with(name));
         }
+        own_files.retain(|name, _| !self.damaged_names.lock().contains(name));
         let is_present = |file: &FileEntry| {
             let is_common_head = is_covered && file.get_segment().is_some_and(SegmentId::is_head);
             own_files.get(&file.name).is_some_and(|own| is_common_head || self.files.has_content(own, file))

@@ -76,6 +76,14 @@ fn list_table_entries(checkpoint: &CheckpointHeader) -> Vec<FileEntry> {
         .collect()
 }
 
+/// Returns `None` for a file that is missing or unreadable. A lack of descriptors or memory says neither.
+fn catch_file_damage<T>(result: Result<T, LogError>) -> Result<Option<T>, LogError> {
+    match result {
+        Err(error) if error.is_resource_exhausted() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
 impl Snapshot {
     /// Adds the index of `checkpoint`, if [`StoreFiles::describe_store`] has left it out.
     pub fn add_incomplete_index(&mut self, checkpoint: &[u8]) -> Result<(), LogError> {
@@ -181,19 +189,28 @@ impl StoreFiles {
     }
 
     /// Lists the checkpoint's tables that exist with the right length, and whether those are all.
-    pub fn list_tables(&self, checkpoint: &CheckpointHeader) -> (Vec<FileEntry>, bool) {
-        let mut tables = list_table_entries(checkpoint);
-        let expected_count = tables.len();
-        tables.retain(|table| {
-            self.get_length(&self.index_directory.join(&table.name)).ok() == Some(table.length)
-        });
-        let is_complete = tables.len() == expected_count;
-        (tables, is_complete)
+    pub fn list_tables(&self, checkpoint: &CheckpointHeader) -> Result<(Vec<FileEntry>, bool)> {
+        let (mut tables, mut is_complete) = (Vec::new(), true);
+        for table in list_table_entries(checkpoint) {
+            if catch_file_damage(self.get_length(&self.index_directory.join(&table.name)))?
+                == Some(table.length)
+            {
+                tables.push(table);
+            } else {
+                is_complete = false;
+            }
+        }
+        Ok((tables, is_complete))
     }
 
     /// Lists the segments of `manifest` that exist, up to `tip`. Without a tip, it leaves out the
     /// last head segment in use.
-    pub fn list_segments(&self, manifest: &Manifest, salt: u64, tip: Option<LogTip>) -> Vec<FileEntry> {
+    pub fn list_segments(
+        &self,
+        manifest: &Manifest,
+        salt: u64,
+        tip: Option<LogTip>,
+    ) -> Result<Vec<FileEntry>> {
         let mut headers = self.headers.lock();
         headers.retain(|segment, _| manifest.segments.contains_key(segment));
         let mut later_incarnation = tip.map(|tip| tip.incarnation);
@@ -206,9 +223,10 @@ impl StoreFiles {
             let (incarnation, mut length) = match headers.get(&segment) {
                 Some(&(incarnation, length)) => (Some(incarnation), length),
                 None => {
-                    match self.open_segment(self.log_directory.join(segment.to_string()), segment, salt) {
-                        Ok(mut reader) if reader.get_file_length() >= listed_length as usize => {
-                            let header = reader.read_header(0).ok().flatten();
+                    let path = self.log_directory.join(segment.to_string());
+                    match catch_file_damage(self.open_segment(path, segment, salt))? {
+                        Some(mut reader) if reader.get_file_length() >= listed_length as usize => {
+                            let header = catch_file_damage(reader.read_header(0))?.flatten();
                             (header.map(|header| header.incarnation), reader.get_file_length() as u64)
                         }
                         _ => continue,
@@ -232,7 +250,7 @@ impl StoreFiles {
             entries.extend(version.map(|version| FileEntry { name: segment.to_string(), length, version }));
         }
         entries.reverse();
-        entries
+        Ok(entries)
     }
 
     /// The version that `file` has if none of its headers is readable.
@@ -279,7 +297,7 @@ impl StoreFiles {
         manifest.segments.retain(|segment, _| !segment.is_head() || *segment <= last_head);
         manifest.next_head_number = last_head.get_number() + 1;
         manifest.synced_sequence = tip.sequence;
-        let mut files = self.list_segments(&manifest, identity.salt, Some(tip));
+        let mut files = self.list_segments(&manifest, identity.salt, Some(tip))?;
         let mut listed = files.iter().map(FileEntry::get_segment);
         if let Some(segment) = manifest.segments.keys().find(|segment| listed.next() != Some(Some(**segment)))
         {
@@ -289,12 +307,13 @@ impl StoreFiles {
             file.version = self.identify_damaged_segment(file, identity.salt)?;
         }
         // An incomplete index is left out. Whoever serves the copy rebuilds it.
-        let checkpoint = checkpoint.filter(|bytes| {
-            let header = metadata_file::decode(bytes, &self.get_checkpoint_path());
-            let (tables, is_complete) = header.map(|header| self.list_tables(&header)).unwrap_or_default();
-            files.extend(tables.into_iter().filter(|_| is_complete));
-            is_complete
-        });
+        let header = checkpoint
+            .as_ref()
+            .and_then(|bytes| metadata_file::decode(bytes, &self.get_checkpoint_path()).ok());
+        let (tables, is_complete) =
+            header.map(|header| self.list_tables(&header)).transpose()?.unwrap_or_default();
+        files.extend(tables.into_iter().filter(|_| is_complete));
+        let checkpoint = checkpoint.filter(|_| is_complete);
         Ok(Snapshot { identity, tip, manifest, checkpoint, files })
     }
 }

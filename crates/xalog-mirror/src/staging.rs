@@ -8,7 +8,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
@@ -40,6 +43,8 @@ pub struct Installation {
 
 pub struct Staging {
     pub files: Arc<StoreFiles>,
+    /// Set by an owner that checks the received segments itself.
+    pub accepts_damaged_segments: AtomicBool,
     /// The bytes that this process has written to each unfinished file.
     partial_lengths: Mutex<BTreeMap<PathBuf, u64>>,
 }
@@ -59,14 +64,14 @@ fn is_staged_file_name(name: &str) -> bool {
 
 impl Staging {
     pub fn new(files: Arc<StoreFiles>) -> Self {
-        Self { files, partial_lengths: Mutex::default() }
+        Self { files, accepts_damaged_segments: AtomicBool::new(false), partial_lengths: Mutex::default() }
     }
 
     fn get_file_system(&self) -> &dyn FileSystem {
         &*self.files.environment.file_system
     }
 
-    fn get_staged_path(&self, file: &FileEntry) -> Result<PathBuf> {
+    pub fn get_staged_path(&self, file: &FileEntry) -> Result<PathBuf> {
         let extension = format!("{:x}-{:x}.staged", file.version.0, file.version.1);
         Ok(self.files.get_path(&file.name)?.with_added_extension(extension))
     }
@@ -109,7 +114,9 @@ impl Staging {
         }
         self.partial_lengths.lock().remove(&path);
         result?;
-        if let Some(segment) = entry.get_segment() {
+        if let Some(segment) = entry.get_segment()
+            && !self.accepts_damaged_segments.load(Ordering::Relaxed)
+        {
             // A full segment must end with the batch that says so.
             let end_offset =
                 if segment.is_head() && entry.version.1 > 0 { entry.length as u32 } else { u32::MAX };

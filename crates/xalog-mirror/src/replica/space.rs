@@ -12,6 +12,7 @@ use super::{Content, Replica};
 use crate::{
     error::{MirrorError, Result, fail},
     snapshot::FileEntry,
+    state::{ReplicaState, Role},
 };
 
 /// Bounds a file's entries in `log/install` and in the manifest.
@@ -73,9 +74,12 @@ impl Replica {
         let list_names =
             |files: &[FileEntry]| BTreeSet::from_iter(files.iter().map(|file| file.name.clone()));
         let kept_names = &list_names(snapshot.all_files) - &list_names(snapshot.absent_files);
+        // A node waits for its mirror, whereas a backup must stay whole until its successor is complete.
+        let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
+        let is_backup = state.is_some_and(|state| state.role == Role::Backup);
         // Until the snapshot is installed, whoever serves the copy has to rebuild the index.
         let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
-        if available_bytes + self.staging.measure_files(is_obsolete_table)? >= required_bytes {
+        if !is_backup && available_bytes + self.staging.measure_files(is_obsolete_table)? >= required_bytes {
             // The simulation accepts a missing table only on a mirror that has reached this point.
             drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
             self.staging.delete_files(|_, name| is_obsolete_table(name))?;

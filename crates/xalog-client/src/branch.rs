@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use tokio::time::Instant;
 use xalog_proto::*;
 
 use crate::{Attempt, Client, ClientError};
@@ -17,6 +18,8 @@ pub struct Branch {
     branch_timeout_ms: Option<u32>,
     attempt: Option<Attempt>,
     is_bound_to_stream: bool,
+    /// When its one-phase commit was sent.
+    commit_time: Option<Instant>,
 }
 
 fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
@@ -40,6 +43,7 @@ impl Branch {
             branch_timeout_ms: None,
             attempt: None,
             is_bound_to_stream: false,
+            commit_time: None,
         }
     }
 
@@ -108,10 +112,19 @@ impl Branch {
         })
     }
 
+    /// Fails with an unknown outcome if the branch's one-phase commit may have taken effect and then expired.
     pub async fn rollback(&self) -> Result<RollbackResponse, ClientError> {
         let send_rollback =
             || self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), ..Default::default() });
-        self.client.resend_after_failover(send_rollback).await
+        let response = self.client.resend_after_failover(send_rollback).await?;
+        if self.commit_time.is_some_and(|time| !response.proves_rollback(time.elapsed())) {
+            let reason = format!("the outcome of branch {} may have expired", self.xid);
+            return Err(ClientError::Unanswered {
+                endpoint: self.client.get_endpoint().into(),
+                reason: reason.into(),
+            });
+        }
+        Ok(response)
     }
 
     /// Sends `Rollback`, which either prevents an unanswered `Execute` or reveals its one-phase commit.
@@ -155,6 +168,9 @@ impl Branch {
         self.check_not_rollback_only()?;
         // Set before the await, so that it also holds when the caller drops this future.
         self.is_rollback_only = true;
+        if completion == Completion::Commit {
+            self.commit_time.get_or_insert_with(Instant::now);
+        }
         let mut request = ExecuteRequest {
             xid: Some(self.xid.clone()),
             branch_token: self.branch_token.clone(),

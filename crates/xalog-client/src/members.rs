@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
@@ -46,8 +46,9 @@ struct Addresses {
     configured: BTreeSet<String>,
     /// The latest `member_addresses`.
     reported: Vec<String>,
-    /// The `leader_epoch` and `leader_address` of the `NOT_LEADER` with the highest epoch.
-    leader_hint: Option<(u64, String)>,
+    /// By `store_id`, the `leader_epoch` and `leader_address` of the `NOT_LEADER` with the highest epoch. An
+    /// address may have passed from a replaced member to another store, whose epochs are unrelated.
+    leader_hints: BTreeMap<Vec<u8>, (u64, String)>,
     /// A member has answered `NOT_LEADER`, even if without a hint.
     has_follower: bool,
 }
@@ -57,8 +58,12 @@ impl Addresses {
         self.configured.len() > 1 || !self.reported.is_empty() || self.has_follower
     }
 
-    fn get_hinted_address(&self) -> Option<&String> {
-        self.leader_hint.as_ref().map(|(_, address)| address)
+    /// Omits those that are known to be of another store than `store_id`.
+    fn list_hinted_addresses(&self, store_id: Option<&[u8]>) -> impl Iterator<Item = &String> {
+        let hints = self.leader_hints.iter();
+        hints
+            .filter(move |(id, _)| id.is_empty() || store_id.is_none_or(|store_id| store_id == *id))
+            .map(|(_, hint)| &hint.1)
     }
 }
 
@@ -74,7 +79,7 @@ impl MemberSet {
         let addresses = Addresses {
             configured: split_endpoint(endpoint).map(String::from).collect(),
             reported: Vec::new(),
-            leader_hint: None,
+            leader_hints: BTreeMap::new(),
             has_follower: false,
         };
         Ok(Self { endpoint: endpoint.trim().into(), addresses: watch::Sender::new(addresses), options })
@@ -106,17 +111,19 @@ impl MemberSet {
         };
         self.addresses.send_modify(|addresses| {
             addresses.has_follower = true;
-            let is_latest = addresses.leader_hint.as_ref().is_none_or(|hint| hint.0 <= refusal.leader_epoch);
-            if is_latest && !refusal.leader_address.is_empty() {
-                addresses.leader_hint = Some((refusal.leader_epoch, refusal.leader_address.clone()));
+            if !refusal.leader_address.is_empty() {
+                let hint = addresses.leader_hints.entry(refusal.store_id.clone()).or_default();
+                if hint.0 <= refusal.leader_epoch {
+                    *hint = (refusal.leader_epoch, refusal.leader_address.clone());
+                }
             }
         });
         true
     }
 
-    fn list_addresses(&self) -> BTreeSet<String> {
+    fn list_addresses(&self, store_id: Option<&[u8]>) -> BTreeSet<String> {
         let addresses = self.addresses.borrow();
-        let learned = addresses.reported.iter().chain(addresses.get_hinted_address());
+        let learned = addresses.reported.iter().chain(addresses.list_hinted_addresses(store_id));
         addresses.configured.iter().chain(learned).cloned().collect()
     }
 
@@ -166,79 +173,132 @@ impl MemberSet {
         let start_time = Instant::now();
         let deadline = sleep(self.options.connect_timeout).deadline();
         let (mut probes, mut polled_addresses) = (FuturesUnordered::new(), BTreeSet::new());
-        let mut failures = BTreeMap::new();
+        let mut results = ProbeResults::new();
+        let (mut leader, mut check_deadline) = (None, None);
         loop {
-            for address in self.list_addresses() {
+            let addresses = self.list_addresses(store_id);
+            for address in &addresses {
                 if polled_addresses.insert(address.clone()) {
-                    probes.push(probe_after(None, address, None));
+                    probes.push(probe_after(None, address.clone(), None));
                 }
             }
-            let Ok(Some((address, channel, result))) = timeout_at(deadline, probes.next()).await else {
-                return Err(self.combine_failures(failures));
-            };
-            match result {
-                Ok((channel, GetStoreInfoResponse { point: Some(point), member_addresses, .. }))
-                    if is_acceptable(point.incarnation) =>
-                {
-                    self.record_members(member_addresses);
-                    if store_id.is_none() {
-                        self.check_unlisted_addresses(&address, &point.store_id).await?;
+            // The end of the check is an event too.
+            let wake_time = check_deadline.filter(|time| *time > Instant::now()).unwrap_or(deadline);
+            match timeout_at(wake_time.min(deadline), probes.next()).await {
+                Ok(Some((address, channel, result))) => {
+                    let result = result.map(|(channel, info)| {
+                        let incarnation = info.point.as_ref().map(|point| point.incarnation);
+                        if let Some(incarnation) = incarnation.filter(|id| is_acceptable(*id)) {
+                            leader = Some((
+                                Leader { address: address.clone(), channel, incarnation },
+                                info.clone(),
+                            ));
+                            check_deadline.get_or_insert(Instant::now() + STORE_CHECK_TIMEOUT);
+                        }
+                        info
+                    });
+                    if let Err(error) = &result {
+                        self.record_leader_hint(error);
+                        leader.take_if(|(leader, _)| leader.address == address);
                     }
-                    return Ok(Leader { address, channel, incarnation: point.incarnation });
+                    results.insert(address.clone(), result);
+                    let interval = (start_time.elapsed() / POLL_INTERVAL_DIVISOR)
+                        .min(self.options.max_reconnect_backoff);
+                    probes.push(probe_after(Some(interval.max(MIN_POLL_INTERVAL)), address, channel));
                 }
-                Ok(_) => {}
-                Err(error) => {
-                    self.record_leader_hint(&error);
-                    // Any other address may have passed from a replaced member to another store.
-                    if !error.is_retryable() && self.addresses.borrow().get_hinted_address() == Some(&address)
-                    {
-                        return Err(error);
-                    }
-                    failures.insert(address.clone(), error);
-                }
+                _ if wake_time < deadline => {}
+                _ => return Err(self.combine_failures(&addresses, &results)),
             }
-            let interval =
-                (start_time.elapsed() / POLL_INTERVAL_DIVISOR).min(self.options.max_reconnect_backoff);
-            probes.push(probe_after(Some(interval.max(MIN_POLL_INTERVAL)), address, channel));
+            let is_check_over = check_deadline.is_some_and(|time| time <= Instant::now());
+            if let Some((leader, info)) = &leader
+                && (store_id.is_some()
+                    || self.is_endpoint_store(&leader.address, info, &results, is_check_over)?)
+            {
+                self.record_members(info.member_addresses.clone());
+                return Ok(leader.clone());
+            }
+            if let Some(refusal) = self.find_final_refusal(store_id, &results) {
+                return Err(refusal.clone());
+            }
         }
     }
 
-    /// Otherwise two stores that are joined by `+` instead of a comma would get each other's writes.
-    async fn check_unlisted_addresses(
+    /// Whether a client without a store ID may pin the store of this leader. Most of the configured addresses
+    /// must be its members, and no other may have another store: two stores may be joined by `+` instead of a
+    /// comma, and a replaced member's address may be reused.
+    fn is_endpoint_store(
         &self,
         leader_address: &str,
-        store_id: &[u8],
-    ) -> Result<(), ClientError> {
-        let reported = self.addresses.borrow().reported.clone();
-        let mut checks = Vec::new();
-        for address in split_endpoint(&self.endpoint) {
-            if address != leader_address && !reported.iter().any(|member| member == address) {
-                checks.push(async move {
-                    let result =
-                        timeout(STORE_CHECK_TIMEOUT, self.probe_member(address, &mut None, None)).await;
-                    (result.ok()?.ok()?.1.point?.store_id != store_id).then_some(address)
-                });
+        info: &GetStoreInfoResponse,
+        results: &ProbeResults,
+        is_check_over: bool,
+    ) -> Result<bool, ClientError> {
+        let store_id = info.point.as_ref().map(|point| &point.store_id);
+        let configured = &self.addresses.borrow().configured;
+        let (mut member_count, mut has_silent_address) = (0, false);
+        for address in configured {
+            let result = results.get(address);
+            let stated_id = match result {
+                Some(Ok(info)) => info.point.as_ref().map(|point| &point.store_id),
+                Some(Err(error)) => {
+                    error.get_node_error().map(|error| &error.store_id).filter(|id| !id.is_empty())
+                }
+                None => None,
+            };
+            if stated_id.is_some() && stated_id != store_id {
+                return Err(ClientError::InvalidArgument(format!(
+                    "{leader_address} and {address} serve different stores, but + joins the members of one store"
+                )));
             }
+            let is_member = stated_id.is_some() || info.member_addresses.contains(address);
+            member_count += usize::from(is_member);
+            has_silent_address |= !is_member && result.is_none();
         }
-        join_all(checks).await.into_iter().flatten().next().map_or(Ok(()), |address| {
-            Err(ClientError::InvalidArgument(format!(
-                "{leader_address} and {address} serve different stores, but + joins the members of one store"
-            )))
+        Ok(2 * member_count > configured.len() && (is_check_over || !has_silent_address))
+    }
+
+    /// The refusal of the leader that this store's followers name, or of every address.
+    fn find_final_refusal<'a>(
+        &self,
+        store_id: Option<&[u8]>,
+        results: &'a ProbeResults,
+    ) -> Option<&'a ClientError> {
+        let all_addresses = self.list_addresses(store_id);
+        let addresses = self.addresses.borrow();
+        let mut own_hints =
+            addresses.leader_hints.iter().filter(|(id, _)| store_id.is_none_or(|store_id| store_id == *id));
+        own_hints.find_map(|(_, (_, address))| get_refusal(results, address)).or_else(|| {
+            let refusals = all_addresses.iter().map(|address| get_refusal(results, address));
+            refusals.collect::<Option<Vec<_>>>()?.pop()
         })
     }
 
-    fn combine_failures(&self, failures: BTreeMap<String, ClientError>) -> ClientError {
-        let has_follower = failures.values().any(|error| error.get_code() == Some(ErrorCode::NotLeader));
-        if let Some(refusal) = failures.values().find(|error| !error.is_retryable() && !has_follower) {
-            return refusal.clone();
+    fn combine_failures(&self, addresses: &BTreeSet<String>, results: &ProbeResults) -> ClientError {
+        let has_follower = results
+            .values()
+            .any(|result| result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotLeader)));
+        // One refusal may come from another store at a replaced member's address.
+        let refusals: Vec<_> = addresses.iter().filter_map(|address| get_refusal(results, address)).collect();
+        if 2 * refusals.len() > addresses.len() && !has_follower {
+            return refusals[0].clone();
         }
-        let describe_member = |address: String| match failures.get(&address) {
-            Some(ClientError::NotSent { reason, .. }) => format!("{address}: {reason}"),
-            Some(error) => format!("{address}: {error}"),
+        let describe_member = |address: &String| match results.get(address) {
+            Some(Ok(_)) => format!(
+                "{address}: it serves, but is outdated or not confirmed by most of the endpoint's addresses"
+            ),
+            Some(Err(ClientError::NotSent { reason, .. })) => format!("{address}: {reason}"),
+            Some(Err(error)) => format!("{address}: {error}"),
             None => format!("{address}: no response"),
         };
-        let reasons: Vec<String> = self.list_addresses().into_iter().map(describe_member).collect();
+        let reasons: Vec<String> = addresses.iter().map(describe_member).collect();
         let reason = format!("no member leads ({})", reasons.join("; "));
         ClientError::NotSent { endpoint: self.endpoint.clone(), reason: reason.into() }
     }
+}
+
+/// The latest result of each address that a search has heard from.
+type ProbeResults = BTreeMap<String, Result<GetStoreInfoResponse, ClientError>>;
+
+fn get_refusal<'a>(results: &'a ProbeResults, address: &str) -> Option<&'a ClientError> {
+    results.get(address)?.as_ref().err().filter(|error| !error.is_retryable())
 }

@@ -49,7 +49,7 @@ pub use status::{
     branch_list::{BranchSummary, LockSummary, LockTarget},
     counters::RecoveryReport,
 };
-pub use xa::commit_hold::CommitHold;
+pub use xa::{commit_hold::CommitHold, queries::check_expected_store_id};
 pub use xalog_index::TableSummary;
 pub use xalog_log::StoreId;
 pub use xalog_platform::Environment;

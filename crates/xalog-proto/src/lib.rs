@@ -2,6 +2,8 @@
 
 mod xid;
 
+use std::time::Duration;
+
 include!(concat!(env!("OUT_DIR"), "/xalog.v1.rs"));
 
 pub use multiplex_request::Request;
@@ -29,6 +31,20 @@ impl Scan {
         } else {
             self.start_key = resume_key;
         }
+    }
+}
+
+impl GetStoreInfoRequest {
+    pub fn list_expected_store_ids(&self) -> impl Iterator<Item = &[u8]> {
+        let known_id = self.known_point.as_ref().map(|point| &point.store_id[..]);
+        known_id.into_iter().chain(Some(&self.expected_store_id[..]).filter(|id| !id.is_empty()))
+    }
+}
+
+impl RollbackResponse {
+    /// Whether the branch has not committed, if the earliest request that could commit it is `request_age` old.
+    pub fn proves_rollback(&self, request_age: Duration) -> bool {
+        self.retained_age_ms.is_none_or(|age_ms| request_age < Duration::from_millis(age_ms))
     }
 }
 

@@ -8,7 +8,7 @@ use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
 
 use crate::{
     metrics::Snapshot,
-    node::{Phase, ServerState, check_store_id},
+    node::ServerState,
     status_code::{convert_to_status, create_error, create_stopping_error},
     tuning::DEFAULT_BRANCH_LIMIT,
 };
@@ -67,9 +67,7 @@ fn convert_branch(branch: xalog_engine::BranchSummary) -> BranchSummary {
 #[tonic::async_trait]
 impl Admin for AdminService {
     async fn get_status(&self, call: Request<GetStatusRequest>) -> Result<Response<NodeStatus>, Status> {
-        if let Phase::Serving(engine) = self.0.get_phase() {
-            check_store_id(&engine, call.metadata())?;
-        }
+        self.0.get_phase().check_metadata(call.metadata())?;
         Ok(self.collect_status().await)
     }
 

@@ -9,15 +9,14 @@ use crate::{
     status_code::create_error,
 };
 
-pub(crate) fn create_not_leader_error(leader: Option<LeaderHint>) -> Error {
-    let Some(LeaderHint { address, epoch }) = leader else {
-        return create_error(
-            ErrorCode::NotLeader,
-            "this member does not lead its group, and knows no leader",
-        );
+pub(crate) fn create_not_leader_error(report: MemberReport) -> Error {
+    let store_id = report.store_id.map_or_else(Vec::new, |store_id| store_id.0.into());
+    let Some(LeaderHint { address, epoch }) = report.leader else {
+        let message = "this member does not lead its group, and knows no leader";
+        return Error { store_id, ..create_error(ErrorCode::NotLeader, message) };
     };
     let error = create_error(ErrorCode::NotLeader, format!("the leader of this group is {address}"));
-    Error { leader_address: address, leader_epoch: epoch, ..error }
+    Error { leader_address: address, leader_epoch: epoch, store_id, ..error }
 }
 
 pub(crate) fn get_follower_state(report: &MemberReport) -> NodeState {

@@ -73,13 +73,19 @@ impl Session {
         if let Err(error) = authorize_request(&self.caller, &request) {
             return refuse(error);
         }
-        if let Request::GetStoreInfo(GetStoreInfoRequest { session: Some(session), .. }) = &request
-            && let Err(error) = self.sessions.start_session(&self.gate, session)
+        let session = match &request {
+            Request::GetStoreInfo(GetStoreInfoRequest { session, .. }) => session.clone(),
+            _ => None,
+        };
+        let reply = pin!(self.engine.handle_with_presence(request, &self.client, Some(&self.presence)));
+        let reply = self.gate.run_request(reply).await.unwrap_or_else(refuse);
+        // Only a handshake that the store accepts may fence that store's streams.
+        if let (Some(session), Response::GetStoreInfo(_)) = (session, &reply.response)
+            && let Err(error) = self.sessions.start_session(&self.gate, &session)
         {
             return refuse(error);
         }
-        let reply = pin!(self.engine.handle_with_presence(request, &self.client, Some(&self.presence)));
-        self.gate.run_request(reply).await.unwrap_or_else(refuse)
+        reply
     }
 
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {

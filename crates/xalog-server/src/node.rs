@@ -6,7 +6,7 @@ use futures::future::OptionFuture;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{Engine, RecoveryProgress};
+use xalog_engine::{Engine, RecoveryProgress, check_expected_store_id};
 use xalog_mirror::{
     MirroredNode,
     group::{GroupMember, MemberReport, MemberRole},
@@ -45,6 +45,38 @@ pub(crate) enum Phase {
     /// Of a group's member that does not lead. Only [`ServerState::get_phase`] returns it.
     Following(MemberReport),
     Stopping,
+}
+
+impl Phase {
+    /// A follower checks too: its `NOT_LEADER` would send the caller to the leader of another store.
+    pub fn check_store_id(&self, expected_id: &[u8]) -> Result<(), Status> {
+        let store_id = match self {
+            Self::Serving(engine) => Some(engine.get_store_id()),
+            Self::Following(report) => report.store_id,
+            Self::Recovering(_) | Self::Stopping => None,
+        };
+        let check = |store_id| check_expected_store_id(store_id, expected_id);
+        store_id.map_or(Ok(()), check).map_err(|error| convert_to_status(*error))
+    }
+
+    pub fn check_metadata(&self, metadata: &MetadataMap) -> Result<(), Status> {
+        metadata.get_all(STORE_ID_METADATA).iter().try_for_each(|value| {
+            let expected_id = <[u8; 16] as hex::FromHex>::from_hex(value.as_bytes()).map_err(|error| {
+                let message = format!("metadata {STORE_ID_METADATA} is not 32 hexadecimal digits: {error}");
+                convert_to_status(create_error(ErrorCode::InvalidArgument, message))
+            })?;
+            self.check_store_id(&expected_id)
+        })
+    }
+
+    pub fn into_engine(self) -> Result<Arc<OpenEngine>, Status> {
+        Err(convert_to_status(match self {
+            Self::Serving(engine) => return Ok(engine),
+            Self::Recovering(_) => create_error(ErrorCode::Unavailable, "the node is recovering"),
+            Self::Following(report) => create_not_leader_error(report),
+            Self::Stopping => create_stopping_error(),
+        }))
+    }
 }
 
 pub(crate) struct ServerState {
@@ -108,6 +140,11 @@ impl ServerState {
 
     /// Returns the engine for a call, after checking the store ID in its `metadata`.
     pub async fn wait_for_engine(&self, metadata: &MetadataMap) -> Result<Arc<OpenEngine>, Status> {
+        self.wait_for_phase(metadata).await?.into_engine()
+    }
+
+    /// Returns the phase after any recovery, and after checking the store ID in `metadata`.
+    pub async fn wait_for_phase(&self, metadata: &MetadataMap) -> Result<Phase, Status> {
         if matches!(self.get_phase(), Phase::Recovering(_)) {
             let mut receiver = self.phase.subscribe();
             tokio::select! {
@@ -115,35 +152,7 @@ impl ServerState {
                 Some(()) = OptionFuture::from(self.member.as_deref().map(GroupMember::wait_until_not_leader)) => {}
             }
         }
-        match self.get_phase() {
-            Phase::Serving(engine) => check_store_id(&engine, metadata).map(|()| engine),
-            Phase::Recovering(_) => {
-                Err(convert_to_status(create_error(ErrorCode::Unavailable, "the node is recovering")))
-            }
-            Phase::Following(report) => Err(convert_to_status(create_not_leader_error(report.leader))),
-            Phase::Stopping => Err(convert_to_status(create_stopping_error())),
-        }
+        let phase = self.get_phase();
+        phase.check_metadata(metadata).map(|()| phase)
     }
-}
-
-pub(crate) fn check_store_id(engine: &Engine, metadata: &MetadataMap) -> Result<(), Status> {
-    for value in metadata.get_all(STORE_ID_METADATA) {
-        let store_id = engine.get_store_id();
-        let error = match <[u8; 16] as hex::FromHex>::from_hex(value.as_bytes()) {
-            Ok(expected_id) if expected_id == store_id.0 => continue,
-            Ok(expected_id) => {
-                let expected_id = hex::encode(expected_id);
-                create_error(
-                    ErrorCode::StaleStore,
-                    format!("this is store {store_id}, but the caller expects store {expected_id}"),
-                )
-            }
-            Err(error) => create_error(
-                ErrorCode::InvalidArgument,
-                format!("metadata {STORE_ID_METADATA} is not 32 hexadecimal digits: {error}"),
-            ),
-        };
-        return Err(convert_to_status(error));
-    }
-    Ok(())
 }

@@ -13,7 +13,7 @@ use crate::{
     pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
-    status_code::{convert_to_status, create_stopping_error},
+    status_code::{convert_to_status, create_error, create_stopping_error},
 };
 
 pub(crate) struct ResourceManagerService {
@@ -31,7 +31,15 @@ impl ResourceManagerService {
         let (ConnectionInfo { client, caller, reply_budget, .. }, arrival_time) =
             (ConnectionInfo::from_extensions(call.extensions()), Instant::now());
         authorize_request(&caller, call.get_ref()).map_err(convert_to_status)?;
-        let engine = self.node.wait_for_engine(call.metadata()).await?;
+        let phase = self.node.wait_for_phase(call.metadata()).await?;
+        if let Request::GetStoreInfo(request) = call.get_ref() {
+            if request.session.is_some() {
+                let message = "session requires a Multiplex stream";
+                return Err(convert_to_status(create_error(ErrorCode::InvalidArgument, message)));
+            }
+            request.list_expected_store_ids().try_for_each(|store_id| phase.check_store_id(store_id))?;
+        }
+        let engine = phase.into_engine()?;
         let mut request = call.into_inner();
         let call = Call::from(&request);
         let reservation = self.pending_budgets.assign_budget(&mut request).reserve_memory();

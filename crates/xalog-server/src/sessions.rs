@@ -5,12 +5,13 @@
 
 use std::{
     future::poll_fn,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{Arc, OnceLock, Weak},
     task::Poll,
 };
 
 use parking_lot::{Mutex, RwLock};
+use tokio_util::sync::CancellationToken;
 use xalog_proto::{Error, ErrorCode, Session};
 
 use crate::status_code::create_error;
@@ -23,6 +24,8 @@ pub(crate) struct SessionGate {
     session: OnceLock<Session>,
     /// Read-locked during each poll of a request, so a writer knows that none is running.
     later_epoch: RwLock<Option<u64>>,
+    /// Cancelled after `later_epoch` is set. It wakes the pending requests, whose end releases their locks.
+    revocation: CancellationToken,
 }
 
 fn create_replaced_error(session: &Session, later_epoch: u64) -> Error {
@@ -35,13 +38,19 @@ impl SessionGate {
     /// Stops polling `request` once the stream is revoked. It is pinned by the caller, because an async
     /// function would hold a large future twice.
     pub async fn run_request<T>(&self, mut request: Pin<&mut impl Future<Output = T>>) -> Result<T, Error> {
+        let mut revocation = pin!(self.revocation.cancelled());
         poll_fn(|context| {
             let Some(session) = self.session.get() else { return request.as_mut().poll(context).map(Ok) };
             let later_epoch = self.later_epoch.read();
-            match *later_epoch {
-                Some(later_epoch) => Poll::Ready(Err(create_replaced_error(session, later_epoch))),
-                None => request.as_mut().poll(context).map(Ok),
+            if let Some(later_epoch) = *later_epoch {
+                return Poll::Ready(Err(create_replaced_error(session, later_epoch)));
             }
+            let result = request.as_mut().poll(context);
+            if result.is_pending() {
+                // This only registers the waker: the read lock keeps the revocation from beginning.
+                let _ = revocation.as_mut().poll(context);
+            }
+            result.map(Ok)
         })
         .await
     }
@@ -72,6 +81,7 @@ impl SessionRegistry {
             }
             if other_session.epoch < session.epoch {
                 *other.later_epoch.write() = Some(session.epoch);
+                other.revocation.cancel();
             } else if other_session.epoch > session.epoch {
                 *gate.later_epoch.write() = Some(other_session.epoch);
                 result = Err(create_replaced_error(session, other_session.epoch));
@@ -84,8 +94,6 @@ impl SessionRegistry {
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures::FutureExt;
 
     use super::*;

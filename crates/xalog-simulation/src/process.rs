@@ -7,7 +7,9 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{Engine, Reply};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
-use xalog_proto::{Completion, ErrorCode, GetStoreInfoRequest, RecoverResponse, Request, Response};
+use xalog_proto::{
+    BranchState, Completion, ErrorCode, GetStoreInfoRequest, RecoverResponse, Request, Response,
+};
 
 use crate::{
     coverage::Coverage,
@@ -74,7 +76,22 @@ impl Process<'_> {
     }
 
     async fn handle_request(&self, request: Request) -> Result<Reply> {
-        self.wait_for("a request", self.engine.handle_request(request, &Arc::from("simulation"))).await
+        let client = Arc::from("simulation");
+        let mut reply = self.wait_for("a request", self.engine.handle_request(request, &client)).await?;
+        // The model forgets an expired outcome, so it checks an unproven rollback like any other.
+        match &mut reply.response {
+            Response::GetBranch(branch) if branch.has_unproven_rollback => {
+                ensure!(branch.state() == BranchState::Unspecified, "an unproven rollback has no state");
+                branch.set_state(BranchState::RolledBack);
+            }
+            Response::Error(error) if error.has_unproven_rollback => {
+                ensure!(error.code() == ErrorCode::UnknownXid, "an unproven rollback is no decision");
+                error.set_code(ErrorCode::AlreadyDecided);
+                error.set_state(BranchState::RolledBack);
+            }
+            _ => {}
+        }
+        Ok(reply)
     }
 
     /// Joins all pages into one reply.

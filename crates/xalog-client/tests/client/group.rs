@@ -5,14 +5,39 @@ use xalog_client::{Branch, Client, ClientError, ClientOptions, operation, proto:
 use crate::{LONG_TIMEOUT, scripted_node::*};
 
 fn create_client(nodes: &[&ScriptedNode]) -> Client {
+    create_client_with(nodes, ClientOptions { expected_store_id: Some(STORE_ID.into()), ..build_options() })
+}
+
+fn build_options() -> ClientOptions {
+    ClientOptions { connect_timeout: LONG_TIMEOUT, ..Default::default() }
+}
+
+fn create_client_with(nodes: &[&ScriptedNode], options: ClientOptions) -> Client {
     let addresses: Vec<&str> = nodes.iter().map(|node| node.endpoint.as_str()).collect();
-    Client::new(&addresses.join("+"), ClientOptions { connect_timeout: LONG_TIMEOUT, ..Default::default() })
-        .unwrap()
+    Client::new(&addresses.join("+"), options).unwrap()
 }
 
 fn create_not_leader(leader_address: &str) -> Response {
-    let (code, leader_address) = (ErrorCode::NotLeader.into(), leader_address.into());
-    Response::Error(Error { code, retryable: true, leader_address, leader_epoch: 1, ..Default::default() })
+    create_hint(STORE_ID, 1, leader_address)
+}
+
+fn create_hint(store_id: [u8; 16], leader_epoch: u64, leader_address: &str) -> Response {
+    let (code, leader_address, store_id) =
+        (ErrorCode::NotLeader.into(), leader_address.into(), store_id.into());
+    Response::Error(Error {
+        code,
+        retryable: true,
+        leader_address,
+        leader_epoch,
+        store_id,
+        ..Default::default()
+    })
+}
+
+async fn wait_for_probes(node: &ScriptedNode, probe_count: usize) {
+    while node.probes.lock().count < probe_count {
+        tokio::task::yield_now().await;
+    }
 }
 
 fn create_store_info(point: HistoryPoint, members: &[&ScriptedNode]) -> Response {
@@ -50,9 +75,7 @@ async fn an_unresponsive_leader_is_left_only_for_a_later_incarnation() {
     let mut lost = client.execute(create_execute("lost"));
     let _old_stream = start_leading(&mut old, 2).await;
     *earlier.probes.lock() = Probes { response: Some(create_store_info(create_point(1, 10), &[])), count: 0 };
-    while earlier.probes.lock().count < 3 {
-        tokio::task::yield_now().await;
-    }
+    wait_for_probes(&earlier, 3).await;
     assert!(client.is_unresponsive() && futures::poll!(&mut lost).is_pending());
 
     let mut new_stream = start_leading(&mut new, 3).await;
@@ -66,7 +89,7 @@ async fn an_unresponsive_leader_is_left_only_for_a_later_incarnation() {
 async fn one_followers_address_leads_to_the_leader_and_to_a_member_that_joins_later() {
     let [mut follower, mut leader, mut replacement] = [(); 3].map(|()| ScriptedNode::start());
     follower.probes.lock().response = Some(create_not_leader(""));
-    let client = create_client(&[&follower]);
+    let client = create_client_with(&[&follower], build_options());
     let branch = Branch::new(&client, "1:a:".parse().unwrap());
     let script = async {
         let mut follower_stream = follower.accept_stream().await;
@@ -132,7 +155,7 @@ async fn two_stores_in_one_endpoint_are_refused() {
         node.probes.lock().response = Some(create_store_info(point, &[]));
         node
     });
-    let error = create_client(&[&first, &second]).read_value("key").await.unwrap_err();
+    let error = create_client_with(&[&first, &second], build_options()).read_value("key").await.unwrap_err();
     assert!(!error.is_retryable() && error.to_string().contains("different stores"), "{error}");
 }
 
@@ -148,4 +171,61 @@ async fn a_group_without_a_leader_fails_requests_with_each_members_reason() {
     {
         assert!(error.to_string().contains(&reason), "{error}");
     }
+}
+
+/// A follower of another store at a replaced member's address, and its leader, which answers `leader_response`.
+fn start_foreign_group(leader_response: Response) -> [ScriptedNode; 2] {
+    let [follower, leader] = [(); 2].map(|()| ScriptedNode::start());
+    follower.probes.lock().response = Some(create_hint([9; 16], 100, &leader.endpoint));
+    leader.probes.lock().response = Some(leader_response);
+    [follower, leader]
+}
+
+#[tokio::test]
+async fn the_hint_of_another_stores_follower_neither_ends_nor_misleads_the_search() {
+    let [foreign_follower, _foreign_leader] = start_foreign_group(create_refusal(ErrorCode::StaleStore));
+    let [follower, mut leader] = [(); 2].map(|()| ScriptedNode::start());
+    follower.probes.lock().response = Some(create_not_leader(""));
+    let client = create_client(&[&follower, &foreign_follower]);
+    let mut request = client.execute(create_execute("booking"));
+    let script = async {
+        wait_for_probes(&foreign_follower, 3).await;
+        follower.probes.lock().response = Some(create_not_leader(&leader.endpoint));
+        receive_work(&mut start_leading(&mut leader, 1).await).await.1
+    };
+    tokio::select! {
+        biased;
+        received = script => assert_eq!(received, Request::Execute(create_execute("booking"))),
+        result = &mut request => panic!("{result:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_client_without_a_store_id_does_not_pin_the_store_of_one_reused_address() {
+    let point = HistoryPoint { store_id: vec![9; 16], ..Default::default() };
+    let [foreign_follower, mut foreign_leader] = start_foreign_group(create_store_info(point, &[]));
+    let members = [(); 2].map(|()| ScriptedNode::start());
+    for (response, expected_message) in
+        [(None, "not confirmed"), (Some(create_not_leader("")), "different stores")]
+    {
+        members.iter().for_each(|member| member.probes.lock().response = response.clone());
+        let options = if response.is_some() { build_options() } else { ClientOptions::default() };
+        let client = create_client_with(&[&members[0], &members[1], &foreign_follower], options);
+        tokio::select! {
+            result = client.read_value("key") => {
+                let error = result.unwrap_err();
+                assert!(error.to_string().contains(expected_message), "{error}");
+            }
+            _ = foreign_leader.accept_stream() => panic!("the client opened a stream to the other store"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_outage_beside_another_stores_member_is_retryable() {
+    let nodes = [(); 3].map(|()| ScriptedNode::start());
+    nodes[2].probes.lock().response = Some(create_refusal(ErrorCode::StaleStore));
+    let options = ClientOptions { expected_store_id: Some(STORE_ID.into()), ..Default::default() };
+    let error = create_client_with(&nodes.each_ref(), options).read_value("key").await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
 }

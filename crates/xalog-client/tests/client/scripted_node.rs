@@ -14,7 +14,7 @@ use tonic::{
 };
 use xalog_client::proto::*;
 
-const STORE_ID: [u8; 16] = [7; 16];
+pub const STORE_ID: [u8; 16] = [7; 16];
 
 /// The node's side of the unary `GetStoreInfo`.
 #[derive(Default)]

@@ -179,9 +179,11 @@ impl RequestError {
     /// The refusal of `action` because the branch is in the state `lookup`.
     pub fn from_state(action: &str, id: &BranchId, lookup: &BranchLookup) -> Self {
         let (code, reason) = match lookup {
-            BranchLookup::Unknown => {
-                (ErrorCode::UnknownXid, "it never started here, or was active when the node restarted".into())
-            }
+            BranchLookup::Unknown => (
+                ErrorCode::UnknownXid,
+                "it never started here, was active when the node restarted, or its outcome has expired"
+                    .into(),
+            ),
             BranchLookup::Released => (
                 ErrorCode::OutcomeReleased,
                 "its transaction is finished and its outcome was released".into(),

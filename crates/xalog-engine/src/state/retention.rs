@@ -111,6 +111,12 @@ impl RetentionClock {
         self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2))
     }
 
+    /// The age below which no outcome has expired. `None` if no outcome of any age has.
+    pub fn get_retained_age_ms(&self, manifest: &Manifest) -> Option<u64> {
+        let horizon = self.get_outcome_horizon().max(read_outcome_horizon(manifest));
+        (horizon > 0).then(|| u64::from(self.get_timestamp().saturating_sub(horizon)) * 1000)
+    }
+
     fn get_save_interval_ms(&self) -> u64 {
         (self.retention_ms / SAVES_PER_RETENTION).clamp(MIN_SAVE_INTERVAL_MS, MAX_SAVE_INTERVAL_MS)
     }

@@ -110,7 +110,7 @@ impl Node {
             BranchLookup::Decided { outcome, sequence, is_heuristic } if outcome.is_committed() => {
                 Ok((sequence, is_heuristic))
             }
-            lookup => Err(RequestError::from_state("commit", &id, &lookup)),
+            lookup => Err(self.create_state_error("commit", &id, &lookup)),
         });
         let (durable_at, heuristic) = decided.await?;
         let response = Response::Commit(CommitResponse { state: BranchState::Committed.into(), heuristic });
@@ -157,6 +157,7 @@ impl Node {
             state: BranchState::RolledBack.into(),
             was_unknown,
             heuristic,
+            retained_age_ms: was_unknown.then(|| self.get_retained_age_ms()).flatten(),
         });
         Ok(Reply::new(response, self.cover_forget(durable_at, heuristic)))
     }

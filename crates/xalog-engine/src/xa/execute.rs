@@ -101,7 +101,7 @@ impl Node {
                     BranchLookup::Active(branch) => {
                         take_token(&branch, &request.branch_token).map(|()| branch)
                     }
-                    lookup => Err(RequestError::from_state("continue", &id, &lookup)),
+                    lookup => Err(self.create_state_error("continue", &id, &lookup)),
                 }
             })
             .await?
@@ -230,7 +230,7 @@ impl Node {
                 BranchLookup::Decided { outcome: Outcome::ReadOnly, sequence, .. } => {
                     Ok((BranchState::ReadOnly, sequence))
                 }
-                lookup => Err(RequestError::from_state("prepare", &id, &lookup)),
+                lookup => Err(self.create_state_error("prepare", &id, &lookup)),
             }
         });
         let (state, durable_at) = vote.await?;

@@ -106,6 +106,27 @@ impl Node {
         }
     }
 
+    /// The rollback of an unknown XID keeps that XID from starting. It is no outcome if a commit may have
+    /// expired before it.
+    fn is_unproven_rollback(&self, lookup: &BranchLookup) -> bool {
+        matches!(lookup, BranchLookup::Decided { outcome: Outcome::RolledBackUnknown, .. })
+            && self.get_retained_age_ms().is_some()
+    }
+
+    /// [`RequestError::from_state`], for a request that may concern a branch whose outcome has expired.
+    fn create_state_error(&self, action: &str, id: &BranchId, lookup: &BranchLookup) -> RequestError {
+        if !self.is_unproven_rollback(lookup) {
+            return RequestError::from_state(action, id, lookup);
+        }
+        let mut refusal = RequestError::from_state(action, id, &BranchLookup::Unknown);
+        refusal.error.has_unproven_rollback = true;
+        refusal
+    }
+
+    fn get_retained_age_ms(&self) -> Option<u64> {
+        self.retention_clock.get_retained_age_ms(&self.log.get_manifest())
+    }
+
     /// Returns `None` if that needs the disk, or if the lookup fails: the blocking one reports why.
     fn find_state(
         &self,

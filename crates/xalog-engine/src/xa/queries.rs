@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use xalog_log::{StoreId, get_epoch_counter};
 use xalog_proto::{
     ErrorCode, GetBranchRequest, GetBranchResponse, GetStoreInfoRequest, GetStoreInfoResponse, HistoryPoint,
     RecoverRequest, RecoverResponse, Response,
@@ -24,6 +25,18 @@ use crate::{
 
 /// The manifest property that marks a store as stale. Its value is the reason.
 pub const STALE_PROPERTY: &str = "stale";
+/// A start or an election adds 1 to the epoch counter, and an accepted loss sets it to a count of seconds. A
+/// smaller difference may be either, and counts as this store's own lost history.
+const MIN_ACCEPTED_LOSS_COUNTER_STEP: u64 = 1 << 20;
+
+pub fn check_expected_store_id(store_id: StoreId, expected_id: &[u8]) -> Result<(), Box<xalog_proto::Error>> {
+    if expected_id == store_id.0 {
+        return Ok(());
+    }
+    let expected_id = hex::encode(&expected_id[..expected_id.len().min(32)]);
+    let message = format!("this is store {store_id}, but the caller expects store {expected_id}");
+    Err(RequestError::new(ErrorCode::StaleStore, message).error)
+}
 
 impl Node {
     /// Pages are in XID order and the token is the last XID, so a branch that stays in doubt is
@@ -76,8 +89,12 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         let response = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
             BranchLookup::Released => Err(RequestError::from_state("report", &id, &lookup)),
+            lookup if self.is_unproven_rollback(&lookup) => {
+                Ok(GetBranchResponse { has_unproven_rollback: true, ..Default::default() })
+            }
             lookup => Ok(GetBranchResponse {
                 state: lookup.get_state().into(),
+                has_unproven_rollback: false,
                 in_doubt: shard.prepared.get(&id).map(|branch| branch.vote.to_message()),
                 heuristic: shard.heuristics.get(&id).map(|heuristic| heuristic.to_message(&id)),
             }),
@@ -90,12 +107,9 @@ impl Node {
         request: GetStoreInfoRequest,
     ) -> Result<Reply, RequestError> {
         let store_id = self.log.get_store_id();
-        let known_id = request.known_point.as_ref().map(|point| &point.store_id);
-        let pinned_id = Some(&request.expected_store_id).filter(|id| !id.is_empty());
-        if let Some(expected_id) = known_id.into_iter().chain(pinned_id).find(|id| **id != store_id.0) {
-            let expected_id = hex::encode(&expected_id[..expected_id.len().min(32)]);
-            let message = format!("this is store {store_id}, but the caller expects store {expected_id}");
-            return Err(RequestError::new(ErrorCode::StaleStore, message));
+        for expected_id in request.list_expected_store_ids() {
+            check_expected_store_id(store_id, expected_id)
+                .map_err(|error| RequestError { error, reveals_state: false })?;
         }
         let synced_position = self.log.get_durable_sequence();
         if let Some(point) = request.known_point
@@ -122,6 +136,17 @@ impl Node {
                      (position {} of incarnation {}); restart the client, after `xalog resolve --accept-data-loss` \
                      if it is a coordinator",
                     point.synced_position, point.incarnation
+                );
+                return Err(RequestError::new(ErrorCode::StaleStore, message));
+            }
+            let counter_step = get_epoch_counter(point.incarnation)
+                .saturating_sub(get_epoch_counter(self.log.get_incarnation()));
+            // Another copy has just confirmed this history. A single node has no such evidence: it may be
+            // the disk that the restored copy has replaced.
+            if self.log.get_replicator().is_some() && counter_step >= MIN_ACCEPTED_LOSS_COUNTER_STEP {
+                let message = format!(
+                    "store {store_id}: {reason}; that client has used a copy of the store that was restored \
+                     with an accepted loss of data"
                 );
                 return Err(RequestError::new(ErrorCode::StaleStore, message));
             }

@@ -1,7 +1,7 @@
 //! Confirms that no other node has replaced this one before a reply reveals state.
 
 use xalog_log::Log;
-use xalog_proto::{Completion, ErrorCode, Request, Response, operation::Kind};
+use xalog_proto::{ErrorCode, Request, Response};
 
 use crate::reply::Reply;
 
@@ -17,12 +17,6 @@ impl ReadBarrier {
     pub fn for_request(log: &Log, request: &Request) -> Option<Self> {
         let sent_sequence = log.get_sent_sequence()?;
         let is_exempt = match request {
-            // Buffering a write in an active branch reveals nothing and promises nothing.
-            Request::Execute(request) => {
-                let mut kinds = request.operations.iter().map(|operation| &operation.kind);
-                request.completion() == Completion::Unspecified
-                    && kinds.all(|kind| matches!(kind, Some(Kind::Put(_) | Kind::Delete(_))))
-            }
             // The liveness probe. Its point is in every successor's history. A node that is known to
             // have lost its mirrors does not answer, so that a coordinator stops waiting for its votes.
             Request::GetStoreInfo(request) => {
@@ -36,7 +30,7 @@ impl ReadBarrier {
     pub fn apply_to_reply(self, log: &Log, reply: &mut Reply) {
         // A lock conflict names a holder, which a successor may have decided.
         let is_refusal = matches!(&reply.response, Response::Error(error)
-            if (error.retryable && error.code() != ErrorCode::LockConflict) || matches!(error.code(), ErrorCode::InvalidArgument | ErrorCode::StaleStore));
+            if (error.retryable && error.code() != ErrorCode::LockConflict) || error.code() == ErrorCode::InvalidArgument);
         // Otherwise the batch that makes the reply durable is such a message.
         if reply.durable_at <= self.sent_sequence && !is_refusal {
             reply.epoch_round = self.next_round;

@@ -83,17 +83,22 @@ async fn outcomes_outlive_cleaning_until_they_are_released_or_expire() {
     node.engine.clean_log().await.unwrap();
     let node = node.rebuild().await;
     assert!(node.roll_back("x0007", None).await.unwrap().was_unknown);
-    assert_eq!(get_code(node.commit("x0007").await), ErrorCode::AlreadyDecided);
+    let has_rollback = async |node: &TestNode, name| {
+        let error = node.commit(name).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::UnknownXid);
+        error.has_unproven_rollback
+    };
+    assert!(has_rollback(&node, "x0007").await && has_rollback(&node, "x1007").await);
     node.release("x", "x1").await.unwrap();
     assert_eq!(get_code(node.start("x0007", vec![], Prepare).await), ErrorCode::OutcomeReleased);
     tokio::time::advance(Duration::from_secs(7200)).await;
     sleep(Duration::from_secs(1)).await;
-    assert_eq!(get_code(node.commit("x1007").await), ErrorCode::UnknownXid);
+    assert!(!has_rollback(&node, "x1007").await);
     node.engine.clean_log().await.unwrap();
     node.engine.close().await;
     // Without a retention period, only outcomes that are really gone stay unknown.
     let node = TestNode::open(node.disk, get_small_options()).rebuild().await;
-    assert_eq!(get_code(node.commit("x1007").await), ErrorCode::UnknownXid);
+    assert!(!has_rollback(&node, "x1007").await);
     assert_eq!(get_code(node.commit("x0007").await), ErrorCode::OutcomeReleased);
 }
 

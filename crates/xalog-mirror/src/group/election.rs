@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use xalog_log::{LogTip, get_epoch_counter};
+use xalog_log::{LogTip, StoreId, get_epoch_counter};
 
 use super::MEMBER_COUNT;
 use crate::{
@@ -81,6 +81,8 @@ pub struct LeaderHint {
 #[derive(Clone, Debug)]
 pub struct MemberReport {
     pub role: MemberRole,
+    /// `None` while its directory is empty or not open yet.
+    pub store_id: Option<StoreId>,
     pub is_admitted: bool,
     /// It has been within `MAX_LAG_TICKS` of a leader since its admission, which needs only a tip that
     /// may be seconds old. A later admission would leave the group without a quorum for longer.
@@ -440,6 +442,7 @@ impl Election {
     pub fn create_report(&self) -> MemberReport {
         MemberReport {
             role: self.role,
+            store_id: self.status.store_id,
             is_admitted: self.status.is_admitted,
             has_caught_up: self.has_caught_up,
             promised_epoch: self.status.promised_epoch,

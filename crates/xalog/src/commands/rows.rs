@@ -12,8 +12,10 @@ use std::{
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
-use xalog_client::{Branch, Client, ClientError, operation};
-use xalog_proto::{BranchState, Operation, OperationResult, ReadRequest, Scan, Xid, operation::Kind};
+use xalog_client::{Branch, Client, ClientError, operation, split_endpoint};
+use xalog_proto::{
+    BranchState, ErrorCode, Operation, OperationResult, ReadRequest, Scan, Xid, operation::Kind,
+};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
@@ -87,9 +89,19 @@ impl RowArguments {
         let global_transaction_id = rand::random::<[u8; 16]>().into();
         let xid = Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
         let client = self.connection.create_client()?;
-        let mut branch = Branch::new(&client, xid).with_lock_timeout(self.lock_timeout);
+        let mut branch = Branch::new(&client, xid)
+            .with_lock_timeout(self.lock_timeout)
+            .with_branch_timeout(self.lock_timeout.saturating_add(self.connection.timeout));
         let error = match branch.execute_and_commit(vec![operation]).await {
             Err(error) if error.is_outcome_unknown() => error,
+            // The node's limit on the branch timeout has ended the wait for a lock.
+            Err(error)
+                if error.get_code() == Some(ErrorCode::AlreadyDecided)
+                    && error.is_transaction_retryable() =>
+            {
+                let message = "the node's branch timeout ended the wait for a lock; nothing was written";
+                return Err(ExitStatus::Retryable.with_message(message));
+            }
             result => return Ok(result.map(drop)?),
         };
         // A rollback either prevents the commit or reveals that it took effect.
@@ -97,7 +109,14 @@ impl RowArguments {
             Ok(_) => Err(ExitStatus::Retryable.with_message("the node did not answer; nothing was written")),
             Err(ClientError::Node(refusal)) if refusal.state() == BranchState::Committed => Ok(()),
             Err(_) => Err(error).with_context(|| {
-                format!("`xalog rollback {}` reveals whether this write was committed", branch.get_xid())
+                // Any other store would answer that it has rolled the unknown XID back.
+                let store_id = client.get_history_point().map(|point| hex::encode(point.store_id));
+                format!(
+                    "`xalog rollback {} --endpoint {}{}` reveals whether this write was committed",
+                    branch.get_xid(),
+                    split_endpoint(client.get_endpoint()).collect::<Vec<_>>().join("+"),
+                    store_id.map_or_else(String::new, |store_id| format!(" --store-id {store_id}")),
+                )
             }),
         }
     }

@@ -13,6 +13,7 @@ mod mirror_reads;
 mod offline;
 mod operations;
 mod serve;
+mod store_identity;
 #[path = "../support/mod.rs"]
 mod support;
 mod tls;

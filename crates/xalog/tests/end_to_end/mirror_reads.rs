@@ -6,7 +6,7 @@ use futures::{FutureExt, future::try_join_all};
 use tokio::time::timeout;
 use xalog_client::{Client, operation};
 use xalog_harness::cluster::{ClusterOptions, LocalCluster};
-use xalog_proto::{ErrorCode, resource_manager_client::ResourceManagerClient};
+use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
 use crate::support::*;
 
@@ -68,6 +68,26 @@ async fn a_lock_conflict_waits_for_a_mirror_like_a_read() {
     assert!(timeout(SHORT_TIMEOUT, &mut read).await.is_err());
     node.process.mirrors[0].resume().unwrap();
     assert_refused(read.await, ErrorCode::LockConflict);
+}
+
+#[tokio::test]
+async fn a_buffered_write_and_a_stale_refusal_wait_for_a_mirror_like_a_read() {
+    let (node, client) = start_mirrored_node().await;
+    node.process.mirrors[0].pause().unwrap();
+    let operations = vec![operation::put("row", "pending")];
+    let mut write = client.execute(create_execute("write", operations, Completion::Unspecified)).boxed();
+    let rollback = client.rollback(RollbackRequest {
+        xid: Some(create_xid("voted")),
+        condition: RollbackCondition::UnlessVoted.into(),
+        known_point: Some(HistoryPoint { incarnation: u64::MAX, ..Default::default() }),
+        ..Default::default()
+    });
+    let mut rollback = rollback.boxed();
+    assert!(timeout(SHORT_TIMEOUT, &mut write).await.is_err());
+    assert!(timeout(SHORT_TIMEOUT, &mut rollback).await.is_err());
+    node.process.mirrors[0].resume().unwrap();
+    write.await.unwrap();
+    assert_refused(rollback.await, ErrorCode::StaleStore);
 }
 
 #[tokio::test]

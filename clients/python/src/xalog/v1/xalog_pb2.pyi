@@ -268,14 +268,16 @@ class RollbackRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ..., heuristic_reason: _Optional[str] = ..., condition: _Optional[_Union[RollbackCondition, str]] = ..., known_point: _Optional[_Union[HistoryPoint, _Mapping]] = ...) -> None: ...
 
 class RollbackResponse(_message.Message):
-    __slots__ = ("state", "was_unknown", "heuristic")
+    __slots__ = ("state", "was_unknown", "heuristic", "retained_age_ms")
     STATE_FIELD_NUMBER: _ClassVar[int]
     WAS_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    RETAINED_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     was_unknown: bool
     heuristic: bool
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ...) -> None: ...
+    retained_age_ms: int
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., was_unknown: _Optional[bool] = ..., heuristic: _Optional[bool] = ..., retained_age_ms: _Optional[int] = ...) -> None: ...
 
 class RecoverRequest(_message.Message):
     __slots__ = ("page_size", "page_token", "filter")
@@ -406,14 +408,16 @@ class GetBranchRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class GetBranchResponse(_message.Message):
-    __slots__ = ("state", "in_doubt", "heuristic")
+    __slots__ = ("state", "in_doubt", "heuristic", "has_unproven_rollback")
     STATE_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     in_doubt: InDoubtBranch
     heuristic: HeuristicBranch
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ...) -> None: ...
+    has_unproven_rollback: bool
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., has_unproven_rollback: _Optional[bool] = ...) -> None: ...
 
 class ForgetRequest(_message.Message):
     __slots__ = ("xid",)
@@ -426,7 +430,7 @@ class ForgetResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch")
+    __slots__ = ("code", "message", "retryable", "state", "blocking_xid", "operation_index", "heuristic", "retry_after_us", "leader_address", "leader_epoch", "store_id", "has_unproven_rollback")
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRYABLE_FIELD_NUMBER: _ClassVar[int]
@@ -437,6 +441,8 @@ class Error(_message.Message):
     RETRY_AFTER_US_FIELD_NUMBER: _ClassVar[int]
     LEADER_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     LEADER_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    STORE_ID_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     code: ErrorCode
     message: str
     retryable: bool
@@ -447,7 +453,9 @@ class Error(_message.Message):
     retry_after_us: int
     leader_address: str
     leader_epoch: int
-    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ...) -> None: ...
+    store_id: bytes
+    has_unproven_rollback: bool
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ..., state: _Optional[_Union[BranchState, str]] = ..., blocking_xid: _Optional[_Union[Xid, _Mapping]] = ..., operation_index: _Optional[int] = ..., heuristic: _Optional[bool] = ..., retry_after_us: _Optional[int] = ..., leader_address: _Optional[str] = ..., leader_epoch: _Optional[int] = ..., store_id: _Optional[bytes] = ..., has_unproven_rollback: _Optional[bool] = ...) -> None: ...
 
 class MultiplexRequest(_message.Message):
     __slots__ = ("request_id", "execute", "prepare", "commit", "rollback", "recover", "read", "release_outcomes", "get_store_info", "get_branch", "forget")

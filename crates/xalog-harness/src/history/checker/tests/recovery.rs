@@ -12,7 +12,7 @@ fn prepared_branch_must_survive_a_crash() {
     start_with_prepared_branch()
         .refuse(create_commit("x"), ErrorCode::UnknownXid, BranchState::Unspecified)
         .expect(&[PreparedBranchLost]);
-    let response = RollbackResponse { state: RolledBack.into(), was_unknown: true, heuristic: false };
+    let response = RollbackResponse { state: RolledBack.into(), was_unknown: true, ..Default::default() };
     start_with_prepared_branch()
         .call(create_rollback("x"), Response::Rollback(response))
         .expect(&[PreparedBranchLost]);

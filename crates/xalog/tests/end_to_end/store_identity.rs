@@ -1,0 +1,142 @@
+//! Clients that meet another store, or that have used a copy of the right one.
+
+use std::time::Duration;
+
+use xalog_client::{Client, operation};
+use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
+
+use crate::support::{group::TestGroup, *};
+
+async fn get_point(client: &Client) -> HistoryPoint {
+    client.get_store_info(Default::default()).await.unwrap().point.unwrap()
+}
+
+fn create_session_request(epoch: u64) -> GetStoreInfoRequest {
+    GetStoreInfoRequest { session: Some(Session { owner_id: b"owner".into(), epoch }), ..Default::default() }
+}
+
+#[tokio::test]
+async fn a_follower_states_and_checks_its_store() {
+    let group = TestGroup::start().await;
+    let store_id = get_point(&group.connect_to_leader().await).await.store_id;
+    let follower_address = group.members[(group.wait_for_leader().await + 1) % 3].get_endpoint();
+    let channel = build_client_options().build_transport(&follower_address).unwrap().connect().await.unwrap();
+    let get_refusal = async |expected_store_id| {
+        let request = GetStoreInfoRequest { expected_store_id, ..Default::default() };
+        let status = ResourceManagerClient::new(channel.clone()).get_store_info(request).await.unwrap_err();
+        let trailer = status.metadata().get_bin(ERROR_TRAILER).unwrap().to_bytes().unwrap();
+        <Error as prost::Message>::decode(trailer).unwrap()
+    };
+    let refusal = get_refusal(store_id.clone()).await;
+    assert_eq!((refusal.code(), refusal.store_id), (ErrorCode::NotLeader, store_id));
+    assert_eq!(get_refusal(vec![7; 16]).await.code(), ErrorCode::StaleStore);
+}
+
+/// Returns the point of a backup of `endpoint` that serves after an accepted loss.
+async fn get_point_of_restored_copy(endpoint: &str) -> HistoryPoint {
+    let mut copy = TestNode::start();
+    copy.process.kill().unwrap();
+    std::fs::remove_dir_all(&copy.process.data_directory).unwrap();
+    let backup_path = copy.directory.path().join("backup");
+    let [backup_directory, data_directory] =
+        [&backup_path, &copy.process.data_directory].map(|path| path.to_str().unwrap());
+    run_xalog(&["backup", "--endpoint", endpoint, "--backup-directory", backup_directory]).assert_success();
+    let directories = ["--backup-directory", backup_directory, "--data-directory", data_directory];
+    run_xalog(&[&["restore", "--accept-data-loss"], &directories[..]].concat()).assert_success();
+    copy.process.start().unwrap();
+    get_point(&copy.create_client()).await
+}
+
+#[tokio::test]
+async fn a_group_refuses_only_the_client_of_a_restored_copy() {
+    let group = TestGroup::start().await;
+    let known_point = Some(get_point_of_restored_copy(&group.get_endpoint()).await);
+    let client = group.connect_to_leader().await;
+    let result = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert!(assert_refused(result, ErrorCode::StaleStore).message.contains("restored"));
+    try_put(&client, "key", "value").await.unwrap();
+
+    // A point of its own lost history still stops it.
+    let point = get_point(&client).await;
+    let known_point = Some(HistoryPoint { incarnation: point.incarnation + (1 << 32), ..point });
+    let result = client.get_store_info(GetStoreInfoRequest { known_point, ..Default::default() }).await;
+    assert_refused(result, ErrorCode::StaleStore);
+    assert_refused(try_get(&client, "key").await, ErrorCode::StaleStore);
+}
+
+#[tokio::test]
+async fn a_refused_session_fences_no_stream() {
+    let node = TestNode::start();
+    let client = node.create_client();
+    client.get_store_info(create_session_request(1)).await.unwrap();
+    let request = GetStoreInfoRequest { expected_store_id: vec![7; 16], ..create_session_request(2) };
+    assert_refused(node.create_client().get_store_info(request).await, ErrorCode::StaleStore);
+    try_put(&client, "key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_unary_call_refuses_a_session() {
+    let node = TestNode::start();
+    let mut client = ResourceManagerClient::new(node.connect_channel().await);
+    let status = client.get_store_info(create_session_request(1)).await.unwrap_err();
+    assert_eq!(status.code(), tonic::Code::InvalidArgument);
+}
+
+#[tokio::test]
+async fn a_later_session_ends_a_waiting_request_and_frees_its_locks() {
+    let node = TestNode::start();
+    let (old_client, new_client) = (node.create_client(), node.create_client());
+    prepare_branch(&new_client, "holder", vec![operation::put("held", "value")]).await;
+    old_client.get_store_info(create_session_request(1)).await.unwrap();
+    let operations = vec![operation::put("other", "old"), operation::put("held", "old")];
+    let request = create_execute("waiter", operations, Completion::Commit);
+    let waiter = old_client.execute(ExecuteRequest {
+        lock_timeout_ms: Some(u32::MAX),
+        branch_timeout_ms: Some(u32::MAX),
+        ..request
+    });
+    wait_until("the waiter has its first lock", async || try_get(&new_client, "other").await.is_err()).await;
+    new_client.get_store_info(create_session_request(2)).await.unwrap();
+    assert_refused(tokio::time::timeout(LONG_TIMEOUT, waiter).await.unwrap(), ErrorCode::InvalidState);
+    try_put(&new_client, "other", "new").await.unwrap();
+}
+
+#[tokio::test]
+async fn an_expired_commit_is_not_reported_as_rolled_back() {
+    let node = TestNode::start_with(&["--outcome-retention", "2s"]);
+    let client = node.create_client();
+    let mut branch = create_branch(&client, "expired");
+    branch.execute_and_commit(vec![operation::put("key", "value")]).await.unwrap();
+    let get_state = async || {
+        client.get_branch(GetBranchRequest { xid: Some(create_xid("expired")) }).await.unwrap().state()
+    };
+    wait_until("the outcome expires", async || get_state().await == BranchState::Unspecified).await;
+
+    assert!(branch.rollback().await.unwrap_err().is_outcome_unknown());
+    assert_eq!(get_state().await, BranchState::Unspecified);
+    assert_refused(client.commit(create_commit("expired")).await, ErrorCode::UnknownXid);
+    // Presumed abort still works.
+    let response = create_branch(&client, "unknown").rollback().await.unwrap();
+    assert!(response.proves_rollback(Duration::ZERO) && !response.proves_rollback(Duration::from_secs(2)));
+}
+
+#[tokio::test]
+async fn a_write_whose_lock_wait_outlasts_the_branch_timeout_is_retryable() {
+    let node = TestNode::start_with(&["--max-branch-timeout", "1s"]);
+    prepare_branch(&node.create_client(), "holder", vec![operation::put("key", "value")]).await;
+    node.run_command(&["put", "key", "other", "--lock-timeout", "100s"]).assert_failure(5, "wait for a lock");
+}
+
+#[tokio::test]
+async fn the_advice_after_an_unanswered_write_names_the_store() {
+    let mut node = TestNode::start();
+    let (client, endpoint) = (node.create_client(), node.process.get_endpoint());
+    let store_id = hex::encode(get_point(&client).await.store_id);
+    prepare_branch(&client, "holder", vec![operation::put("key", "value")]).await;
+    let advice = format!(" --endpoint {endpoint} --store-id {store_id}` reveals");
+    let run_write = move || run_xalog(&["put", "key", "other", "--lock-timeout=5m", "--endpoint", &endpoint]);
+    let write = tokio::task::spawn_blocking(run_write);
+    wait_until("the write waits", async || node.run_command(&["branches"]).stdout.contains("active")).await;
+    node.process.kill().unwrap();
+    write.await.unwrap().assert_failure(7, &advice);
+}

@@ -1,25 +1,50 @@
 //! A backup is a replica that a snapshot of a running node updates. `docs/backup.md` describes it.
 
-use std::{path::Path, sync::Arc, time::Duration};
+mod checked_copy;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    path::Path,
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use tokio::time::timeout;
 use xalog_engine::{
     INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME,
     mirroring::REPLICA_FILE_NAME,
+    offline::create_overlay,
     ownership::{LOST_AND_FOUND_NAME, check_entries, find_entry},
 };
 use xalog_log::{IDENTITY_FILE_NAME, StoreId};
 use xalog_platform::Environment;
 
+pub(crate) use self::checked_copy::find_damaged_files;
+use self::checked_copy::{mark_damaged_files, remove_index, stage_files};
 use crate::{
-    error::{Result, fail},
+    error::{MirrorError, Result, fail},
     mirror::open_in_role,
     protocol::{Link, Request, Transport},
     replica::Replica,
     snapshot::{Snapshot, SnapshotSummary},
     state::{ReplicaState, Role},
     transfer::{Pace, Transfer, TransferProgress},
+    tuning::LEASE_DURATION,
 };
+
+/// The store, the incarnation and the sequence number at which a backup ends.
+pub type BackupTip = (StoreId, u64, u64);
+
+/// The result of a backup or a restore.
+#[derive(Clone, Debug)]
+pub struct CopyReport {
+    pub summary: SnapshotSummary,
+    /// After a backup, the damage of the previous one, which is repaired. After a restore, the damaged
+    /// segments that the result has.
+    pub damage: Vec<String>,
+}
 
 /// Opens a directory that already has `role`, or gives it to one that has no files.
 fn open_destination(environment: &Environment, directory: &Path, role: Role) -> Result<Arc<Replica>> {
@@ -42,16 +67,32 @@ fn open_destination(environment: &Environment, directory: &Path, role: Role) -> 
 
 /// An update discards what the destination has beyond the snapshot, so there must be nothing.
 fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
-    let is_same_store = replica.get_store_id() == Some(snapshot.identity.store_id);
-    if let Some(tip) = replica.get_tip().filter(|_| is_same_store)
-        && !snapshot.manifest.contains_point(tip.incarnation, tip.sequence, snapshot.tip.sequence)
-    {
+    let directory = &replica.files.data_directory;
+    if replica.get_store_id().is_some_and(|store_id| store_id != snapshot.identity.store_id) {
+        // The transfer refuses that, and names both stores.
+        return Ok(());
+    }
+    let (incarnation, sequence) = match (replica.get_tip(), replica.get_damage()) {
+        (Some(tip), _) => (tip.incarnation, tip.sequence),
+        (None, None) => return Ok(()),
+        // These directories grow only by snapshots, whose manifest has the last record.
+        (None, Some(damage)) => {
+            let manifest = replica.get_manifest();
+            let end = manifest
+                .and_then(|manifest| Some((manifest.incarnations.last()?.id, manifest.synced_sequence)));
+            let Some(end) = end else {
+                fail!(
+                    Incomplete,
+                    "{damage}; {directory:?} may have records that the source lacks, so use another directory"
+                )
+            };
+            end
+        }
+    };
+    if !snapshot.manifest.contains_point(incarnation, sequence, snapshot.tip.sequence) {
         fail!(
             Refused,
-            "{:?} has record {} of incarnation {}, which the source lacks; use another directory",
-            replica.files.data_directory,
-            tip.sequence,
-            tip.incarnation
+            "{directory:?} has record {sequence} of incarnation {incarnation}, which the source lacks; use another directory"
         );
     }
     Ok(())
@@ -116,18 +157,62 @@ impl<'a> StoreBackup<'a> {
         Ok(hold_duration)
     }
 
-    /// Replaces the directory's backup by the snapshot.
-    pub async fn copy_snapshot(&self, progress: &TransferProgress) -> Result<SnapshotSummary> {
-        let snapshot = self.snapshot.as_ref().expect("open_snapshot has succeeded");
-        check_history(&self.replica, snapshot)?;
+    /// Keeps the lease from expiring during `work`, which reads nothing from the node.
+    async fn renew_lease_during<T>(&self, snapshot: &Snapshot, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            if let Ok(result) = timeout(LEASE_DURATION / 4, &mut work).await {
+                return result;
+            }
+            let request = Request::ReadFile { name: snapshot.files[0].name.clone(), offset: 0, length: 0 };
+            // After a failure, so does the next read.
+            let _ = timeout(LEASE_DURATION / 4, self.node.call(request)).await;
+        }
+    }
+
+    /// Replaces the directory's backup by the snapshot, unless that would make it worse in any way.
+    pub async fn copy_snapshot(&self, progress: &TransferProgress) -> Result<CopyReport> {
+        let (replica, mut snapshot) =
+            (&self.replica, self.snapshot.clone().expect("open_snapshot has succeeded"));
+        check_history(replica, &snapshot)?;
+        let accept_missing_index = || match replica.files.read_checkpoint() {
+            None => Ok(()),
+            Some(_) => fail!(
+                Refused,
+                "the node's index is damaged or being rebuilt, and {:?} would lose its own; try again once the node \
+                 has repaired it, or use another directory",
+                replica.files.data_directory
+            ),
+        };
+        if snapshot.checkpoint.is_none() {
+            accept_missing_index()?;
+        }
+        let mut damage = Vec::from_iter(replica.get_damage().map(|error| error.to_string()));
+        let damaged_names =
+            self.renew_lease_during(&snapshot, mark_damaged_files(replica, &snapshot)).await?;
+        damage.extend(damaged_names.iter().map(|name| format!("{name} is damaged")));
         let connect = || {
             Ok((
                 Link::new(self.transport.connect_for_files(self.address)?, self.node.epoch),
-                self.replica.connect(),
+                replica.connect(),
             ))
         };
-        Transfer::new(Pace::CATCH_UP, connect)?.copy_snapshot(snapshot.clone(), progress).await?;
-        self.replica.require_log().map(|_| snapshot.summarize())
+        let transfer = Transfer::new(Pace::CATCH_UP, connect)?;
+        let damaged_files = stage_files(replica, &transfer, &snapshot, progress).await?;
+        if !damaged_files.is_empty() {
+            // The node may repair them under the same versions, so the next run must not resume with these.
+            let mut intact_files = snapshot.files.clone();
+            intact_files.retain(|file| !damaged_files.contains(file));
+            replica.staging.delete_staged_except(&intact_files)?;
+            if let Some(file) = damaged_files.into_iter().find(|file| file.get_segment().is_some()) {
+                return Err(MirrorError::DamagedFile(file.name));
+            }
+            accept_missing_index()?;
+            remove_index(replica, &mut snapshot).await?;
+        }
+        let summary = snapshot.summarize();
+        transfer.install_snapshot(snapshot).await?;
+        replica.require_log().map(|_| CopyReport { summary, damage })
     }
 
     async fn close_snapshot(&mut self) {
@@ -153,7 +238,7 @@ pub async fn back_up_store(
     snapshot_timeout: Duration,
     backup_directory: &Path,
     progress: &TransferProgress,
-) -> Result<SnapshotSummary> {
+) -> Result<CopyReport> {
     let mut backup = StoreBackup::new(environment, transport, address, snapshot_timeout, backup_directory)?;
     backup.open_snapshot().await?;
     let result = backup.copy_snapshot(progress).await;
@@ -168,23 +253,21 @@ pub async fn restore_store(
     backup_directory: &Path,
     data_directory: &Path,
     progress: &TransferProgress,
-) -> Result<SnapshotSummary> {
+) -> Result<CopyReport> {
     restore_snapshot(environment, backup_directory, data_directory, None, progress).await
 }
 
-/// [`restore_store`]. `expected_tip` has the store, incarnation and sequence number at which the backup must end.
-pub(crate) async fn restore_snapshot(
-    environment: &Environment,
+/// Opens a backup as the source of a restore. `overlay` is from [`create_overlay`].
+fn open_backup(
+    overlay: &Environment,
     backup_directory: &Path,
-    data_directory: &Path,
-    expected_tip: Option<(StoreId, u64, u64)>,
-    progress: &TransferProgress,
-) -> Result<SnapshotSummary> {
-    if ReplicaState::read(environment, backup_directory)?.is_none_or(|state| state.role != Role::Backup) {
+    expected_tip: Option<BackupTip>,
+) -> Result<(Arc<Replica>, Snapshot)> {
+    if ReplicaState::read(overlay, backup_directory)?.is_none_or(|state| state.role != Role::Backup) {
         fail!(Refused, "{backup_directory:?} holds no backup; `xalog backup` creates one");
     }
-    let source = Replica::open(environment, backup_directory)?.connect();
-    let (snapshot, _) = source.open_snapshot().await?;
+    let replica = Replica::open(overlay, backup_directory)?;
+    let snapshot = replica.describe_store()?;
     let tip = (snapshot.identity.store_id, snapshot.tip.incarnation, snapshot.tip.sequence);
     if let Some(expected_tip) = expected_tip.filter(|expected_tip| *expected_tip != tip) {
         let [found, expected] = [tip, expected_tip].map(|(store_id, incarnation, sequence)| {
@@ -192,13 +275,53 @@ pub(crate) async fn restore_snapshot(
         });
         fail!(Incomplete, "{backup_directory:?} ends at {found}, but the fleet's cut is at {expected}");
     }
+    Ok((replica, snapshot))
+}
+
+/// Fails if a restore would refuse the backup. Finishes an interrupted run in `overlay`, as a restore does.
+pub fn check_backup(
+    overlay: &Environment,
+    backup_directory: &Path,
+    expected_tip: Option<BackupTip>,
+) -> Result<()> {
+    open_backup(overlay, backup_directory, expected_tip).map(drop)
+}
+
+/// [`check_backup`] for a directory of any role. In `overlay`, it then has the files that its next process sees.
+pub fn check_replica(overlay: &Environment, directory: &Path) -> Result<()> {
+    // Only a directory with this file receives snapshots or groups of batches.
+    let state = ReplicaState::read(overlay, directory);
+    if !matches!(state, Ok(None)) {
+        Replica::open(overlay, directory)?.get_damage().map_or(Ok(()), Err)?;
+    }
+    Ok(state.map(drop)?)
+}
+
+/// [`restore_store`], of a backup that must end at `expected_tip`.
+pub(crate) async fn restore_snapshot(
+    environment: &Environment,
+    backup_directory: &Path,
+    data_directory: &Path,
+    expected_tip: Option<BackupTip>,
+    progress: &TransferProgress,
+) -> Result<CopyReport> {
+    let (source, mut snapshot) = open_backup(&create_overlay(environment), backup_directory, expected_tip)?;
     let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &snapshot)?;
+    // There is no other source, and a node serves the intact rows of a damaged segment.
+    replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
+    mark_damaged_files(&replica, &snapshot).await?;
+    let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.connect(), replica.connect())))?;
+    let damaged_files = stage_files(&replica, &transfer, &snapshot, progress).await?;
+    let (segments, tables): (Vec<_>, Vec<_>) =
+        damaged_files.into_iter().partition(|file| file.get_segment().is_some());
+    if !tables.is_empty() {
+        remove_index(&replica, &mut snapshot).await?;
+    }
     let summary = snapshot.summarize();
-    let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.clone(), replica.connect())))?;
-    transfer.copy_snapshot(snapshot, progress).await?;
+    transfer.install_snapshot(snapshot).await?;
     replica.require_log()?;
     // A finished job may still refer to the replica, and the caller may open the directory next.
     replica.close();
-    Ok(summary)
+    Ok(CopyReport { summary, damage: segments.into_iter().map(|file| file.name).collect() })
 }

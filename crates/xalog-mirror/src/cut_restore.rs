@@ -11,7 +11,7 @@ use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
 
 use crate::{
-    backup::restore_snapshot,
+    backup::{find_damaged_files, restore_snapshot},
     error::{MirrorError, Result, fail},
     operator::accept_data_loss,
     protocol::run_blocking,
@@ -24,9 +24,15 @@ use crate::{
 /// Manifest properties that name a cut, once it is copied and once its branches are decided.
 const COPIED_CUT_PROPERTY: &str = "copied-cut";
 const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
+/// The manifest property that holds [`StoreCut::name`] and [`StoreCut::fleet_store_ids`], separated by spaces.
+/// It is empty once the operator has accepted a loss of this store alone.
+const RESTORED_CUT_PROPERTY: &str = "restored-cut";
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {
+    /// Equal for two stores only if they are restored from the same cut with the same decisions. It has no spaces.
+    pub name: String,
+    pub fleet_store_ids: Vec<StoreId>,
     pub store_id: StoreId,
     pub incarnation: u64,
     pub last_sequence: u64,
@@ -38,6 +44,26 @@ pub(crate) fn has_unresolved_cut(manifest: &Manifest) -> bool {
     let resolution = manifest.properties.get(RESOLVED_CUT_PROPERTY).and_then(|value| value.split_once('/'));
     manifest.properties.get(COPIED_CUT_PROPERTY).map(String::as_str)
         != resolution.map(|(cut_name, _)| cut_name)
+}
+
+/// The words of [`RESTORED_CUT_PROPERTY`], or `None` for a store that has never been restored.
+pub fn list_restored_cut_fields(manifest: &Manifest) -> Option<Vec<String>> {
+    Some(manifest.properties.get(RESTORED_CUT_PROPERTY)?.split_whitespace().map(String::from).collect())
+}
+
+/// Records that the store need not match the others of any fleet restore. Blocks.
+pub fn detach_from_cut(environment: &Environment, data_directory: &Path) -> Result<()> {
+    Ok(Replica::open(environment, data_directory)?
+        .require_log()?
+        .0
+        .set_property(RESTORED_CUT_PROPERTY, Some(""))?)
+}
+
+async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
+    let replica = Replica::open(environment, data_directory)?;
+    let files = find_damaged_files(&replica, &replica.describe_store()?, false, &[]).await?;
+    replica.close();
+    Ok(files.into_iter().filter(|file| file.get_segment().is_some()).map(|file| file.name).collect())
 }
 
 async fn send_request(engine: &Engine, request: Request) -> Result<Response> {
@@ -84,13 +110,14 @@ fn find_earlier_copy(
 }
 
 /// Makes `data_directory` a store that may serve. Resumes an interrupted call, and does nothing after a complete one.
+/// Returns the damaged segments that the result has.
 pub async fn restore_cut(
     environment: &Environment,
     backup_directory: &Path,
     data_directory: &Path,
-    StoreCut { store_id, incarnation, last_sequence, decisions }: StoreCut,
+    StoreCut { name, fleet_store_ids, store_id, incarnation, last_sequence, decisions }: StoreCut,
     progress: &TransferProgress,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let cut_name = format!("{store_id} {incarnation} {last_sequence}");
     // The checksum tells a repetition from a call with other decisions.
     let commit_flags: Vec<u8> =
@@ -107,18 +134,30 @@ pub async fn restore_cut(
         };
         run_blocking(environment, job).await
     };
-    let manifest = match find_earlier_copy(environment, data_directory, &cut_name, incarnation)? {
-        Some((manifest, Role::Restored)) => manifest,
-        Some((manifest, _)) if manifest.properties.get(RESOLVED_CUT_PROPERTY) == Some(&resolution_name) => {
-            return Ok(());
+    let fields =
+        Vec::from_iter([name].into_iter().chain(fleet_store_ids.iter().map(StoreId::to_string))).join(" ");
+    let (manifest, damage) = match find_earlier_copy(environment, data_directory, &cut_name, incarnation)? {
+        Some((manifest, Role::Restored)) => {
+            (manifest, list_damaged_segments(environment, data_directory).await?)
+        }
+        Some((manifest, _))
+            if manifest.properties.get(RESOLVED_CUT_PROPERTY) == Some(&resolution_name)
+                && manifest.properties.get(RESTORED_CUT_PROPERTY).is_none_or(|own| *own == fields) =>
+        {
+            return list_damaged_segments(environment, data_directory).await;
         }
         Some(_) => {
-            fail!(Refused, "{data_directory:?} was restored with other decisions; use an empty directory")
+            fail!(
+                Refused,
+                "{data_directory:?} was restored from another cut or with other decisions; use an empty directory"
+            )
         }
         None => {
             let expected_tip = Some((store_id, incarnation, last_sequence));
-            restore_snapshot(environment, backup_directory, data_directory, expected_tip, progress).await?;
-            set_property(COPIED_CUT_PROPERTY, &cut_name).await?
+            let report =
+                restore_snapshot(environment, backup_directory, data_directory, expected_tip, progress)
+                    .await?;
+            (set_property(COPIED_CUT_PROPERTY, &cut_name).await?, report.damage)
         }
     };
     let random = environment.scheduler.generate_random();
@@ -128,10 +167,17 @@ pub async fn restore_cut(
     let open_engine =
         move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
     let engine = run_blocking(environment, open_engine).await?;
-    let result = apply_decisions(&engine, decisions).await;
+    let result = async {
+        apply_decisions(&engine, decisions).await?;
+        // With a record of its own, this history has left the one that mirrors and members may still have. No
+        // startup then mistakes the cut for an old disk, and catches up with the commits that it discards.
+        Ok::<_, MirrorError>(engine.get_log().wait_until_durable(engine.request_batch()).await?)
+    }
+    .await;
     engine.close().await;
     result?;
+    set_property(RESTORED_CUT_PROPERTY, &fields).await?;
     set_property(RESOLVED_CUT_PROPERTY, &resolution_name).await?;
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    run_blocking(environment, move || accept_data_loss(&job_environment, &path).map(drop)).await
+    run_blocking(environment, move || accept_data_loss(&job_environment, &path).map(|_| damage)).await
 }

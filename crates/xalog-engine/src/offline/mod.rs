@@ -1,27 +1,35 @@
 //! Reads the directory of a stopped node, a mirror or a backup, and never changes it.
 
 mod dump;
-mod read_only;
+mod file_check;
+mod overlay;
+mod salvage;
 mod transactions;
 mod verify;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 pub use dump::{DumpedKey, DumpedRecord};
+pub use file_check::{TableChecker, is_segment_intact};
+pub use overlay::create_overlay;
 pub use verify::{Fault, Impact, Verification};
+use xalog_index::{Entry, Key};
 use xalog_log::{
-    IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, Record, RecoveringLog,
-    SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE,
+    IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, MANIFEST_FILE_NAME, Manifest,
+    Record, RecoveringLog, SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE, metadata_file,
 };
 use xalog_platform::Environment;
 
-use self::read_only::ReadOnly;
+use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
-    format::records::{LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location},
+    format::records::{
+        LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location, list_row_entries, list_writes,
+    },
     options::EngineOptions,
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},
@@ -37,6 +45,8 @@ pub struct OfflineStore {
     /// `None` if the replay stopped at damage.
     end: Option<LogEnd>,
     recovery_errors: Vec<StoreError>,
+    /// Listed by the manifest.
+    missing_segments: BTreeSet<SegmentId>,
 }
 
 /// What a walk through a segment meets.
@@ -48,12 +58,34 @@ enum Item<'a> {
     BatchEnd(Option<LogError>),
 }
 
+/// Creates an empty file for each listed segment that has none, so that the log opens and the others can be read.
+fn replace_missing_segments(
+    overlay: &Environment,
+    log_directory: &Path,
+) -> Result<BTreeSet<SegmentId>, LogError> {
+    let file_system = &*overlay.file_system;
+    // Opening the log repeats these steps, and explains a failure.
+    let (Ok(_), Ok(Some(Manifest { segments, .. })), Ok(names)) = (
+        file_system.lock_directory(log_directory),
+        metadata_file::read(file_system, &log_directory.join(MANIFEST_FILE_NAME)),
+        file_system.list_directory(log_directory),
+    ) else {
+        return Ok(BTreeSet::new());
+    };
+    let present_segments = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+    let missing_segments = &BTreeSet::from_iter(segments.into_keys()) - &present_segments;
+    for path in missing_segments.iter().map(|segment| log_directory.join(segment.to_string())) {
+        file_system.create_file(&path).with_path(IoAction::Create, &path)?;
+    }
+    Ok(missing_segments)
+}
+
 impl OfflineStore {
     /// Fails if a process has the store open, or if its identity or manifest is unusable.
     pub fn open(environment: &Environment, data_directory: &Path) -> Result<Self, StoreError> {
-        let mut environment = environment.clone();
-        environment.file_system = Arc::new(ReadOnly(environment.file_system));
+        let environment = create_overlay(environment);
         let log_directory = data_directory.join(LOG_DIRECTORY_NAME);
+        let missing_segments = replace_missing_segments(&environment, &log_directory)?;
         let mut log = RecoveringLog::open(&environment, &log_directory, LogOptions::default())?;
         let directory = log.get_directory().clone();
         let index_directory = data_directory.join(INDEX_DIRECTORY_NAME);
@@ -77,7 +109,7 @@ impl OfflineStore {
                 None
             });
         let end = log.replay(position, |_| Ok(())).map_err(|error| recovery_errors.push(error)).ok();
-        Ok(Self { environment, directory, index_directory, state, end, recovery_errors })
+        Ok(Self { environment, directory, index_directory, state, end, recovery_errors, missing_segments })
     }
 
     pub fn get_store_id(&self) -> StoreId {
@@ -112,7 +144,7 @@ impl OfflineStore {
             || self.directory.get_manifest().segments.keys().copied().filter(is_later_head).any(is_used)
     }
 
-    /// Visits everything in `segment` that is readable. Fails if the file is unreadable or `visit` fails.
+    /// Visits everything in `segment` that is readable. Fails if `visit` fails, or for an error that is no damage.
     fn walk_segment<E: From<LogError>>(
         &self,
         segment: SegmentId,
@@ -121,10 +153,21 @@ impl OfflineStore {
         let path = self.directory.get_segment_path(segment);
         let to_damage =
             |offset: u32, reason: String| Item::Damage(LogError::from_corruption(&path, offset, reason));
-        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
-        // Cached pages would hide damage on the device.
-        file.drop_cache().with_path(IoAction::Evict, &path)?;
-        let mut reader = SegmentReader::new(file, path.clone(), segment, self.directory.get_identity().salt)?;
+        if self.missing_segments.contains(&segment) {
+            return visit(to_damage(0, "file is missing".into()));
+        }
+        let open_reader = || {
+            let file =
+                self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+            // Cached pages would hide damage on the device.
+            file.drop_cache().with_path(IoAction::Evict, &path)?;
+            let (file, salt) = (Arc::new(SalvagedFile::new(file)), self.directory.get_identity().salt);
+            Ok((SegmentReader::new(file.clone(), path.clone(), segment, salt)?, file))
+        };
+        let (mut reader, file) = match open_reader() {
+            Err(error) if Fault::from_corruption(&error).is_some() => return visit(Item::Damage(error)),
+            result => result?,
+        };
         let file_length = reader.get_file_length() as u32;
         let listed_length = self.directory.get_manifest().segments[&segment];
         if file_length < listed_length {
@@ -167,7 +210,9 @@ impl OfflineStore {
             }
             location = location.advance_by(batch.bytes.len() as u32);
         }
-        Ok(())
+        file.first_failure.get().map_or(Ok(()), |(offset, cause)| {
+            visit(to_damage(*offset as u32, format!("the file cannot be read to its end: {cause}")))
+        })
     }
 }
 
@@ -175,4 +220,19 @@ impl OfflineStore {
 fn get_stored_value<'a>(record: &Record<'a>, offset: u32, length: u32) -> &'a [u8] {
     let start = offset - get_payload_location(record).offset;
     &record.payload[start as usize..][..(length + VALUE_CHECKSUM_SIZE) as usize]
+}
+
+/// The index entries that `record` writes, or will write if its branch commits.
+fn list_written_entries<'a>(record: &Record<'_>, content: &'a LogRecord) -> Vec<(&'a Key, Entry)> {
+    let payload = get_payload_location(record);
+    let list_entries = |keys| {
+        let writes = list_writes(keys, payload);
+        writes.map(|write| (write.key, Entry { version: record.sequence, value: write.value })).collect()
+    };
+    match content {
+        LogRecord::Prepare(vote) => list_entries(&vote.keys),
+        LogRecord::Update { writes, .. } => list_entries(writes),
+        LogRecord::Rows(rows) => list_row_entries(rows, payload).collect(),
+        _ => Vec::new(),
+    }
 }

@@ -15,16 +15,13 @@ use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 use xalog_platform::parallel::run_jobs;
 
-use super::{Item, OfflineStore, get_stored_value};
+use super::{Item, OfflineStore, get_stored_value, list_written_entries, salvage::is_device_error};
 use crate::{
     checkpoint::CHECKPOINT_FILE_NAME,
     error::StoreError,
     format::{
         keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-        records::{
-            Decision, LogRecord, get_payload_location, list_row_entries, list_writes, unpack_decisions,
-            verify_value,
-        },
+        records::{Decision, LogRecord, unpack_decisions, verify_value},
     },
     state::values::read_stored_value,
 };
@@ -65,10 +62,9 @@ pub struct Fault {
 impl Fault {
     /// Returns `None` for an error that says nothing about the store, such as a denied permission.
     pub fn from_corruption(error: &LogError) -> Option<Self> {
-        const EIO: i32 = 5;
         let (path, offset, reason) = match error {
             LogError::Corrupted { path, offset, reason } => (path.clone(), *offset, reason.clone()),
-            LogError::Io { path, cause, .. } if cause.raw_os_error() == Some(EIO) => {
+            LogError::Io { path, cause, .. } if is_device_error(cause) => {
                 (path.clone(), 0, format!("the file cannot be read to its end: {cause}"))
             }
             _ => return None,
@@ -215,25 +211,14 @@ impl Verifier<'_> {
                 report_outdated(location, &key);
             }
         };
-        let payload = get_payload_location(record);
-        let list_entries = |keys| {
-            list_writes(keys, payload)
-                .map(|write| (write.key, Entry { version: record.sequence, value: write.value }))
-        };
-        let entries: Vec<_> = match content {
-            LogRecord::Prepare(vote) => list_entries(&vote.keys).collect(),
-            LogRecord::Update { decision, writes } => {
-                decision.iter().for_each(apply_decision);
-                list_entries(writes).collect()
-            }
-            LogRecord::Rows(rows) => list_row_entries(rows, payload).collect(),
+        match content {
+            LogRecord::Update { decision, .. } => decision.iter().for_each(apply_decision),
             LogRecord::Decisions(packed) => {
                 unpack_decisions(packed, record)?.iter().for_each(|(_, decision)| apply_decision(decision));
-                Vec::new()
             }
-            LogRecord::Release(_) | LogRecord::Summary(_) | LogRecord::LiveList(_) => Vec::new(),
-        };
-        for (key, entry) in entries {
+            _ => {}
+        }
+        for (key, entry) in list_written_entries(record, content) {
             match (self.verify_write(record, key, entry, counts)?, content) {
                 (false, _) => {}
                 (true, LogRecord::Prepare(_)) => {

@@ -1,6 +1,10 @@
 //! `backup`, `restore` and `accept-data-loss`.
 
-use std::{path::PathBuf, pin::pin, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    pin::pin,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -10,14 +14,15 @@ use tokio::time::timeout;
 use xalog_client::{find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_mirror::{
-    MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, back_up_store, grpc::GrpcTransport,
-    restore_store,
+    CopyReport, MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, back_up_store,
+    detach_from_cut, grpc::GrpcTransport, restore_store,
 };
 
 use super::{
     daemon::raise_open_file_limit,
     fleet_backup::{FleetDirectory, FleetRestoreArguments, back_up_fleet, restore_fleet},
     mirror::check_store_id,
+    verify::check_restored_store,
 };
 use crate::{
     arguments::parse_duration,
@@ -39,16 +44,32 @@ pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: im
     }
 }
 
+/// Says what a backup into `directory` has repaired, and what it lacks.
+pub fn print_backup_warnings(directory: &Path, report: &CopyReport) {
+    for damage in &report.damage {
+        eprintln!("warning: replaced a damaged part of {directory:?}, whose device may be failing: {damage}");
+    }
+    warn_of_missing_index(directory, report);
+}
+
+fn warn_of_missing_index(directory: &Path, report: &CopyReport) {
+    if !report.summary.has_checkpoint {
+        eprintln!(
+            "warning: {directory:?} has every record but no index, so a node must read its whole log before it serves"
+        );
+    }
+}
+
 /// Runs `copy` with a progress bar, and returns its description as text or as JSON.
 async fn run_copy(
     json: bool,
-    copy: impl AsyncFnOnce(&TransferProgress) -> Result<SnapshotSummary, MirrorError>,
-) -> Result<String> {
+    copy: impl AsyncFnOnce(&TransferProgress) -> Result<CopyReport, MirrorError>,
+) -> Result<(String, CopyReport)> {
     let progress = TransferProgress::default();
-    let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes, .. } =
-        run_with_progress_bar(std::slice::from_ref(&progress), copy(&progress)).await?;
+    let report = run_with_progress_bar(std::slice::from_ref(&progress), copy(&progress)).await?;
+    let SnapshotSummary { store_id, incarnation, last_sequence, total_bytes, .. } = report.summary;
     let copied_bytes = progress.get_completed_bytes();
-    Ok(if json {
+    let description = if json {
         json!({
             "store_id": store_id.to_string(),
             "incarnation": incarnation,
@@ -60,13 +81,14 @@ async fn run_copy(
     } else {
         let (copied_size, total_size) = (ByteSize(copied_bytes), ByteSize(total_bytes));
         format!("store {store_id} up to record {last_sequence}: copied {copied_size} of {total_size}")
-    })
+    };
+    Ok((description, report))
 }
 
 /// Back up a running node, or with --endpoints a fleet at one consistent cut
 ///
-/// Repeating it copies only what has changed. If it is interrupted, the directory keeps the previous
-/// backup, and the next run resumes.
+/// Repeating it copies only what has changed or is damaged. If it is interrupted, the directory keeps the
+/// previous backup, and the next run resumes.
 #[derive(Args)]
 pub struct BackupArguments {
     /// Missing, empty, or an earlier backup of the same store or fleet
@@ -103,7 +125,10 @@ pub async fn run_backup(
         back_up_store(&environment, &transport, &address, connection.timeout, &backup_directory, progress)
             .await
     };
-    Ok(print_line(run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?)?)
+    let (description, report) =
+        run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?;
+    print_backup_warnings(&backup_directory, &report);
+    Ok(print_line(description)?)
 }
 
 /// Copy a backup into a new data directory
@@ -138,15 +163,18 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let environment = Environment::from_os();
     let copy =
         async |progress: &_| restore_store(&environment, backup_directory, data_directory, progress).await;
-    let description = run_copy(*json, copy).await?;
+    let (description, report) = run_copy(*json, copy).await?;
+    warn_of_missing_index(data_directory, &report);
     if arguments.accept_data_loss {
         accept_data_loss(&environment, data_directory)?;
+        detach_from_cut(&environment, data_directory)?;
     } else {
         eprintln!(
             "note: it serves after `xalog accept-data-loss`, or after catching up with `xalog serve --mirror`"
         );
     }
-    Ok(print_line(description)?)
+    print_line(description)?;
+    check_restored_store(data_directory, &report.damage)
 }
 
 /// Let a restored, stale or incomplete store serve without the commits that it lacks
@@ -161,6 +189,8 @@ pub struct AcceptArguments {
 }
 
 pub async fn run_accept(AcceptArguments { data_directory }: AcceptArguments) -> Result<()> {
-    let (store_id, sequence) = accept_data_loss(&Environment::from_os(), &data_directory)?;
+    let environment = Environment::from_os();
+    let (store_id, sequence) = accept_data_loss(&environment, &data_directory)?;
+    detach_from_cut(&environment, &data_directory)?;
     Ok(print_line(format_args!("store {store_id} may serve; everything after record {sequence} is lost"))?)
 }

@@ -11,11 +11,11 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::ProgressDrawTarget;
 use serde_json::{Value, json};
-use xalog_engine::offline::{DumpedKey, DumpedRecord};
+use xalog_engine::offline::{DumpedKey, DumpedRecord, OfflineStore};
 use xalog_log::SegmentId;
 use xalog_proto::Xid;
 
-use super::verify::open_offline_store;
+use super::verify::{ExpectedContent, open_offline_store};
 use crate::{
     arguments::parse_segment,
     exit_status::ExitStatus,
@@ -38,7 +38,7 @@ pub struct Arguments {
     /// Only the records of this branch
     #[arg(long, allow_hyphen_values = true)]
     xid: Option<Xid>,
-    /// Only the writes and locks of this key, and the decisions that follow them
+    /// Only the writes and locks of this key, and their branches' decisions, oldest first
     #[arg(long)]
     key: Option<OsString>,
     /// The same for a key in hexadecimal
@@ -143,8 +143,62 @@ fn write_text_record(output: &mut impl Write, record: &DumpedRecord<'_>) -> io::
     Ok(())
 }
 
+fn write_record(output: &mut impl Write, record: &DumpedRecord<'_>, json: bool) -> io::Result<()> {
+    if json { writeln!(output, "{}", format_json_record(record)) } else { write_text_record(output, record) }
+}
+
+/// The formatted records of one key. The cleaner moves records, so the order of the files says neither which
+/// value is the latest nor that a decision follows its prepare record.
+#[derive(Default)]
+struct KeyHistory {
+    /// Each has the sequence number at which it took effect.
+    records: Vec<(u64, Vec<u8>)>,
+    /// The branches whose decision has not been seen after their prepare record.
+    undecided_xids: HashSet<Option<Xid>>,
+}
+
+impl KeyHistory {
+    fn add_record(&mut self, mut record: DumpedRecord<'_>, key: &[u8], json: bool) -> io::Result<()> {
+        record.keys.retain(|dumped| covers_key(dumped, key));
+        let is_decided = record.outcome.is_some() && self.undecided_xids.remove(&record.xid);
+        if record.keys.is_empty() && !is_decided {
+            return Ok(());
+        }
+        if record.kind == "prepare" {
+            self.undecided_xids.insert(record.xid.clone());
+        }
+        let mut bytes = Vec::new();
+        write_record(&mut bytes, &record, json)?;
+        let version = record.keys.iter().filter_map(|dumped| dumped.version).max();
+        self.records.push((version.unwrap_or(record.sequence), bytes));
+        Ok(())
+    }
+
+    /// Reads `segments` again for the decisions that precede their prepare records.
+    fn add_earlier_decisions(
+        &mut self,
+        store: &OfflineStore,
+        segments: &[(SegmentId, u32)],
+        key: &[u8],
+        json: bool,
+    ) -> Result<()> {
+        for (segment, _) in segments {
+            if self.undecided_xids.is_empty() {
+                break;
+            }
+            store.dump_segment::<anyhow::Error>(*segment, |record| match record {
+                Ok(record) if record.outcome.is_some() && self.undecided_xids.contains(&record.xid) => {
+                    Ok(self.add_record(record, key, json)?)
+                }
+                _ => Ok(()),
+            })?;
+        }
+        Ok(())
+    }
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
-    let store = open_offline_store(&arguments.data_directory)?;
+    let (store, _) = open_offline_store(&arguments.data_directory, ExpectedContent::AnyStore)?;
     let mut segments = store.list_segments();
     if let Some(segment) =
         arguments.segments.iter().find(|id| !segments.iter().any(|(listed, _)| listed == *id))
@@ -160,11 +214,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
 
     let mut output = io::BufWriter::new(io::stdout().lock());
-    let mut undecided_xids = HashSet::new();
-    let (mut record_count, mut damage_count) = (0u64, 0);
-    for (segment, length) in segments {
+    let mut history = KeyHistory::default();
+    let (mut record_count, mut damage_count) = (0, 0);
+    for &(segment, length) in &segments {
         store.dump_segment::<anyhow::Error>(segment, |record| {
-            let mut record = match record {
+            let record = match record {
                 Ok(record) if arguments.xid.is_none() || record.xid == arguments.xid => record,
                 Ok(_) => return Ok(()),
                 Err(error) => {
@@ -173,28 +227,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     return Ok(());
                 }
             };
+            let is_selected = |dumped: &&DumpedKey<'_>| key.is_none_or(|key| covers_key(dumped, key));
+            damage_count += record.keys.iter().filter(is_selected).filter(|dumped| dumped.is_damaged).count();
             if let Some(key) = key {
-                record.keys.retain(|dumped| covers_key(dumped, key));
-                let is_decided = record.outcome.is_some() && undecided_xids.remove(&record.xid);
-                if record.keys.is_empty() && !is_decided {
-                    return Ok(());
-                }
-                if record.kind == "prepare" {
-                    undecided_xids.insert(record.xid.clone());
-                }
+                return Ok(history.add_record(record, key, arguments.json)?);
             }
             record_count += 1;
-            damage_count += record.keys.iter().filter(|dumped| dumped.is_damaged).count();
-            if arguments.json {
-                return Ok(writeln!(output, "{}", format_json_record(&record))?);
-            }
-            Ok(write_text_record(&mut output, &record)?)
+            Ok(write_record(&mut output, &record, arguments.json)?)
         })?;
         bar.suspend(|| output.flush())?;
         bar.inc(length.into());
     }
-    if let Some(error) = store.get_replay_error() {
-        return Err(error.clone().into());
+    if let Some(key) = key {
+        history.add_earlier_decisions(&store, &segments, key, arguments.json)?;
+        bar.finish_and_clear();
+        history.records.sort_by_key(|(sequence, _)| *sequence);
+        history.records.dedup();
+        history.records.iter().try_for_each(|(_, bytes)| output.write_all(bytes))?;
+        output.flush()?;
+        record_count = history.records.len();
+    }
+    match store.get_replay_error() {
+        Some(error) if damage_count > 0 => eprintln!("warning: {error}"),
+        Some(error) => return Err(error.clone().into()),
+        None => {}
     }
     if damage_count > 0 {
         return Err(

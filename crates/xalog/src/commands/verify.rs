@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeSet,
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering},
@@ -11,11 +12,13 @@ use clap::Args;
 use serde_json::json;
 use xalog_engine::{
     Environment, StoreError,
-    offline::{Fault, Impact, OfflineStore},
+    offline::{Fault, Impact, OfflineStore, create_overlay},
 };
 use xalog_log::LogError;
+use xalog_mirror::{MirrorError, check_backup, check_replica};
+use xalog_proto::Xid;
 
-use super::fleet_backup::FleetDirectory;
+use super::fleet_backup::{FleetDirectory, FleetManifest, StoreEntry};
 use crate::{
     exit_status::{ExitStatus, find_exit_status},
     output::{create_byte_progress_bar, escape_bytes, insert_json_bytes, print_line},
@@ -26,12 +29,16 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 /// Check every checksum of a stopped node, a mirror or a backup, and its index against its log
 ///
 /// It changes nothing. It exits with 8 if data is or may be damaged, and with 10 if only the index
-/// or dead values are. In a fleet backup, it checks every store.
+/// or dead values are. A backup must also be one that `xalog restore` accepts.
 #[derive(Args)]
 pub struct Arguments {
     /// A directory that no process has open
-    #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY", alias = "backup-directory")]
-    data_directory: PathBuf,
+    #[arg(long, env = "XALOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
+    #[arg(required_unless_present = "backup_directory")]
+    data_directory: Option<PathBuf>,
+    /// A backup of one store or of a fleet, instead of --data-directory
+    #[arg(long, value_name = "DIRECTORY")]
+    backup_directory: Option<PathBuf>,
     /// Files to read at once [default: one for each core, at most 16]
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
@@ -40,8 +47,33 @@ pub struct Arguments {
     json: bool,
 }
 
-pub fn open_offline_store(data_directory: &Path) -> Result<OfflineStore> {
-    OfflineStore::open(&Environment::from_os(), data_directory).map_err(|error| match error {
+/// What a directory must be.
+#[derive(Clone, Copy)]
+pub enum ExpectedContent<'a> {
+    AnyStore,
+    Backup,
+    FleetStore(&'a FleetManifest, &'a StoreEntry),
+}
+
+/// Opens the store as its next process would see it. Also returns why that process would refuse it.
+pub fn open_offline_store(
+    data_directory: &Path,
+    expected: ExpectedContent<'_>,
+) -> Result<(OfflineStore, Option<MirrorError>)> {
+    let overlay = create_overlay(&Environment::from_os());
+    let refusal = match expected {
+        ExpectedContent::AnyStore => check_replica(&overlay, data_directory),
+        ExpectedContent::Backup => check_backup(&overlay, data_directory, None),
+        ExpectedContent::FleetStore(_, store) => {
+            let tip = (store.store_id.parse()?, store.incarnation, store.last_record);
+            check_backup(&overlay, data_directory, Some(tip))
+        }
+    };
+    let result = match refusal.err() {
+        Some(MirrorError::Store(error @ StoreError::Log(LogError::InUse(_)))) => Err(error),
+        refusal => OfflineStore::open(&overlay, data_directory).map(|store| (store, refusal)),
+    };
+    result.map_err(|error| match error {
         StoreError::Log(LogError::InUse(_)) => {
             anyhow::anyhow!("{error}; stop that process, or run this on a copy from `xalog backup`")
         }
@@ -72,16 +104,64 @@ fn format_fault(Fault { impact, path, offset, key, reason }: Fault, json: bool) 
     format!("{impact}: {} at offset {offset}{key}: {reason}", escape_bytes(path.as_bytes()))
 }
 
-pub fn run(Arguments { data_directory, threads, json }: Arguments) -> Result<()> {
+fn choose_thread_count(threads: Option<NonZeroUsize>, store: &OfflineStore) -> Result<usize> {
+    Ok(match threads {
+        Some(count) => count.get().min(store.list_segments().len().max(1)),
+        None => thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT),
+    })
+}
+
+/// Lists the faults of a restored store that has `damaged_segments`, and fails if they may affect a row.
+pub fn check_restored_store(data_directory: &Path, damaged_segments: &[String]) -> Result<()> {
+    if damaged_segments.is_empty() {
+        return Ok(());
+    }
+    let (store, _) = open_offline_store(data_directory, ExpectedContent::AnyStore)?;
+    let data_fault_count = AtomicU64::new(0);
+    store.verify(choose_thread_count(None, &store)?, &|_| {}, &|fault| {
+        data_fault_count.fetch_add(fault.impact.may_lose_data().into(), Ordering::Relaxed);
+        eprintln!("warning: {}", format_fault(fault, false));
+    })?;
+    let message = format!(
+        "{data_directory:?} is restored with the backup's damage in {}; see \"Corruption\" in docs/runbook.md",
+        damaged_segments.join(", ")
+    );
+    if data_fault_count.into_inner() > 0 {
+        return Err(ExitStatus::DamagedStore.with_message(message));
+    }
+    eprintln!("warning: no data is lost, but {message}");
+    Ok(())
+}
+
+/// A restore has a decision for the listed branches only, and the store refuses one for any other.
+fn check_listed_branches(store: &OfflineStore, manifest: &FleetManifest, entry: &StoreEntry) -> Result<()> {
+    let listed_xids: BTreeSet<String> =
+        manifest.list_branches(entry).map(|(_, branch)| branch.xid.clone()).collect();
+    let xids = store.list_in_doubt_xids()?.iter().map(Xid::to_string).collect();
+    let Some(xid) = listed_xids.symmetric_difference(&xids).next() else { return Ok(()) };
+    let message = format!(
+        "the store and fleet.json disagree on whether branch {} is in doubt",
+        escape_bytes(xid.as_bytes())
+    );
+    Err(ExitStatus::DamagedStore.with_message(message))
+}
+
+pub fn run(Arguments { data_directory, backup_directory, threads, json }: Arguments) -> Result<()> {
+    let expected =
+        if backup_directory.is_some() { ExpectedContent::Backup } else { ExpectedContent::AnyStore };
+    let data_directory = backup_directory.or(data_directory).expect("clap requires one of them");
     let fleet = FleetDirectory(&data_directory);
     if !fleet.is_fleet_backup() {
-        return verify_store(&data_directory, threads, json);
+        return verify_store(&data_directory, expected, threads, json);
     }
     let (manifest, _lock) = fleet.lock_complete_cut()?;
+    manifest.warn_of_undecided_transactions();
     let mut failures = Vec::new();
     for store in &manifest.stores {
         let path = fleet.get_store_path(manifest.cut_number, &store.store_id);
-        if let Err(error) = verify_store(&path, threads, json).with_context(|| format!("{path:?}")) {
+        if let Err(error) = verify_store(&path, ExpectedContent::FleetStore(&manifest, store), threads, json)
+            .with_context(|| format!("{path:?}"))
+        {
             eprintln!("{error:#}");
             failures.push(find_exit_status(&error));
         }
@@ -95,18 +175,20 @@ pub fn run(Arguments { data_directory, threads, json }: Arguments) -> Result<()>
     worst_status.map_or(Ok(()), |status| Err(status.with_message(message)))
 }
 
-fn verify_store(data_directory: &Path, threads: Option<NonZeroUsize>, json: bool) -> Result<()> {
-    let store = open_offline_store(data_directory).inspect_err(|error| {
+fn verify_store(
+    data_directory: &Path,
+    expected: ExpectedContent<'_>,
+    threads: Option<NonZeroUsize>,
+    json: bool,
+) -> Result<()> {
+    let (store, refusal) = open_offline_store(data_directory, expected).inspect_err(|error| {
         if let Some(StoreError::Log(error)) = error.downcast_ref() {
             Fault::from_corruption(error).map(|fault| print_line(format_fault(fault, json)));
         }
     })?;
     let segments = store.list_segments();
     let log_bytes: u64 = segments.iter().map(|(_, length)| u64::from(*length)).sum();
-    let thread_count = match threads {
-        Some(count) => count.get().min(segments.len().max(1)),
-        None => thread::available_parallelism()?.get().min(MAX_DEFAULT_THREAD_COUNT),
-    };
+    let thread_count = choose_thread_count(threads, &store)?;
     let bar = create_byte_progress_bar(log_bytes);
     let (fault_count, data_fault_count) = (AtomicU64::new(0), AtomicU64::new(0));
     let result = store.verify(thread_count, &|byte_count| bar.inc(byte_count), &|fault| {
@@ -158,6 +240,12 @@ fn verify_store(data_directory: &Path, threads: Option<NonZeroUsize>, json: bool
             result.table_count,
         )
     })?;
+    if data_fault_count == 0 {
+        refusal.map_or(Ok(()), Err)?;
+        if let (ExpectedContent::FleetStore(manifest, entry), Some(_)) = (expected, result.in_doubt_count) {
+            check_listed_branches(&store, manifest, entry)?;
+        }
+    }
     match (fault_count, data_fault_count) {
         (0, _) => Ok(()),
         (_, 0) => Err(ExitStatus::HarmlessDamage.with_message(

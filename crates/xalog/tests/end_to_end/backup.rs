@@ -1,5 +1,7 @@
 //! `backup`, `restore` and `accept-data-loss`. The simulation covers crashes during them.
 
+mod damage;
+
 use std::{
     fs,
     os::unix::fs::FileExt,

@@ -1,5 +1,7 @@
 //! `xalog verify` and `xalog dump` on the directories of real nodes.
 
+mod dump;
+
 use std::{
     collections::BTreeMap,
     fs,

@@ -18,7 +18,9 @@ use super::{
     in_doubt::assess_in_doubt_transactions,
 };
 use crate::{
-    commands::backup::run_with_progress_bar, exit_status::ExitStatus, fleet::FleetArguments,
+    commands::backup::{print_backup_warnings, run_with_progress_bar},
+    exit_status::ExitStatus,
+    fleet::FleetArguments,
     output::print_line,
 };
 
@@ -140,7 +142,9 @@ pub async fn back_up_fleet(
     }
     .await;
     join_all(backups.into_iter().map(StoreBackup::close)).await;
-    let (pause, cut_time, summaries) = result?;
+    let (pause, cut_time, reports) = result?;
+    paths.iter().zip(&reports).for_each(|(path, report)| print_backup_warnings(path, report));
+    let summaries: Vec<_> = reports.iter().map(|report| report.summary).collect();
 
     let entries = stores.into_iter().zip(&summaries).map(|(store, summary)| StoreEntry {
         endpoint: store.endpoint.into(),
@@ -170,23 +174,14 @@ fn print_summary(
     json: bool,
 ) -> Result<()> {
     let FleetManifest { cut_time, stores, in_doubt_transactions: transactions, .. } = manifest;
-    let undecided: Vec<_> =
-        transactions.iter().filter(|transaction| transaction.assessment.decision.is_none()).collect();
-    if let Some(first) = undecided.first() {
-        eprintln!(
-            "warning: a restore will ask for the decisions of {} transactions, such as {}: {}",
-            undecided.len(),
-            first.xid,
-            first.assessment.reason
-        );
-    }
+    let undecided_count = manifest.warn_of_undecided_transactions();
     Ok(print_line(if json {
         json!({
             "cut_time": cut_time,
             "stores": stores,
             "pause_us": pause.as_micros(),
             "in_doubt_transaction_count": transactions.len(),
-            "undecided_transaction_count": undecided.len(),
+            "undecided_transaction_count": undecided_count,
             "copied_bytes": copied_bytes,
             "total_bytes": total_bytes,
         })

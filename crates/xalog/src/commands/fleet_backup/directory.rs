@@ -9,18 +9,21 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use xalog_coordinator::assessment::Assessment;
 use xalog_engine::ownership::LOST_AND_FOUND_NAME;
 use xalog_log::metadata_file;
 use xalog_platform::file_system::{FileSystem, OsFileSystem};
 
-use crate::exit_status::ExitStatus;
+use crate::{exit_status::ExitStatus, output::escape_bytes};
 
 const MANIFEST_FILE_NAME: &str = "fleet.json";
 const TEMPORARY_MANIFEST_FILE_NAME: &str = "fleet.tmp";
 const CUT_PREFIX: &str = "cut-";
+/// The field of `fleet.json` that covers all others. Release 0.2.0 wrote none.
+const CHECKSUM_FIELD_NAME: &str = "checksum";
 
 #[derive(Serialize, Deserialize)]
 pub struct FleetManifest {
@@ -29,6 +32,68 @@ pub struct FleetManifest {
     pub cut_time: String,
     pub stores: Vec<StoreEntry>,
     pub in_doubt_transactions: Vec<InDoubtTransaction>,
+}
+
+/// Independent of the order of fields and of white space.
+fn compute_checksum(mut value: Value) -> String {
+    value.sort_all_objects();
+    format!("{:08x}", crc32c::crc32c(value.to_string().as_bytes()))
+}
+
+impl FleetManifest {
+    fn encode(&self) -> serde_json::Result<Vec<u8>> {
+        let mut value = serde_json::to_value(self)?;
+        value[CHECKSUM_FIELD_NAME] = compute_checksum(value.clone()).into();
+        serde_json::to_vec_pretty(&value)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let mut fields: serde_json::Map<String, Value> = serde_json::from_slice(bytes)?;
+        let checksum = fields.remove(CHECKSUM_FIELD_NAME);
+        let value = Value::Object(fields);
+        ensure!(
+            checksum.is_none_or(|checksum| checksum == compute_checksum(value.clone())),
+            "checksum mismatch"
+        );
+        Ok(serde_json::from_value(value)?)
+    }
+
+    /// Names the cut together with its decisions, which the operator's flags may have changed.
+    pub fn compute_cut_name(&self) -> String {
+        let tips =
+            self.stores.iter().map(|store| json!([store.store_id, store.incarnation, store.last_record]));
+        let transactions = self.in_doubt_transactions.iter();
+        let decisions =
+            transactions.map(|transaction| json!([transaction.xid, transaction.assessment.decision]));
+        format!("{}/{}", self.cut_time, compute_checksum(tips.chain(decisions).collect()))
+    }
+
+    /// The branches that `store` has in doubt, each with its transaction.
+    pub fn list_branches(
+        &self,
+        store: &StoreEntry,
+    ) -> impl Iterator<Item = (&InDoubtTransaction, &BranchEntry)> {
+        let branches = self
+            .in_doubt_transactions
+            .iter()
+            .flat_map(|transaction| transaction.branches.iter().map(move |branch| (transaction, branch)));
+        branches.filter(|(_, branch)| branch.store_id == store.store_id)
+    }
+
+    /// Returns their number.
+    pub fn warn_of_undecided_transactions(&self) -> usize {
+        let transactions = self.in_doubt_transactions.iter();
+        let undecided: Vec<_> =
+            transactions.filter(|transaction| transaction.assessment.decision.is_none()).collect();
+        if let Some(first) = undecided.first() {
+            let example = escape_bytes(format!("{}: {}", first.xid, first.assessment.reason).as_bytes());
+            eprintln!(
+                "warning: a restore will ask for the decisions of {} transactions, such as {example}",
+                undecided.len()
+            );
+        }
+        undecided.len()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -149,7 +214,7 @@ impl FleetDirectory<'_> {
     pub fn read_manifest(&self) -> Result<Option<FleetManifest>> {
         let path = self.0.join(MANIFEST_FILE_NAME);
         let bytes = metadata_file::read_bytes(&OsFileSystem, &path)?;
-        let manifest = bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose();
+        let manifest = bytes.map(|bytes| FleetManifest::decode(&bytes)).transpose();
         manifest
             .map_err(|error| ExitStatus::DamagedStore.with_message(format!("{path:?} is damaged: {error}")))
     }
@@ -176,11 +241,7 @@ impl FleetDirectory<'_> {
 
     /// Makes `manifest`'s cut the backup, and deletes the earlier cuts that no restore is reading.
     pub fn publish_cut(&self, manifest: &FleetManifest) -> Result<()> {
-        metadata_file::replace(
-            &OsFileSystem,
-            &self.0.join(MANIFEST_FILE_NAME),
-            &serde_json::to_vec_pretty(manifest)?,
-        )?;
+        metadata_file::replace(&OsFileSystem, &self.0.join(MANIFEST_FILE_NAME), &manifest.encode()?)?;
         for cut_number in self.list_cut_numbers().into_iter().filter(|number| *number < manifest.cut_number) {
             let path = self.get_cut_path(cut_number);
             let lock = File::open(&path).with_context(|| format!("cannot open {path:?}"))?;

@@ -6,5 +6,5 @@ mod in_doubt;
 mod restore;
 
 pub use backup::back_up_fleet;
-pub use directory::FleetDirectory;
+pub use directory::{FleetDirectory, FleetManifest, StoreEntry};
 pub use restore::{FleetRestoreArguments, restore_fleet};

@@ -14,7 +14,7 @@ use xalog_proto::Xid;
 use super::directory::{FleetDirectory, FleetManifest, InDoubtTransaction, StoreEntry};
 use crate::{
     arguments::parse_store_id,
-    commands::backup::run_with_progress_bar,
+    commands::{backup::run_with_progress_bar, verify::check_restored_store},
     exit_status::ExitStatus,
     output::{escape_bytes, print_line, print_table},
     transaction_xid::parse_transaction_xid,
@@ -97,13 +97,17 @@ fn check_transactions(
 
 fn build_store_cut(manifest: &FleetManifest, store: &StoreEntry) -> Result<StoreCut> {
     let mut decisions = Vec::new();
-    for transaction in &manifest.in_doubt_transactions {
-        for branch in transaction.branches.iter().filter(|branch| branch.store_id == store.store_id) {
-            let decision = transaction.assessment.decision.expect("apply_decisions has succeeded");
-            decisions.push(build_decision_request(decision, branch.xid.parse()?));
-        }
+    for (transaction, branch) in manifest.list_branches(store) {
+        let decision = transaction.assessment.decision.expect("apply_decisions has succeeded");
+        decisions.push(build_decision_request(decision, branch.xid.parse()?));
     }
     Ok(StoreCut {
+        name: manifest.compute_cut_name(),
+        fleet_store_ids: manifest
+            .stores
+            .iter()
+            .map(|store| store.store_id.parse())
+            .collect::<Result<_, _>>()?,
         store_id: store.store_id.parse()?,
         incarnation: store.incarnation,
         last_sequence: store.last_record,
@@ -136,6 +140,10 @@ fn print_summary(
         "Restored to {cut_time}. The fleet's transactions in doubt: {commit_count} committed, {} rolled back.",
         transactions.len() - commit_count
     ))?;
+    eprintln!(
+        "note: this is cut {}; before a transaction manager starts, `xalog status --endpoints` must pass for the whole fleet",
+        manifest.compute_cut_name()
+    );
     let store_ids: Vec<&str> = manifest.stores.iter().map(|store| &store.store_id[..]).collect();
     eprintln!(
         "note: before a xalog coordinator starts, run `xalog resolve --directory DIRECTORY --accept-data-loss {}`",
@@ -177,16 +185,24 @@ pub async fn restore_fleet(
             directory.get_store_path(manifest.cut_number, &store.store_id),
         );
         let result = restore_cut(&environment, &source, path, cut, progress).await;
-        result.with_context(|| format!("cannot restore store {}", store.store_id))
+        result
+            .map(|damage| (path, damage))
+            .with_context(|| format!("cannot restore store {}", store.store_id))
     });
-    run_with_progress_bar(&progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect::<()>())
-        .await?;
+    let results: Vec<_> =
+        run_with_progress_bar(&progress, restores.buffer_unordered(CONCURRENT_STORE_COUNT).try_collect())
+            .await?;
     print_summary(&manifest, &destinations, json)?;
     let title = "the restore is complete, but an earlier decision of a branch has split these transactions";
-    check_transactions(
+    let atomicity = check_transactions(
         &manifest.in_doubt_transactions,
         |transaction| transaction.assessment.is_split,
         ExitStatus::NotAtomic,
         title,
-    )
+    );
+    let checks = results.iter().map(|(path, damage)| check_restored_store(path, damage)).chain([atomicity]);
+    let mut errors: Vec<_> = checks.filter_map(Result::err).collect();
+    let last_error = errors.pop();
+    errors.iter().for_each(|error| eprintln!("error: {error:#}"));
+    last_error.map_or(Ok(()), Err)
 }

@@ -7,7 +7,7 @@ use xalog_proto::{GetBranchRequest, ReleaseOutcomesRequest};
 use super::*;
 
 impl Fleet {
-    fn get_backup_flag(&self) -> String {
+    pub fn get_backup_flag(&self) -> String {
         format!("--backup-directory={}", self.get_path("backup").display())
     }
 
@@ -22,8 +22,16 @@ impl Fleet {
         )
     }
 
+    /// `fleet.json` as release 0.2.0 wrote it, which a test can edit.
+    pub fn read_manifest_without_checksum(&self) -> String {
+        let bytes = fs::read(self.get_path("backup/fleet.json")).unwrap();
+        let mut manifest: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        manifest.as_object_mut().unwrap().remove("checksum");
+        manifest.to_string()
+    }
+
     /// Restarts each node on `restored/STORE_ID`.
-    async fn serve_restored_stores(&mut self) {
+    pub async fn serve_restored_stores(&mut self) {
         for node_index in 0..self.cluster.nodes.len() {
             let path = self.get_path("restored").join(self.get_store_id(node_index));
             self.cluster.nodes[node_index].data_directory = path;
@@ -32,7 +40,7 @@ impl Fleet {
         self.wait_until_ready().await;
     }
 
-    async fn commit_everywhere(&self, name: &str) {
+    pub async fn commit_everywhere(&self, name: &str) {
         for node_index in 0..self.cluster.nodes.len() {
             self.prepare_branch(name, node_index).await.commit().await.unwrap();
         }
@@ -200,7 +208,7 @@ async fn an_unfinished_restore_cannot_serve_and_resumes() {
     fleet.back_up().assert_success();
     // The restore then stops after the copy, with the branch still in doubt.
     let manifest_path = fleet.get_path("backup/fleet.json");
-    let manifest = fs::read_to_string(&manifest_path).unwrap();
+    let manifest = fleet.read_manifest_without_checksum();
     fs::write(&manifest_path, manifest.replace("1:booking:branch-0", "1:booking:other")).unwrap();
     fleet.restore_backup("restored", &[]).assert_failure(8, "no decision for branch 1:booking:branch-0");
     let destination = fleet.get_path("restored").join(fleet.get_store_id(0));

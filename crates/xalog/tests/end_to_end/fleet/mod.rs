@@ -1,6 +1,7 @@
 //! The commands that treat several stores as one system.
 
 mod backup;
+mod cut;
 mod hold;
 mod lookup;
 

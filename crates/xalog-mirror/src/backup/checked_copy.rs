@@ -1,0 +1,117 @@
+//! Copies a snapshot's files into a backup or a restored directory, and reads every one of them back.
+//!
+//! A mirror has a scrub and a live source. These directories have neither, so a run checks both the files
+//! that it keeps and those that it receives, before it installs any.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
+use xalog_log::{IoAction, IoContext, LogError, metadata_file};
+use xalog_platform::parallel::run_jobs;
+
+use crate::{
+    error::{MirrorError, Result},
+    protocol::run_blocking,
+    replica::Replica,
+    snapshot::{FileEntry, Snapshot, StoreFiles},
+    transfer::{Transfer, TransferProgress},
+};
+
+/// For each store. A fleet backup checks all of its stores at once.
+const MAX_CHECK_THREAD_COUNT: usize = 4;
+
+/// Reads each of `entries` from the device, under its staged name if `are_staged`. Blocks.
+fn check_files(
+    replica: &Replica,
+    snapshot: &Snapshot,
+    entries: Vec<FileEntry>,
+    are_staged: bool,
+) -> Result<Vec<FileEntry>> {
+    let files = StoreFiles::new(&create_overlay(&replica.files.environment), &replica.files.data_directory);
+    let file_system = &*files.environment.file_system;
+    let header =
+        snapshot.checkpoint.as_ref().map(|bytes| metadata_file::decode(bytes, &files.get_checkpoint_path()));
+    let tables = header
+        .transpose()?
+        .map(|header| TableChecker::new(&files.environment, &files.index_directory, header))
+        .transpose()?;
+    let table_numbers: BTreeMap<String, u64> = tables.iter().flat_map(TableChecker::list_tables).collect();
+    let is_intact = |entry: &FileEntry| -> Result<bool> {
+        let path = files.get_path(&entry.name)?;
+        if are_staged {
+            let staged_path = replica.staging.get_staged_path(entry)?;
+            file_system.rename_file(&staged_path, &path).with_path(IoAction::Open, &staged_path)?;
+        }
+        let file = file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+        file.drop_cache().with_path(IoAction::Evict, &path)?;
+        match (entry.get_segment(), tables.as_ref().zip(table_numbers.get(&entry.name))) {
+            (Some(segment), _) => {
+                let mut reader = files.open_segment(path, segment, snapshot.identity.salt)?;
+                // Every segment but the last one must have the batch that ends it.
+                let end = snapshot.tip.next_batch;
+                match is_segment_intact(
+                    &mut reader,
+                    if segment == end.segment { end.offset } else { u32::MAX },
+                ) {
+                    Err(error @ LogError::Io { .. }) if !error.is_resource_exhausted() => Ok(false),
+                    result => Ok(result?),
+                }
+            }
+            (None, Some((tables, number))) => Ok(tables.is_table_intact(*number)?),
+            (None, None) => Ok(false),
+        }
+    };
+    let thread_count = files.environment.scheduler.get_parallelism().clamp(1, MAX_CHECK_THREAD_COUNT);
+    let results = run_jobs(&mut vec![(); thread_count], entries, |(), entry| {
+        Ok::<_, MirrorError>((!is_intact(&entry)?).then_some(entry))
+    })?;
+    Ok(results.into_iter().flatten().collect())
+}
+
+/// Returns those of the snapshot's files that are damaged, among the staged ones or among the others.
+pub async fn find_damaged_files(
+    replica: &Arc<Replica>,
+    snapshot: &Snapshot,
+    are_staged: bool,
+    excluded_files: &[FileEntry],
+) -> Result<Vec<FileEntry>> {
+    let excluded_names: BTreeSet<&str> = excluded_files.iter().map(|file| &*file.name).collect();
+    let mut entries = snapshot.files.clone();
+    entries.retain(|file| !excluded_names.contains(&*file.name));
+    let (job_replica, snapshot) = (replica.clone(), snapshot.clone());
+    let job = move || {
+        entries.retain(|file| job_replica.staging.is_staged(file) == are_staged);
+        check_files(&job_replica, &snapshot, entries, are_staged)
+    };
+    run_blocking(&replica.files.environment, job).await
+}
+
+/// Makes the next copy of `snapshot` replace the damaged files that it would keep. Returns their names.
+pub async fn mark_damaged_files(replica: &Arc<Replica>, snapshot: &Snapshot) -> Result<Vec<String>> {
+    let missing_files = replica.connect().list_missing_files(snapshot).await?;
+    let damaged_files = find_damaged_files(replica, snapshot, false, &missing_files).await?;
+    let names: Vec<String> = damaged_files.into_iter().map(|file| file.name).collect();
+    replica.damaged_names.lock().extend(names.iter().cloned());
+    Ok(names)
+}
+
+/// Stages the files that `replica` lacks, and returns those that have arrived damaged.
+pub async fn stage_files(
+    replica: &Arc<Replica>,
+    transfer: &Transfer,
+    snapshot: &Snapshot,
+    progress: &TransferProgress,
+) -> Result<Vec<FileEntry>> {
+    transfer.copy_files(snapshot, progress).await?;
+    find_damaged_files(replica, snapshot, true, &[]).await
+}
+
+/// Leaves the index out of `snapshot`, and deletes its staged tables. Whoever serves the copy rebuilds it.
+pub async fn remove_index(replica: &Arc<Replica>, snapshot: &mut Snapshot) -> Result<()> {
+    snapshot.checkpoint = None;
+    snapshot.files.retain(|file| file.get_segment().is_some());
+    replica.connect().list_missing_files(snapshot).await.map(drop)
+}

@@ -1,0 +1,184 @@
+use futures::future::BoxFuture;
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store, offline::OfflineStore};
+use xalog_platform::{
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
+    simulated_scheduler::SimulatedScheduler,
+};
+use xalog_proto::{Completion, ExecuteRequest, Xid};
+
+use super::*;
+use crate::protocol::Peer;
+
+const DATA_DIRECTORY: &str = "/data";
+const BACKUP_DIRECTORY: &str = "/backup";
+
+/// Serves the snapshots of a stopped store.
+struct LocalTransport(Arc<Replica>);
+
+impl Transport for LocalTransport {
+    fn connect(&self, _: &str) -> Result<Arc<dyn Peer>> {
+        Ok(self.0.connect().peer)
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+}
+
+fn create_environment(disk: &SimulatedDisk) -> Environment {
+    SimulatedScheduler::new(1).create_environment(disk)
+}
+
+/// Commits `row_count` rows in a new incarnation, and writes a checkpoint.
+async fn write_rows(disk: &SimulatedDisk, prefix: &str, row_count: u32) {
+    let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());
+    let engine =
+        Engine::open(create_environment(disk), Path::new(DATA_DIRECTORY), options, &progress).unwrap();
+    let create_put = |index: u32| {
+        xalog_client::operation::put(format!("{prefix}/{:x}", crc32c::crc32c(&index.to_le_bytes())), "value")
+    };
+    let request = ExecuteRequest {
+        xid: Some(Xid { format_id: 1, global_transaction_id: prefix.into(), branch_qualifier: Vec::new() }),
+        operations: (0..row_count).map(create_put).collect(),
+        completion: Completion::Commit.into(),
+        ..Default::default()
+    };
+    let response =
+        engine.handle_durably(xalog_proto::Request::Execute(request), &"test".into()).await.unwrap();
+    assert!(matches!(response, xalog_proto::Response::Execute(_)), "{response:?}");
+    engine.write_checkpoint().await.unwrap();
+    engine.close().await;
+}
+
+async fn create_source(row_count: u32) -> SimulatedDisk {
+    let disk = SimulatedDisk::new(1);
+    create_store(&create_environment(&disk), Path::new(DATA_DIRECTORY)).unwrap();
+    write_rows(&disk, "first", row_count).await;
+    disk
+}
+
+fn open_source(disk: &SimulatedDisk) -> LocalTransport {
+    LocalTransport(Replica::open(&create_environment(disk), Path::new(DATA_DIRECTORY)).unwrap())
+}
+
+async fn back_up_to_disk(source: &LocalTransport, disk: &SimulatedDisk) -> Result<CopyReport> {
+    let (environment, progress) = (create_environment(disk), TransferProgress::default());
+    back_up_store(&environment, source, "node", LEASE_DURATION, Path::new(BACKUP_DIRECTORY), &progress).await
+}
+
+fn read_backup_files(disk: &SimulatedDisk) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let paths = ["/backup/log", "/backup/index"].into_iter().flat_map(|path| disk.list_files(path));
+    paths.map(|path| (path.clone(), disk.read_file(path))).collect()
+}
+
+/// Does what `xalog verify` does, and returns the number of live values.
+fn verify_backup(disk: &SimulatedDisk) -> Option<u64> {
+    let (overlay, path) = (create_overlay(&create_environment(disk)), Path::new(BACKUP_DIRECTORY));
+    check_backup(&overlay, path, None).unwrap();
+    let store = OfflineStore::open(&overlay, path).unwrap();
+    store.verify(1, &|_| {}, &|fault| panic!("{fault:?}")).unwrap().live_value_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_is_killed_at_any_step_passes_verification_unchanged() {
+    let (source_disk, initial_disk) = (create_source(10).await, SimulatedDisk::new(2));
+    back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap();
+    write_rows(&source_disk, "second", 10).await;
+    let (source, mut unfinished_count) = (open_source(&source_disk), 0);
+    for skip_count in 0.. {
+        let disk = initial_disk.fork(skip_count);
+        disk.schedule_fault(Fault::crash_after(skip_count));
+        if back_up_to_disk(&source, &disk).await.is_ok() {
+            break;
+        }
+        let files = read_backup_files(&disk);
+        let is_unfinished = files.iter().any(|(path, _)| path.ends_with("install"));
+        unfinished_count += usize::from(is_unfinished);
+        let live_count = verify_backup(&disk);
+        assert!(
+            live_count == Some(20) || (live_count == Some(10) && !is_unfinished),
+            "{skip_count}: {live_count:?}"
+        );
+        assert!(read_backup_files(&disk) == files);
+    }
+    assert!(unfinished_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_fails_for_lack_of_space_keeps_the_previous_index() {
+    let (source_disk, initial_disk) = (create_source(10_000).await, SimulatedDisk::new(2));
+    back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap();
+    // A rebuild replaces every table.
+    source_disk.delete_file("/data/index/checkpoint");
+    write_rows(&source_disk, "first/again", 10_000).await;
+    let source = open_source(&source_disk);
+    for free_bytes in (0..).step_by(32 << 10) {
+        let disk = initial_disk.fork(free_bytes);
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+        disk.schedule_fault(Fault::fail_next(IoKind::Rename, "log/install"));
+        back_up_to_disk(&source, &disk).await.unwrap_err();
+        assert_eq!(verify_backup(&disk), Some(10_000), "{free_bytes}");
+        if !disk.take_injected_faults().is_empty() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_memory_on_the_node_is_neither_damage_nor_a_missing_index() {
+    let (source_disk, disk) = (create_source(10).await, SimulatedDisk::new(2));
+    for skip_count in 0.. {
+        let source = open_source(&source_disk);
+        let fault =
+            Fault { effect: FaultEffect::Exhaustion, skip_count, ..Fault::fail_next(IoKind::Read, "/log/") };
+        source_disk.schedule_fault(fault);
+        let result = back_up_to_disk(&source, &disk.fork(skip_count)).await;
+        source_disk.cancel_faults();
+        source.0.close();
+        match (result, source_disk.take_injected_faults().is_empty()) {
+            (Ok(report), true) => return assert!(report.summary.has_checkpoint && skip_count > 0),
+            (Err(MirrorError::Store(xalog_engine::StoreError::Log(error))), _)
+                if error.is_resource_exhausted() => {}
+            (result, _) => panic!("{skip_count}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_does_not_overwrite_a_backup_after_any_failed_read() {
+    let (source_disk, initial_disk) = (create_source(10).await, SimulatedDisk::new(2));
+    let old_source = open_source(&source_disk.fork(3));
+    write_rows(&source_disk, "second", 10).await;
+    back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap();
+    for skip_count in 0.. {
+        let disk = initial_disk.fork(skip_count);
+        disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(IoKind::Read, BACKUP_DIRECTORY) });
+        back_up_to_disk(&old_source, &disk).await.unwrap_err();
+        disk.cancel_faults();
+        disk.crash_process();
+        assert_eq!(verify_backup(&disk), Some(20));
+        if disk.take_injected_faults().is_empty() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dump_continues_after_an_unreadable_block() {
+    let disk = create_source(1).await;
+    write_rows(&disk, "second", 1).await;
+    let store = OfflineStore::open(&create_environment(&disk), Path::new(DATA_DIRECTORY)).unwrap();
+    // The first read fails, and so does its repetition for the first block alone.
+    (0..2).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, ".segment")));
+    let (mut keys, mut errors) = (Vec::new(), Vec::new());
+    let result = store.dump_segment::<xalog_log::LogError>(store.list_segments()[0].0, |record| {
+        match record {
+            Ok(record) => keys.extend(record.keys.iter().map(|dumped| dumped.key.to_vec())),
+            Err(error) => errors.push(error.to_string()),
+        }
+        Ok(())
+    });
+    result.unwrap();
+    assert!(keys.last().unwrap().starts_with(b"second/"));
+    assert!(errors.last().unwrap().contains("cannot be read"), "{errors:?}");
+}

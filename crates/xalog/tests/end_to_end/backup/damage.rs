@@ -1,0 +1,125 @@
+//! Damage in a backup, or in the node from which it is taken.
+
+use super::*;
+
+/// Returns the first file of `directory` with this extension that contains `pattern`, and the pattern's offset.
+fn find_bytes(directory: &Path, extension: &str, pattern: &str) -> (PathBuf, usize) {
+    let paths = compute_file_checksums(directory).into_keys();
+    let mut paths = paths.filter(|path| path.extension().is_some_and(|other| other == extension));
+    let find_offset =
+        |bytes: &[u8]| bytes.windows(pattern.len()).position(|window| window == pattern.as_bytes());
+    paths.find_map(|path| Some((path.clone(), find_offset(&fs::read(path).unwrap())?))).unwrap()
+}
+
+fn flip_bits((path, offset): (PathBuf, usize), mask: &[u8]) {
+    let bytes = fs::read(&path).unwrap();
+    let changed_bytes: Vec<u8> = bytes[offset..].iter().zip(mask).map(|(byte, bits)| byte ^ bits).collect();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&changed_bytes, offset as u64).unwrap();
+}
+
+impl Fixture {
+    /// The backup has a dead and a live value in a full segment, and an index that covers them.
+    async fn start_with_backup() -> Self {
+        let fixture = Self::start();
+        let client = fixture.node.create_client();
+        try_put(&client, "a-slot", "dead-value").await.unwrap();
+        try_put(&client, "a-slot", "live-value").await.unwrap();
+        put_rows(&client, b'a').await;
+        fixture.node.run_command(&["checkpoint"]).assert_success();
+        fixture.back_up().assert_success();
+        fixture
+    }
+
+    fn verify_backup(&self) -> CommandResult {
+        run_xalog(&["verify", "--backup-directory", self.backup_directory.to_str().unwrap()])
+    }
+}
+
+#[tokio::test]
+async fn a_backup_replaces_the_damaged_files_that_it_would_keep() {
+    let fixture = Fixture::start_with_backup().await;
+    flip_bits(find_bytes(&fixture.backup_directory, "segment", "live-value"), &[1]);
+    flip_bits(find_bytes(&fixture.backup_directory, "table", "a-slot"), &[1]);
+    fixture.verify_backup().assert_failure(8, "the log is damaged");
+    let result = fixture.back_up();
+    assert_eq!(result.stderr.matches("replaced a damaged part").count(), 2, "{result:?}");
+    result.assert_success();
+    fixture.verify_backup().assert_success();
+}
+
+#[tokio::test]
+async fn a_backup_whose_end_is_unknown_is_not_overwritten() {
+    let fixture = Fixture::start_with_backup().await;
+    flip_bits((fixture.backup_directory.join("log/manifest"), 20), &[1]);
+    let checksums = compute_file_checksums(&fixture.backup_directory);
+    fixture.back_up().assert_failure(8, "may have records that the source lacks");
+    assert_eq!(compute_file_checksums(&fixture.backup_directory), checksums);
+}
+
+#[tokio::test]
+async fn a_damaged_value_under_a_valid_batch_checksum_fails_the_backup() {
+    /// Adding the polynomial of CRC-32C to any five bytes of a batch keeps its checksum.
+    const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let fixture = Fixture::start();
+    let operations = vec![operation::put("a", "first-value"), operation::put("b", "other-value")];
+    create_branch(&fixture.node.create_client(), "both").execute_and_commit(operations).await.unwrap();
+    fixture.back_up().assert_success();
+    try_put(&fixture.node.create_client(), "later", "value").await.unwrap();
+    let find_value = |value| find_bytes(&fixture.node.process.data_directory, "segment", value);
+    let (path, offset) = find_value("first-value").min(find_value("other-value"));
+    // The bytes span both values, so that neither keeps its own checksum.
+    flip_bits((path, offset + "first-value".len() - 2), &POLYNOMIAL);
+    fixture.back_up().assert_failure(8, "head-000000000000.segment is damaged");
+    fixture.verify_backup().assert_success();
+}
+
+#[tokio::test]
+async fn a_damaged_table_of_the_node_never_enters_a_backup() {
+    let mut fixture = Fixture::start();
+    fixture.back_up().assert_success();
+    try_put(&fixture.node.create_client(), "a-slot", "value").await.unwrap();
+    fixture.node.run_command(&["checkpoint"]).assert_success();
+    flip_bits(find_bytes(&fixture.node.process.data_directory, "table", "a-slot"), &[1]);
+    fixture.back_up().assert_failure(4, "would lose its own");
+    fixture.verify_backup().assert_success();
+
+    fixture.backup_directory.set_extension("new");
+    fixture.back_up().assert_failure(0, "has every record but no index");
+    fixture.verify_backup().assert_success();
+    fixture.restore("restored", &["--accept-data-loss"]).assert_success();
+    assert_eq!(try_get(&fixture.node.crash_and_restart(), "a-slot").await.unwrap().as_deref(), Some("value"));
+}
+
+#[tokio::test]
+async fn a_damaged_backup_restores_its_intact_rows_with_the_status_that_verify_predicts() {
+    let mut fixture = Fixture::start_with_backup().await;
+    for (extension, pattern, verify_code, restore_code, message) in [
+        ("segment", "dead-value", 10, 0, "no data is lost"),
+        ("table", "a-slot", 10, 0, "has every record but no index"),
+        ("segment", "live-value", 8, 8, "key a-slot"),
+    ] {
+        let location = find_bytes(&fixture.backup_directory, extension, pattern);
+        flip_bits(location.clone(), &[1]);
+        assert_eq!(fixture.verify_backup().exit_code, Some(verify_code));
+        fixture.restore(pattern, &["--accept-data-loss"]).assert_failure(restore_code, message);
+        let client = fixture.node.crash_and_restart();
+        assert_eq!(try_get(&client, "row-0").await.unwrap(), Some("a".repeat(10_000)));
+        match try_get(&client, "a-slot").await {
+            result if restore_code == 0 => assert_eq!(result.unwrap().as_deref(), Some("live-value")),
+            result => drop(assert_refused(result, ErrorCode::DataCorrupted)),
+        }
+        flip_bits(location, &[1]);
+    }
+}
+
+#[tokio::test]
+async fn verify_and_restore_both_refuse_a_backup_without_an_intact_role() {
+    let mut fixture = Fixture::start_with_backup().await;
+    let path = fixture.backup_directory.join("log/replica");
+    flip_bits((path.clone(), 20), &[1]);
+    fixture.verify_backup().assert_failure(8, "log/replica");
+    fixture.restore("restored", &[]).assert_failure(8, "log/replica");
+    fs::remove_file(path).unwrap();
+    fixture.verify_backup().assert_failure(4, "holds no backup");
+    fixture.restore("restored", &[]).assert_failure(4, "holds no backup");
+}

@@ -1,0 +1,106 @@
+//! A fleet is at one cut, or a command says that it is not.
+
+use std::fs;
+
+use super::*;
+use crate::support::group::TestGroup;
+
+#[tokio::test]
+async fn a_restored_store_does_not_catch_up_from_a_mirror_that_has_later_commits() {
+    let directory = create_directory();
+    let options = ClusterOptions { mirror_count: 1, ..ClusterOptions::new(EXECUTABLE, directory.path(), 1) };
+    let mut fleet = Fleet { cluster: LocalCluster::start(&options).unwrap(), directory };
+    fleet.commit_everywhere("before").await;
+    fleet.back_up().assert_success();
+    fleet.commit_everywhere("after").await;
+    // The mirror's incarnation then exceeds the one that the restore starts.
+    for _ in 0..2 {
+        fleet.cluster.nodes[0].restart().unwrap();
+        fleet.wait_until_ready().await;
+    }
+    fleet.restore_backup("restored", &["--store-id", &fleet.get_store_id(0)]).assert_success();
+    let path = fleet.get_path("restored");
+    let node = &mut fleet.cluster.nodes[0];
+    node.data_directory = path;
+    let _ = node.restart();
+    let client = fleet.create_client(0);
+    tokio::select! {
+        result = try_get(&client, "after") => panic!("the node serves: {result:?}"),
+        () = wait_until("the node exits", async || {
+            let node = &mut fleet.cluster.nodes[0];
+            node.poll_exit().unwrap();
+            node.get_process_id().is_none()
+        }) => {}
+    }
+    let node = &mut fleet.cluster.nodes[0];
+    assert!(node.read_log_tail().contains("Two histories of one store"), "{}", node.read_log_tail());
+
+    node.mirrors[0].kill().unwrap();
+    fs::remove_dir_all(&node.mirrors[0].data_directory).unwrap();
+    node.mirrors[0].start().unwrap();
+    node.restart().unwrap();
+    assert_eq!([fleet.find_key("before").await.len(), fleet.find_key("after").await.len()], [1, 0]);
+}
+
+#[tokio::test]
+async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_emptied() {
+    let mut group = TestGroup::start().await;
+    let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
+    let client = Client::new(&group.get_endpoint(), build_client_options()).unwrap();
+    try_put(&client, "before", "value").await.unwrap();
+    run_xalog(&["backup", &backup_flag, "--endpoints", &group.get_endpoint(), LONG_HOLD_FLAG])
+        .assert_success();
+    try_put(&client, "after", "value").await.unwrap();
+    drop(client);
+    let store_id = group.members[0].read_store_id().unwrap().to_string();
+    for member in &mut group.members {
+        member.kill().unwrap();
+        fs::remove_dir_all(&member.data_directory).unwrap();
+    }
+    let path = group.members[0].data_directory.to_str().unwrap();
+    run_xalog(&[
+        "restore",
+        &backup_flag,
+        "--store-id",
+        &store_id,
+        "--data-directory",
+        path,
+        "--accept-data-loss",
+    ])
+    .assert_success();
+    group.start_members().await;
+    let client = group.connect_to_leader().await;
+    assert_eq!(
+        [try_get(&client, "before").await.unwrap(), try_get(&client, "after").await.unwrap()],
+        [Some("value".into()), None]
+    );
+}
+
+#[tokio::test]
+async fn verify_compares_every_store_with_the_fleet_manifest() {
+    let fleet = Fleet::start(1, &[]).await;
+    fleet.prepare_branch("booking", 0).await;
+    fleet.back_up().assert_success();
+    let verify_backup = || run_xalog(&["verify", &fleet.get_backup_flag()]);
+    let (path, manifest) = (fleet.get_path("backup/fleet.json"), fleet.read_manifest_without_checksum());
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("rollback", "commit")).unwrap();
+    verify_backup().assert_failure(8, "fleet.json\" is damaged");
+    fleet.restore_backup("restored", &[]).assert_failure(8, "fleet.json\" is damaged");
+
+    fs::write(&path, manifest.replace("1:booking:branch-0", "1:booking:branch-1")).unwrap();
+    verify_backup().assert_failure(8, "whether branch 1:booking:branch-0 is in doubt");
+    fs::write(&path, manifest).unwrap();
+    verify_backup().assert_success();
+
+    fleet.commit_everywhere("later").await;
+    let store_path = fleet.get_path("backup/cut-1").join(fleet.get_store_id(0));
+    run_xalog(&[
+        "backup",
+        "--endpoint",
+        &fleet.get_endpoint(0),
+        "--backup-directory",
+        store_path.to_str().unwrap(),
+    ])
+    .assert_success();
+    verify_backup().assert_failure(8, "but the fleet's cut is at");
+}

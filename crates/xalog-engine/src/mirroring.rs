@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
-use xalog_log::{Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file};
+use xalog_log::{IoAction, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file};
 
 pub use crate::{
     checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, xa::queries::STALE_PROPERTY,
@@ -72,9 +72,10 @@ impl StoreView<'_> {
 
     /// Returns whether the damage that `error` reports is gone.
     pub(crate) async fn repair_from_mirror(&self, error: &LogError) -> bool {
-        let (Some(replicator), LogError::Corrupted { path, .. }) = (self.log.get_replicator(), error) else {
+        let (LogError::Corrupted { path, .. } | LogError::Io { action: IoAction::Read, path, .. }) = error else {
             return false;
         };
+        let Some(replicator) = self.log.get_replicator() else { return false };
         match path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?)) {
             Some(segment) => replicator.repair_segment(segment).await,
             None => false,

@@ -128,8 +128,8 @@ impl Storage {
 
     /// Reads without verifying a checksum.
     pub fn read_bytes(&self, number: u64, offset: u64, length: usize, mode: ReadMode) -> io::Result<Vec<u8>> {
-        let (file, mut bytes) = (self.get_file(number, mode)?, vec![0; length]);
-        file.read_at(&mut bytes, offset, mode)?;
+        let mut bytes = vec![0; length];
+        xalog_log::retry_failed_read(|| self.get_file(number, mode)?.read_at(&mut bytes, offset, mode))?;
         self.block_read_count.fetch_add(1, Ordering::Relaxed);
         Ok(bytes)
     }

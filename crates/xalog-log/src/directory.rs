@@ -23,7 +23,7 @@ use xalog_platform::{
 };
 
 use crate::{
-    error::{IoAction, IoContext, LogError, is_resource_exhausted},
+    error::{IoAction, IoContext, LogError, retry_failed_read},
     hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
     metadata_file,
@@ -390,7 +390,8 @@ impl LogDirectory {
 
     pub fn open_reader(&self, segment: SegmentId) -> Result<SegmentReader, LogError> {
         let path = self.get_segment_path(segment);
-        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+        let file = retry_failed_read(|| self.environment.file_system.open_for_reading(&path));
+        let file = file.with_path(IoAction::Open, &path)?;
         SegmentReader::new(file, path, segment, self.identity.salt)
     }
 
@@ -431,20 +432,23 @@ impl LogDirectory {
     pub fn read_at(&self, location: Location, buffer: &mut [u8], mode: ReadMode) -> Result<(), ReadError> {
         let segment = location.segment;
         let removal_count = self.removal_count.load(Ordering::SeqCst);
-        let file = self.open_segments.get(&segment).map_or_else(|| self.open_segment(segment, mode), Ok);
-        let result = file.and_then(|file| file.read_at(buffer, location.offset.into(), mode));
+        let result = retry_failed_read(|| {
+            let file = self.open_segments.get(&segment).map_or_else(|| self.open_segment(segment, mode), Ok);
+            file?.read_at(buffer, location.offset.into(), mode)
+        });
         let may_be_removed = result.is_err() || self.removal_count.load(Ordering::SeqCst) != removal_count;
         if may_be_removed && !self.manifest.read().segments.contains_key(&segment) {
             return Err(ReadError::SegmentRemoved);
         }
         match result {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(ReadError::WouldBlock),
-            Err(error) if is_resource_exhausted(&error) => Err(error)
-                .with_path(IoAction::Read, &self.get_segment_path(segment))
-                .map_err(ReadError::Failed),
-            Err(error) => {
+            // The segment is listed and the bytes are synced, so they must exist.
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
                 let path = self.get_segment_path(segment);
                 Err(ReadError::Failed(LogError::from_corruption(&path, location.offset, error)))
+            }
+            Err(error) => {
+                Err(error).with_path(IoAction::Read, &self.get_segment_path(segment)).map_err(ReadError::Failed)
             }
             Ok(()) => Ok(()),
         }

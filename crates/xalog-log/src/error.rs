@@ -11,6 +11,16 @@ pub fn is_resource_exhausted(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
+/// Runs `read` a second time if it fails, because one error says nothing about a file. An error that this
+/// returns, other than `WouldBlock` and [`is_resource_exhausted`], is a reason to repair the file from a copy.
+/// No error ever shows that the bytes are absent or wrong, so none permits discarding them.
+pub fn retry_failed_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    match read() {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock && !is_resource_exhausted(&error) => read(),
+        result => result,
+    }
+}
+
 /// The operation that an I/O error interrupted. Its lowercase name is the verb of the error message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoAction {
@@ -71,6 +81,11 @@ impl LogError {
     /// A read that failed for this reason may be repeated.
     pub fn is_resource_exhausted(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_resource_exhausted(cause))
+    }
+
+    /// The file's content is unknown, and nothing has changed. Unlike a write or a sync, the read may be repeated.
+    pub fn is_failed_read(&self) -> bool {
+        self.is_resource_exhausted() || matches!(self, Self::Io { action: IoAction::Read, .. })
     }
 
     /// The operation had no effect, and may be repeated once the volume has free space.

@@ -113,11 +113,10 @@ impl FollowerLog {
         let from = checkpoint.filter(|position| !is_outdated(position));
         let end = log.replay(from, |_| Ok::<(), LogError>(()))?;
         directory.synced_sequence.store(end.position.sequence, Ordering::Release);
-        let torn_tail_length = end
-            .torn_tail
-            .map(|tail| tail.length)
-            .or_else(|| directory.measure_saved_tail(end.next_batch))
-            .unwrap_or(0);
+        let torn_tail_length = match end.torn_tail {
+            Some(tail) => tail.length,
+            None => directory.measure_saved_tail(end.next_batch)?,
+        };
         let allocator = Allocator {
             directory,
             lock: Mutex::default(),
@@ -298,7 +297,8 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
         Ok(None) | Err(LogError::Corrupted { .. }) => return Ok(()),
         Err(error) => return Err(error),
     };
-    let (segment, end_offset) = (SegmentId(u64::from_le_bytes(segment)), u32::from_le_bytes(end_offset));
+    let segment = SegmentId(u64::from_le_bytes(segment));
+    let [start_offset, end_offset] = [start_offset, end_offset].map(u32::from_le_bytes);
     let manifest = directory.get_manifest();
     let successor = segment.get_successor();
     if manifest.segments.contains_key(&segment) {
@@ -307,12 +307,15 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
         file.sync().with_path(IoAction::Sync, &path)?;
         file.drop_cache().with_path(IoAction::Evict, &path)?;
         let mut reader = directory.open_reader(segment)?;
-        let has_later_batch = reader.read_header(end_offset)?.is_some()
+        let mut is_synced = reader.read_header(end_offset)?.is_some()
             || (manifest.segments.contains_key(&successor)
                 && directory.open_reader(successor)?.read_header(0)?.is_some());
-        if !has_later_batch
-            && let Some(offset) = reader.find_damage(u32::from_le_bytes(start_offset), end_offset)?
-        {
+        // The manifest's position passes a record of the group only after the sync of all of it.
+        for offset in (start_offset..end_offset).step_by(BLOCK_SIZE) {
+            is_synced = is_synced
+                || reader.read_header(offset)?.is_some_and(|header| header.first_sequence <= manifest.synced_sequence);
+        }
+        if !is_synced && let Some(offset) = reader.find_damage(start_offset, end_offset)? {
             directory.cut_torn_tail(TornTail {
                 location: Location { segment, offset },
                 length: end_offset.min(reader.get_file_length() as u32).saturating_sub(offset),

@@ -30,7 +30,7 @@ mod writer;
 
 pub use directory::{LogDirectory, ReadError, create_log};
 pub use epoch_rounds::EpochRounds;
-pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full};
+pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full, retry_failed_read};
 pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use large_payload::LargePayload;
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};

@@ -9,7 +9,7 @@ use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
-    error::{IoAction, IoContext, LogError},
+    error::{IoAction, IoContext, LogError, retry_failed_read},
     record::Record,
     replication::LogTip,
     segment::{Location, SegmentId},
@@ -105,7 +105,8 @@ pub struct SegmentReader {
 
 impl SegmentReader {
     pub fn new(file: Arc<dyn File>, path: PathBuf, segment: SegmentId, salt: u64) -> Result<Self, LogError> {
-        let file_length = file.get_length().with_path(IoAction::Read, &path)?.min(u32::MAX.into()) as usize;
+        let file_length = retry_failed_read(|| file.get_length()).with_path(IoAction::Read, &path)?;
+        let file_length = file_length.min(u32::MAX.into()) as usize;
         Ok(Self {
             file,
             path,
@@ -161,7 +162,7 @@ impl SegmentReader {
             for (chunk, offset) in
                 self.buffer[kept_length..new_length].chunks_mut(chunk_size).zip(chunk_offsets)
             {
-                self.file.read_at(chunk, offset, ReadMode::Blocking).with_path(IoAction::Read, &self.path)?;
+                retry_failed_read(|| self.file.read_at(chunk, offset, ReadMode::Blocking)).with_path(IoAction::Read, &self.path)?;
             }
             self.buffered_length = new_length;
         }

@@ -291,15 +291,17 @@ impl RecoveringLog {
 }
 
 impl LogDirectory {
-    /// Returns the length of the longest readable tail that [`Self::cut_torn_tail`] has saved from `location`.
-    pub(crate) fn measure_saved_tail(&self, location: Location) -> Option<u32> {
-        let file_system = &*self.environment.file_system;
+    /// Returns the length of the longest tail that [`Self::cut_torn_tail`] has saved from `location`, or 0.
+    pub(crate) fn measure_saved_tail(&self, location: Location) -> Result<u32, LogError> {
+        let (file_system, directory) = (&*self.environment.file_system, self.get_path());
         let prefix = Path::new(&location.segment.to_string()).with_extension(format!("{}-", location.offset));
-        let (prefix, names) = (prefix.to_str()?, file_system.list_directory(self.get_path()).ok()?);
-        let measure_file =
-            |name: &String| file_system.open_for_reading(&self.get_path().join(name)).ok()?.get_length().ok();
-        let saved_names = names.iter().filter(|name| name.starts_with(prefix) && name.ends_with(".torn"));
-        saved_names.filter_map(measure_file).max()?.try_into().ok()
+        let names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
+        let is_saved_tail = |name: &&String| name.starts_with(&*prefix.to_string_lossy()) && name.ends_with(".torn");
+        names.iter().filter(is_saved_tail).try_fold(0, |max_length: u32, name| {
+            let path = directory.join(name);
+            let length = file_system.open_for_reading(&path).and_then(|file| file.get_length());
+            Ok(max_length.max(length.with_path(IoAction::Open, &path)?.try_into().unwrap_or(u32::MAX)))
+        })
     }
 
     /// The bytes are saved because media damage to the very last batch looks the same.

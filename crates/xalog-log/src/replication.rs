@@ -204,37 +204,44 @@ impl LogDirectory {
             .collect()
     }
 
-    /// [`crate::SegmentReader::find_damage`] from `offset` on, in a log that ends at `tip`.
+    /// Returns the offset of the first batch from `offset` on that needs a repair, in a log that ends at `tip`.
+    /// That includes one that is unreadable in two attempts, whose bytes may be intact: the result permits
+    /// replacing the batch with a copy, but not discarding it.
     pub fn find_segment_damage(
         &self,
         segment: SegmentId,
-        offset: u32,
+        mut offset: u32,
         tip: LogTip,
     ) -> Result<Option<u32>, LogError> {
         let end_offset = if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX };
-        match self.open_reader(segment) {
-            Ok(mut reader) => {
-                reader.is_background = true;
-                reader.find_damage(offset, end_offset)
-            }
+        let result = self.open_reader(segment).and_then(|mut reader| {
+            reader.is_background = true;
+            reader.skip_intact_batches(&mut offset, end_offset)
+        });
+        match result {
+            Ok(true) => Ok(None),
             Err(error) if error.is_resource_exhausted() => Err(error),
-            Err(_) => Ok(Some(offset)),
+            Ok(false) | Err(_) => Ok(Some(offset)),
         }
+    }
+
+    /// [`Self::verify_prefix`], with an error as false.
+    pub fn can_extend(&self, tip: LogTip, own_tip: LogTip) -> bool {
+        self.verify_prefix(tip, own_tip).unwrap_or(false)
     }
 
     /// Whether the log that ends at `tip` is a prefix of this one, which ends at `own_tip`, and no
     /// batch in between has been cleaned.
-    pub fn can_extend(&self, tip: LogTip, own_tip: LogTip) -> bool {
+    pub fn verify_prefix(&self, tip: LogTip, own_tip: LogTip) -> Result<bool, LogError> {
         let manifest = self.get_manifest();
         let numbers = tip.last_batch.segment.get_number()..=own_tip.last_batch.segment.get_number();
         let read_header = || self.open_reader(tip.last_batch.segment)?.read_header(tip.last_batch.offset);
-        tip <= own_tip
+        Ok(tip <= own_tip
             && numbers
                 .into_iter()
                 .all(|number| manifest.segments.contains_key(&SegmentId::from_head_number(number)))
             && (tip.incarnation == own_tip.incarnation
-                || read_header()
-                    .is_ok_and(|header| header.is_some_and(|header| header.incarnation == tip.incarnation)))
+                || read_header()?.is_some_and(|header| header.incarnation == tip.incarnation)))
     }
 
     /// Returns the synced batches from `start` to `end`, or to the end of the segment, or the first
@@ -275,26 +282,32 @@ impl LogDirectory {
 
 impl crate::reader::SegmentReader {
     /// Returns the offset of the first damaged batch from `offset` up to `end_offset`, or up to the
-    /// batch that ends the segment. An unreadable batch counts as damaged, unless the error is one for
-    /// which [`LogError::is_resource_exhausted`] holds.
+    /// batch that ends the segment. A failed read is an error, and not damage.
     pub fn find_damage(&mut self, mut offset: u32, end_offset: u32) -> Result<Option<u32>, LogError> {
-        while offset < end_offset {
-            let batch = match self.read_batch(offset) {
-                Err(error) if error.is_resource_exhausted() => return Err(error),
-                result => result.ok().flatten(),
-            };
-            match batch.filter(|batch| batch.is_intact()) {
-                None => return Ok(Some(offset)),
-                Some(batch) if batch.header.ends_segment => break,
-                Some(batch) => offset += batch.bytes.len() as u32,
-            }
-        }
-        Ok(None)
+        Ok((!self.skip_intact_batches(&mut offset, end_offset)?).then_some(offset))
     }
 
-    /// Yields the valid headers at any offset, also those that follow damage.
-    pub fn scan_headers(&mut self) -> impl DoubleEndedIterator<Item = BatchHeader> {
+    /// Returns whether all batches are intact. Otherwise `offset` is that of the damaged or unreadable one.
+    fn skip_intact_batches(&mut self, offset: &mut u32, end_offset: u32) -> Result<bool, LogError> {
+        while *offset < end_offset {
+            match self.read_batch(*offset)?.filter(|batch| batch.is_intact()) {
+                None => return Ok(false),
+                Some(batch) if batch.header.ends_segment => break,
+                Some(batch) => *offset += batch.bytes.len() as u32,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Yields the valid headers at any offset, also those that follow damage, and an error for each
+    /// unreadable block.
+    pub fn read_headers(&mut self) -> impl DoubleEndedIterator<Item = Result<BatchHeader, LogError>> {
         let offsets = (0..self.get_file_length()).step_by(BLOCK_SIZE);
-        offsets.filter_map(|offset| self.read_header(offset as u32).ok().flatten())
+        offsets.filter_map(|offset| self.read_header(offset as u32).transpose())
+    }
+
+    /// [`Self::read_headers`] without the errors, so the absence of a header proves nothing.
+    pub fn scan_headers(&mut self) -> impl DoubleEndedIterator<Item = BatchHeader> {
+        self.read_headers().flatten()
     }
 }

@@ -109,7 +109,8 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     /// Returns the free bytes of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
-    /// Whether the file exists and has another name, under which a write would be visible too.
+    /// Whether the file exists and has another name, under which a write would be visible too. True if
+    /// that cannot be determined.
     fn is_hard_linked(&self, _path: &Path) -> bool {
         false
     }
@@ -266,9 +267,11 @@ impl FileSystem for OsFileSystem {
         fs::remove_file(path)?;
         // Another name may keep the contents.
         if let Some(file) = file.filter(|file| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0)) {
-            // Without the sync, a power loss could restore the name of a shortened file. After an
-            // error, closing the file frees the rest at once.
-            let _ = self.sync_directory(&path.with_file_name(".")).and_then(|()| shorten_gradually(&file, 0));
+            // Without the sync, a power loss could restore the name of a shortened file. The kernel reports a
+            // failed sync once, so a later one would not show it. Even ENOSPC must not read as "no effect".
+            self.sync_directory(&path.with_file_name(".")).map_err(io::Error::other)?;
+            // After an error, closing the file frees the rest at once.
+            let _ = shorten_gradually(&file, 0);
         }
         Ok(())
     }
@@ -329,7 +332,8 @@ impl FileSystem for OsFileSystem {
         match rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::NLINK) {
             Ok(status) => status.stx_nlink > 1,
             Err(Errno::NOENT) => false,
-            Err(_) => fs::metadata(path).is_ok_and(|metadata| metadata.nlink() > 1),
+            Err(_) => fs::metadata(path)
+                .map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |metadata| metadata.nlink() > 1),
         }
     }
 

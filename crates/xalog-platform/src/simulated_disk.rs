@@ -60,6 +60,8 @@ impl Writeback {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum IoKind {
+    /// Of an existing file, or of a directory to list it.
+    Open,
     Read,
     Write,
     Sync,
@@ -86,7 +88,7 @@ pub enum FaultEffect {
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub effect: FaultEffect,
-    /// `None` matches every kind except [`IoKind::Read`].
+    /// `None` matches every kind except [`IoKind::Open`] and [`IoKind::Read`].
     pub kind: Option<IoKind>,
     /// Matches the paths that contain it. For a rename, the path is the destination.
     pub path_substring: &'static str,
@@ -106,7 +108,7 @@ impl Fault {
     }
 
     fn matches_operation(&self, kind: IoKind, path: &Path) -> bool {
-        self.kind.map_or(kind != IoKind::Read, |expected_kind| expected_kind == kind)
+        self.kind.map_or(!matches!(kind, IoKind::Open | IoKind::Read), |expected_kind| expected_kind == kind)
             && (self.path_substring.is_empty() || path.to_string_lossy().contains(self.path_substring))
     }
 }

@@ -176,7 +176,7 @@ impl Cleaner {
                 },
             };
             return match result {
-                Err(StoreError::Log(error)) if error.is_resource_exhausted() => {
+                Err(StoreError::Log(error)) if error.is_failed_read() => {
                     tracing::warn!(%error, "the cleaner will try again");
                     Ok(false)
                 }

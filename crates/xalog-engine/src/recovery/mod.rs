@@ -286,8 +286,9 @@ pub(crate) fn read_checkpoint(
     let checkpoint = match Checkpoint::read_file(&*environment.file_system, &path) {
         Ok(Some(checkpoint)) => checkpoint,
         Ok(None) => return Ok(None),
-        Err(error @ LogError::NewerFormat { .. }) => return Err(error.into()),
-        Err(error) => return Err(StoreError::IndexDamaged(error.to_string())),
+        Err(error @ LogError::Corrupted { .. }) => return Err(StoreError::IndexDamaged(error.to_string())),
+        // A rebuild would delete a checkpoint that may be intact.
+        Err(error) => return Err(error.into()),
     };
     // After a process crash it may be named only in the page cache, yet it permits deletions.
     environment.file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)?;

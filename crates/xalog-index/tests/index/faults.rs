@@ -56,7 +56,8 @@ fn missing_short_foreign_or_unreadable_table_is_damage() {
     let (disk, state) = create_tables(0, 1);
     let read_key =
         || try_open_index(&disk, &get_options(), &state).unwrap().get(&create_key(0), ReadMode::Blocking);
-    disk.schedule_fault(Fault::fail_next(IoKind::Read, ""));
+    // A read is repeated once.
+    (0..2).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, "")));
     assert_damaged(read_key());
     assert_eq!(read_key().unwrap(), Some(create_location(0)));
 

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use tokio::time::sleep;
-use xalog_log::{FollowerLog, IoAction, Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{FollowerLog, IoAction, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::{
     Environment,
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
@@ -98,17 +98,59 @@ async fn a_spare_segment_is_created_again_after_the_volume_was_full() {
     }
 }
 
+/// Writes two batches at once. Returns the tip before them.
+async fn append_group(source: &Log, follower: &mut FollowerLog) -> LogTip {
+    while follower.get_tip().unwrap().next_batch.offset > 0 {
+        append_next_batch(source, follower).await.unwrap();
+    }
+    append_next_batch(source, follower).await.unwrap();
+    let tip = follower.get_tip().unwrap();
+    let group = source.read_batches(tip.next_batch, source.get_tip().next_batch, 8192).unwrap();
+    follower.append_batches(&group, SEGMENT_SIZE).unwrap().unwrap();
+    tip
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_reads_never_cut_an_intact_group() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    append_group(&source, &mut follower).await;
+    for (kind, fault_count) in [(IoKind::Read, 1), (IoKind::Read, 2), (IoKind::Open, 1), (IoKind::Open, 2)] {
+        for skip_count in 0.. {
+            let disk = disk.fork(1);
+            (0..fault_count).for_each(|_| disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(kind, "") }));
+            match open_follower(&disk) {
+                Ok(reopened) => assert_eq!(reopened.get_tip(), follower.get_tip(), "{kind:?} {skip_count}"),
+                Err(error) => assert!(matches!(error, LogError::Io { .. }), "{error}"),
+            }
+            disk.crash_process();
+            assert_eq!(open_follower(&disk).unwrap().get_tip(), follower.get_tip(), "{kind:?} {skip_count}");
+            if disk.take_injected_faults().is_empty() {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_group_that_the_manifest_records_as_synced_is_not_cut() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    let start = append_group(&source, &mut follower).await.next_batch;
+    follower.get_directory().set_property("name", Some("value")).unwrap();
+    disk.lose_power();
+    let path = source.get_segment_path(start.segment);
+    disk.flip_bit(&path, start.offset.into(), 0);
+    let bytes = disk.read_file(&path);
+    assert!(matches!(open_follower(&disk), Err(LogError::Corrupted { .. })));
+    assert!(disk.read_file(&path) == bytes, "opening the log has changed {path:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_damaged_last_group_is_reported_until_the_next_append() {
     let (source, disk) = create_source_and_old_copy().await;
     let mut follower = open_follower(&disk).unwrap();
-    while follower.get_tip().unwrap().next_batch.offset > 0 {
-        append_next_batch(&source, &mut follower).await.unwrap();
-    }
-    append_next_batch(&source, &mut follower).await.unwrap();
-    let (directory, tip) = (source.get_directory(), follower.get_tip().unwrap());
-    let group = directory.read_batches(tip.next_batch, source.get_tip().next_batch, 8192).unwrap();
-    follower.append_batches(&group, SEGMENT_SIZE).unwrap().unwrap();
+    let (directory, tip) = (source.get_directory(), append_group(&source, &mut follower).await);
     disk.flip_bit(directory.get_segment_path(tip.next_batch.segment), tip.next_batch.offset.into(), 0);
     // The first start cuts the group off.
     for _ in 0..2 {

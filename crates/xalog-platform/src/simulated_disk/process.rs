@@ -55,11 +55,11 @@ impl FileSystem for Process {
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.open_file(&mut *self.lock_state()?, path, false)
+        self.open_file(&mut *self.start_operation(IoKind::Open, path)?, path, false)
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.open_file(&mut *self.lock_state()?, path, true)
+        self.open_file(&mut *self.start_operation(IoKind::Open, path)?, path, true)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -107,7 +107,7 @@ impl FileSystem for Process {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        let mut state = self.lock_state()?;
+        let mut state = self.start_operation(IoKind::Open, path)?;
         let mut names: Vec<String> = state.get_directory(path)?.entries.keys().cloned().collect();
         let subdirectories = state.directories.keys().filter(|directory| directory.parent() == Some(path));
         names.extend(subdirectories.filter_map(|directory| Some(directory.file_name()?.to_str()?.into())));

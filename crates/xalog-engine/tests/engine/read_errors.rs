@@ -1,0 +1,81 @@
+//! A failed open or read says nothing about a file, so it must not make the node discard one, or stop.
+
+use std::{path::Path, time::Duration};
+
+use tokio::time::sleep;
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, StoreError};
+use xalog_log::{LogError, SegmentId};
+use xalog_platform::{
+    simulated_disk::{Fault, FaultEffect, IoKind},
+    simulated_scheduler::SimulatedScheduler,
+};
+use xalog_proto::Completion::{Commit, Prepare};
+
+use crate::support::*;
+
+/// Has a row, a branch in doubt and a heuristic decision in its first segment, which is full.
+async fn create_used_node() -> TestNode {
+    let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+    node.start("row", vec![put("key", "value")], Commit).await.unwrap();
+    node.start("in doubt", vec![put("pending", "value")], Prepare).await.unwrap();
+    node.start("heuristic", vec![put("undone", "value")], Prepare).await.unwrap();
+    node.roll_back("heuristic", Some("a reason")).await.unwrap();
+    node.overwrite_other_keys(0, 200_000).await;
+    node.engine.write_checkpoint().await.unwrap();
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corruption() {
+    let node = create_used_node().await;
+    node.engine.clean_log().await.unwrap();
+    node.engine.close().await;
+    let faults = [IoKind::Open, IoKind::Read].map(|kind| {
+        [FaultEffect::Error, FaultEffect::Exhaustion].map(|effect| Fault { effect, ..Fault::fail_next(kind, "") })
+    });
+    for (fault, has_checkpoint) in faults.as_flattened().iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+        for skip_count in 0.. {
+            let disk = node.disk.fork(1);
+            if !has_checkpoint {
+                disk.delete_file("/data/index/checkpoint");
+            }
+            disk.schedule_fault(Fault { skip_count, ..fault.clone() });
+            let (environment, progress) =
+                (SimulatedScheduler::new(1).create_environment(&disk), RecoveryProgress::default());
+            let error = Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
+            let injected_faults = disk.take_injected_faults();
+            assert!(
+                matches!(error, None | Some(StoreError::Log(LogError::Io { .. }))),
+                "{injected_faults:?}: {error:?}"
+            );
+            assert!(!(has_checkpoint && progress.is_rebuilding()), "{injected_faults:?} caused a rebuild");
+            disk.crash_process();
+            if injected_faults.is_empty() {
+                break;
+            }
+            let restarted = TestNode::open(disk.into(), get_small_options());
+            assert_eq!(restarted.engine.get_status().recovery.was_rebuilt, !has_checkpoint);
+            assert_eq!(restarted.recover(0, Vec::new()).await.branches.len(), 1);
+            assert_eq!(restarted.read_value("key").await.unwrap(), b"value");
+            restarted.engine.close().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_reads_of_the_output_of_a_pass_do_not_stop_the_node() {
+    for fault_count in [1, 2, 5] {
+        let node = create_used_node().await;
+        (0..fault_count).for_each(|_| node.disk.schedule_fault(Fault::fail_next(IoKind::Read, "sealed")));
+        let segments = vec![SegmentId::from_head_number(0)];
+        while !node.engine.clean_segments(segments.clone()).await.unwrap().is_empty() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(node.disk.take_injected_faults().len(), fault_count);
+        node.commit("in doubt").await.unwrap();
+        let node = node.rebuild().await;
+        for key in ["key", "pending"] {
+            assert_eq!(node.read_value(key).await.unwrap(), b"value");
+        }
+    }
+}

@@ -1,0 +1,15 @@
+# One failed read of an intact checkpoint deleted it
+
+Status: fixed
+Scripts: replication/checkpoint-read-error-deletes-index
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** `EIO`, `ENOMEM` or `ENFILE` at the first read of `index/checkpoint` started a rebuild. With a damaged old
+  record as well, no later start succeeded.
+- **Cause:** `read_checkpoint` mapped every error to `IndexDamaged`. A single failed read of a table at startup had the
+  same effect.
+- **Fix:** Only bytes that were read and are wrong cause a rebuild. Any other error ends the start, and names the file.
+  A table counts as damaged after two failed attempts. Cost: a checkpoint on a bad sector must be deleted by the
+  operator.
+- **Test:** `xalog-engine/tests/engine/read_errors.rs`:
+  `no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corruption`.

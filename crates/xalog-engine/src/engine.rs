@@ -200,6 +200,7 @@ impl Engine {
         mut segments: Vec<xalog_log::SegmentId>,
     ) -> Result<Vec<xalog_log::SegmentId>, StoreError> {
         let node = self.get_node();
+        segments.iter().for_each(|segment| node.state.segments.lock().clear_damage(*segment));
         node.cleaner.requested_segments.lock().extend(&segments);
         let result = self.clean_log().await;
         node.cleaner.requested_segments.lock().retain(|segment| !segments.contains(segment));

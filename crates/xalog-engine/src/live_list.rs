@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use xalog_index::{Entry, Value};
 use xalog_log::{
-    Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId,
+    Location, LogDirectory, LogError, RecordBuffer, SealedWriter, SegmentId,
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE},
 };
 
@@ -51,9 +51,10 @@ fn read_live_list(
 ) -> Result<Option<LiveList>, LogError> {
     let path = directory.get_segment_path(location.segment);
     let bytes = directory.read_listed_bytes(location, length)?;
-    match Record::parse(&bytes, location, &path).and_then(|record| record.decode()) {
+    match directory.parse_record(&bytes, location, &path).and_then(|record| record.decode()) {
         Ok(LogRecord::LiveList(list)) => Ok(Some(list)),
-        _ => Ok(None),
+        Ok(_) | Err(LogError::Corrupted { .. }) => Ok(None),
+        Err(error) => Err(error),
     }
 }
 
@@ -88,6 +89,7 @@ impl LiveListReader {
             }
             let mut reader = directory.open_reader(segment)?;
             while let Some(batch) = reader.read_next_batch()? {
+                batch.check_record_positions()?;
                 for record in batch.parse_records() {
                     let record = record?;
                     if let LogRecord::LiveList(LiveList { segment, horizon, .. }) = record.decode()?

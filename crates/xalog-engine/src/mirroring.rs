@@ -76,10 +76,14 @@ impl StoreView<'_> {
             return false;
         };
         let Some(replicator) = self.log.get_replicator() else { return false };
-        match path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?)) {
-            Some(segment) => replicator.repair_segment(segment).await,
-            None => false,
+        let Some(segment) = path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?)) else {
+            return false;
+        };
+        let is_repaired = replicator.repair_segment(segment).await;
+        if is_repaired {
+            self.state.segments.lock().clear_damage(segment);
         }
+        is_repaired
     }
 }
 

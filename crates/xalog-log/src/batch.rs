@@ -6,17 +6,19 @@
 use std::ops::Range;
 
 use crate::{
+    checksum_seed::ChecksumSeed,
     large_payload::{LargePayload, StagedFile},
     record::{Record, RecordBuffer, read_u32, read_u64},
     segment::{Location, SegmentId},
 };
 
 pub const BLOCK_SIZE: usize = 4096;
-/// Tag (8), header checksum (4), body checksum (4), body length (4), flags (4), first sequence
-/// number (8), incarnation (8).
+/// Tag (8), header checksum (4), body checksum (4), body length (4), flag and seed (4), first
+/// sequence number (8), incarnation (8).
 pub const BATCH_HEADER_SIZE: usize = 40;
 const TAG_SIZE: usize = 8;
 const FLAG_ENDS_SEGMENT: u32 = 1;
+const SEED_SHIFT: u32 = 1;
 
 /// Starts and ends every batch of one segment. The bytes that a recycled file still holds have
 /// another segment's tag, so they never parse.
@@ -35,10 +37,21 @@ impl SegmentTag {
         read_u64(block, 0) == self.0 || read_u64(block, BLOCK_SIZE - TAG_SIZE) == self.0
     }
 
-    fn compute_header_checksum(self, header: &[u8], offset: u32) -> u32 {
-        let seed = crc32c::crc32c_append(offset, &self.0.to_le_bytes());
-        crc32c::crc32c_append(seed, &header[12..BATCH_HEADER_SIZE])
+    /// Of every batch of the segment that is not staged.
+    pub(crate) fn get_seed(self) -> ChecksumSeed {
+        ChecksumSeed::from_bits(self.0)
     }
+
+    fn compute_header_checksum(self, header: &[u8], offset: u32) -> u32 {
+        let prefix_checksum = crc32c::crc32c_append(offset, &self.0.to_le_bytes());
+        let checksum = crc32c::crc32c_append(prefix_checksum, &header[12..BATCH_HEADER_SIZE]);
+        // A follower of an earlier release must not confirm a batch whose records it cannot verify.
+        if read_seed(header) == ChecksumSeed::UNBOUND { checksum } else { !checksum }
+    }
+}
+
+fn read_seed(header: &[u8]) -> ChecksumSeed {
+    ChecksumSeed(read_u32(header, 20) >> SEED_SHIFT)
 }
 
 fn get_padded_length(body_length: usize) -> usize {
@@ -53,6 +66,7 @@ pub struct BatchHeader {
     pub ends_segment: bool,
     pub body_length: u32,
     pub body_checksum: u32,
+    pub seed: ChecksumSeed,
 }
 
 impl BatchHeader {
@@ -64,6 +78,7 @@ impl BatchHeader {
             body_checksum: read_u32(block, 12),
             body_length: read_u32(block, 16),
             ends_segment: read_u32(block, 20) & FLAG_ENDS_SEGMENT != 0,
+            seed: read_seed(block),
             first_sequence: read_u64(block, 24),
             incarnation: read_u64(block, 32),
         })
@@ -79,24 +94,29 @@ pub(crate) struct BatchBuilder {
     pub start: Location,
     pub first_sequence: u64,
     pub ends_segment: bool,
+    tag: SegmentTag,
+    pub seed: ChecksumSeed,
     bytes: Vec<u8>,
-    /// The range of a [`LargePayload`] in `bytes`, and its checksum.
-    pub large_payload: Option<(Range<usize>, u32)>,
+    /// The range of a staged [`LargePayload`] in `bytes`, and its checksum.
+    pub staged_payload: Option<(Range<usize>, u32)>,
     /// Has that range, at the offsets that it has in `bytes`.
     pub staged_file: Option<Box<StagedFile>>,
 }
 
 impl BatchBuilder {
     /// `buffer` only lends its capacity.
-    pub fn new(start: Location, first_sequence: u64, mut buffer: Vec<u8>) -> Self {
+    pub fn new(salt: u64, start: Location, first_sequence: u64, mut buffer: Vec<u8>) -> Self {
+        let tag = SegmentTag::new(salt, start.segment);
         buffer.clear();
         buffer.resize(BATCH_HEADER_SIZE, 0);
         Self {
             start,
             first_sequence,
             ends_segment: false,
+            tag,
+            seed: tag.get_seed(),
             bytes: buffer,
-            large_payload: None,
+            staged_payload: None,
             staged_file: None,
         }
     }
@@ -110,10 +130,22 @@ impl BatchBuilder {
     ) -> Location {
         assert_eq!(self.get_body_length(), 0, "the batch would lose its records");
         assert!(payload.file.is_none() || self.start.offset == 0, "a staged payload must start a segment");
+        match &payload.file {
+            Some(file) => (self.seed, self.staged_payload) = (file.seed, Some((payload.range.clone(), file.checksum))),
+            None => payload.toggle_masks(self.seed, self.start.offset),
+        }
         record.write_around_payload(&mut payload, sequence);
         (self.bytes, self.staged_file) = (payload.batch_bytes, payload.file.map(Box::new));
-        self.large_payload = Some((payload.range, payload.checksum));
+        self.bind_checksums(BATCH_HEADER_SIZE, payload.range.end, record.get_checksum_offsets());
         self.start.advance_by(BATCH_HEADER_SIZE as u32)
+    }
+
+    /// Binds the checksum of the record at `record_index` of the batch, and those at `offsets` from `payload_index`.
+    #[inline]
+    fn bind_checksums(&mut self, record_index: usize, payload_index: usize, offsets: &[u32]) {
+        for index in offsets.iter().map(|offset| payload_index + *offset as usize).chain([record_index]) {
+            self.seed.toggle_mask(&mut self.bytes[index..], self.start.offset + index as u32);
+        }
     }
 
     pub fn get_body_length(&self) -> usize {
@@ -131,30 +163,42 @@ impl BatchBuilder {
     }
 
     pub fn push_record(&mut self, record: &RecordBuffer, sequence: u64) -> Location {
-        self.push_with_payload(record, sequence, &[])
+        self.push_with_payload(record, sequence, &[], record.get_checksum_offsets())
     }
 
-    /// Pushes `record` as if its payload had been extended by `payload`.
+    /// Pushes `record` as if its payload had been extended by `payload`. The whole payload has unbound checksums
+    /// at `checksum_offsets`.
     #[inline]
-    pub fn push_with_payload(&mut self, record: &RecordBuffer, sequence: u64, payload: &[u8]) -> Location {
-        let location = self.start.advance_by(self.bytes.len() as u32);
+    pub fn push_with_payload(
+        &mut self,
+        record: &RecordBuffer,
+        sequence: u64,
+        payload: &[u8],
+        checksum_offsets: &[u32],
+    ) -> Location {
+        let index = self.bytes.len();
         record.write_with_payload(&mut self.bytes, sequence, payload);
-        location
+        self.bind_checksums(index, index + record.get_payload_offset() as usize, checksum_offsets);
+        self.start.advance_by(index as u32)
     }
 
-    /// Reserves the padding too, because growing again would copy a large record.
-    pub fn push_copy(&mut self, record: &Record<'_>) -> Location {
-        let location = self.start.advance_by(self.bytes.len() as u32);
+    /// The payload of `record` has checksums at `checksum_offsets`. One that is invalid stays so.
+    pub fn push_copy(&mut self, record: &Record<'_>, checksum_offsets: &[u32]) -> Location {
+        // With the padding, because growing again would copy a large record.
         self.bytes.reserve(record.get_length() as usize + 2 * BLOCK_SIZE);
-        record.write_to(&mut self.bytes);
+        let (index, buffer) = (self.bytes.len(), RecordBuffer::from_metadata(record.metadata.to_vec()));
+        let location = self.push_with_payload(&buffer, record.sequence, record.payload, checksum_offsets);
+        for offset in checksum_offsets.iter().map(|offset| record.get_payload_offset() + offset) {
+            record.seed.toggle_mask(&mut self.bytes[index + offset as usize..], record.location.offset + offset);
+        }
         location
     }
 
-    pub fn finish(self, salt: u64, incarnation: u64) -> Vec<u8> {
-        let tag = SegmentTag::new(salt, self.start.segment);
+    pub fn finish(self, incarnation: u64) -> Vec<u8> {
+        let tag = self.tag;
         let body_length = self.get_body_length();
         let mut bytes = self.bytes;
-        let body_checksum = match self.large_payload {
+        let body_checksum = match self.staged_payload {
             None => crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..]),
             Some((range, checksum)) => {
                 let prefix_checksum = crc32c::crc32c(&bytes[BATCH_HEADER_SIZE..range.start]);
@@ -164,7 +208,7 @@ impl BatchBuilder {
                 )
             }
         };
-        let flags = if self.ends_segment { FLAG_ENDS_SEGMENT } else { 0 };
+        let flags = self.seed.0 << SEED_SHIFT | if self.ends_segment { FLAG_ENDS_SEGMENT } else { 0 };
         bytes[..8].copy_from_slice(&tag.0.to_le_bytes());
         bytes[12..16].copy_from_slice(&body_checksum.to_le_bytes());
         bytes[16..20].copy_from_slice(&(body_length as u32).to_le_bytes());

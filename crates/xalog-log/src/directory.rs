@@ -5,7 +5,7 @@
 
 use std::{
     any::Any,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -23,6 +23,7 @@ use xalog_platform::{
 };
 
 use crate::{
+    checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     hard_links::COPY_SEGMENT,
     manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
@@ -95,14 +96,16 @@ pub struct LogDirectory {
     pub(crate) free_space_floor: AtomicU64,
     pub(crate) is_busy: AtomicBool,
     path: PathBuf,
-    /// The manifest had an earlier format version when the directory was opened.
-    had_older_format: bool,
+    /// The manifest's file has an earlier format version.
+    has_older_format: AtomicBool,
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
     manifest: RwLock<Arc<Manifest>>,
     /// Serializes manifest writes. True while `manifest` has incarnations or lengths that the file lacks.
     is_manifest_dirty: Mutex<bool>,
     next_sealed_number: AtomicU64,
     open_segments: Cache<SegmentId, Arc<dyn File>>,
+    /// Of the segments in which a checksum has not matched the usual seed.
+    pub(crate) first_seeds: RwLock<BTreeMap<SegmentId, ChecksumSeed>>,
     /// Grows after a segment leaves `open_segments`, and before its file can be recycled.
     removal_count: AtomicU64,
     /// Grows when a listed segment gets another file, while `manifest` is write-locked.
@@ -149,7 +152,7 @@ impl LogDirectory {
         let unlisted_files =
             files.into_iter().filter(|segment| !manifest.segments.contains_key(segment)).collect();
         let mut directory = Self::new(environment, path, identity, manifest);
-        directory.had_older_format =
+        *directory.has_older_format.get_mut() =
             metadata_file::peek_version(&manifest_bytes) < Some(metadata_file::FORMAT_VERSION);
         (*directory.lock.write(), *directory.unlisted_files.lock()) = (Some(lock), unlisted_files);
         Ok(directory)
@@ -159,7 +162,7 @@ impl LogDirectory {
     pub(crate) fn transfer_ownership(&self, environment: &Environment) -> Self {
         let mut successor =
             Self::new(environment, &self.path, self.identity, Manifest::clone(&self.get_manifest()));
-        successor.had_older_format = self.had_older_format;
+        *successor.has_older_format.get_mut() = self.has_older_format.load(Ordering::Relaxed);
         *successor.lock.write() = self.lock.write().take();
         *successor.is_manifest_dirty.lock() = *self.is_manifest_dirty.lock();
         *successor.recyclable_files.lock() = std::mem::take(&mut self.recyclable_files.lock());
@@ -175,12 +178,13 @@ impl LogDirectory {
             free_space_floor: AtomicU64::new(0),
             is_busy: AtomicBool::new(false),
             path: path.into(),
-            had_older_format: false,
+            has_older_format: AtomicBool::new(false),
             lock: RwLock::default(),
             next_sealed_number: AtomicU64::new(manifest.next_sealed_number),
             manifest: RwLock::new(Arc::new(manifest)),
             is_manifest_dirty: Mutex::new(false),
             open_segments: Cache::new(environment.file_system.get_max_cached_file_count()),
+            first_seeds: RwLock::default(),
             removal_count: AtomicU64::new(0),
             replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
@@ -219,10 +223,10 @@ impl LogDirectory {
         self.manifest.read().clone()
     }
 
-    /// Records have no format version, so only the manifest keeps an earlier release from misreading
-    /// this one's. It must therefore be rewritten before the first of them.
+    /// An earlier release would take this one's batches for a torn tail, and only the manifest keeps it from
+    /// opening the log. That must therefore be rewritten before the first of them.
     pub(crate) fn upgrade_format_version(&self) -> Result<(), LogError> {
-        if self.had_older_format { self.update_manifest(|_| {}) } else { Ok(()) }
+        if self.has_older_format.load(Ordering::Relaxed) { self.update_manifest(|_| {}) } else { Ok(()) }
     }
 
     /// Readers see the change only once it is durable.
@@ -231,10 +235,12 @@ impl LogDirectory {
         let mut manifest = Manifest::clone(&self.get_manifest());
         manifest.synced_sequence = self.synced_sequence.load(Ordering::Acquire);
         change(&mut manifest);
+        manifest.remove_unused_seeds();
         let path = self.path.join(MANIFEST_FILE_NAME);
         metadata_file::replace(&*self.environment.file_system, &path, &metadata_file::encode(&manifest))?;
         *self.manifest.write() = Arc::new(manifest);
         *is_dirty = false;
+        self.has_older_format.store(false, Ordering::Relaxed);
         Ok(())
     }
 
@@ -243,6 +249,13 @@ impl LogDirectory {
     pub(crate) fn add_incarnation(&self, incarnation: Incarnation) {
         let mut is_dirty = self.is_manifest_dirty.lock();
         Arc::make_mut(&mut self.manifest.write()).incarnations.push(incarnation);
+        *is_dirty = true;
+    }
+
+    /// Sets a property in memory, for the next write of the manifest.
+    pub(crate) fn set_volatile_property(&self, name: String, value: String) {
+        let mut is_dirty = self.is_manifest_dirty.lock();
+        Arc::make_mut(&mut self.manifest.write()).properties.insert(name, value);
         *is_dirty = true;
     }
 
@@ -342,6 +355,7 @@ impl LogDirectory {
     pub(crate) fn release_files(&self, removed_files: Vec<(SegmentId, u32)>) -> Result<(), LogError> {
         for (segment, length) in self.take_unpinned_files(removed_files)? {
             self.open_segments.remove(&segment);
+            self.first_seeds.write().remove(&segment);
             self.removal_count.fetch_add(1, Ordering::SeqCst);
             self.recyclable_files.lock().add_file((segment, length));
         }
@@ -413,16 +427,17 @@ impl LogDirectory {
     /// [`Self::read_at`] for a segment that must stay listed during the read. Blocks.
     pub fn read_listed_bytes(&self, location: Location, length: usize) -> Result<Vec<u8>, LogError> {
         let mut bytes = vec![0; length];
-        match self.read_at(location, &mut bytes, ReadMode::Blocking) {
-            Ok(()) => Ok(bytes),
-            Err(ReadError::Failed(error)) => Err(error),
-            Err(error) => {
-                let reason = format!("a read of {length} bytes failed with {error:?}");
-                Err(LogError::from_corruption(
-                    &self.get_segment_path(location.segment),
-                    location.offset,
-                    reason,
-                ))
+        self.read_at(location, &mut bytes, ReadMode::Blocking).map_err(|error| self.to_log_error(error, location))?;
+        Ok(bytes)
+    }
+
+    /// For a blocking read of a segment that must stay listed.
+    pub(crate) fn to_log_error(&self, error: ReadError, location: Location) -> LogError {
+        match error {
+            ReadError::Failed(error) => error,
+            error => {
+                let path = self.get_segment_path(location.segment);
+                LogError::from_corruption(&path, location.offset, format!("a read failed with {error:?}"))
             }
         }
     }

@@ -161,6 +161,7 @@ impl FollowerLog {
         let directory = self.get_directory().clone();
         self.allocator.check_failure()?;
         self.clean_up()?;
+        directory.upgrade_format_version()?;
         let start = previous.next_batch;
         let end_offset = start.offset + bytes.len() as u32;
         let path = directory.get_segment_path(start.segment);

@@ -9,6 +9,7 @@ use std::{io, ops::Range, sync::Arc};
 
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE},
+    checksum_seed::ChecksumSeed,
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError, is_storage_full},
     log::Log,
@@ -22,7 +23,8 @@ pub struct LargePayload {
     pub(crate) batch_bytes: Vec<u8>,
     /// Within `batch_bytes`.
     pub(crate) range: Range<usize>,
-    pub(crate) checksum: u32,
+    /// Within `batch_bytes`. They are bound once the payload is staged or appended.
+    checksum_indexes: Vec<u32>,
     pub(crate) file: Option<StagedFile>,
 }
 
@@ -32,14 +34,26 @@ impl LargePayload {
         let offset = BATCH_HEADER_SIZE + RECORD_HEADER_SIZE + metadata_length;
         let mut batch_bytes = Vec::with_capacity(offset + capacity + 2 * BLOCK_SIZE);
         batch_bytes.resize(offset, 0);
-        Self { batch_bytes, range: offset..offset, checksum: 0, file: None }
+        Self { batch_bytes, range: offset..offset, checksum_indexes: Vec::new(), file: None }
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) {
         assert!(self.file.is_none(), "the staged file would lack {} bytes", bytes.len());
         self.batch_bytes.extend_from_slice(bytes);
-        (self.range.end, self.checksum) =
-            (self.batch_bytes.len(), crc32c::crc32c_append(self.checksum, bytes));
+        self.range.end = self.batch_bytes.len();
+    }
+
+    /// See [`crate::RecordBuffer::append_checksum`].
+    pub fn append_checksum(&mut self, checksum: u32) {
+        self.checksum_indexes.push(self.batch_bytes.len() as u32);
+        self.append_bytes(&checksum.to_le_bytes());
+    }
+
+    /// Binds the checksums for a batch at `batch_offset`, or reverses that.
+    pub(crate) fn toggle_masks(&mut self, seed: ChecksumSeed, batch_offset: u32) {
+        for &index in &self.checksum_indexes {
+            seed.toggle_mask(&mut self.batch_bytes[index as usize..], batch_offset + index);
+        }
     }
 
     pub fn get_metadata_length(&self) -> usize {
@@ -52,6 +66,9 @@ pub(crate) struct StagedFile {
     directory: Arc<LogDirectory>,
     name: SegmentId,
     length: u32,
+    pub seed: ChecksumSeed,
+    /// Of the payload.
+    pub checksum: u32,
     /// A crash could still give the file a listed name again.
     may_be_listed: bool,
 }
@@ -111,15 +128,23 @@ impl Log {
         // Far above any listed number. It is random because the file may be deleted after the log has closed.
         let name = SegmentId::from_sealed_number(1 << 62 | self.environment.scheduler.generate_random() >> 3);
         let length = bytes.len().next_multiple_of(BLOCK_SIZE).max(segment_length);
+        let seed = ChecksumSeed::from_bits(name.0);
+        payload.toggle_masks(seed, 0);
         let result = self
             .check_free_space(2 * length as u64)
-            .and_then(|()| self.write_staged_file(name, bytes, length));
-        match result.inspect_err(|_| self.discard_file(name)) {
+            .and_then(|()| self.write_staged_file(name, &payload.batch_bytes, length));
+        if result.is_err() {
+            self.discard_file(name);
+            payload.toggle_masks(seed, 0);
+        }
+        match result {
             Ok(()) => {
                 payload.file = Some(StagedFile {
                     directory: self.get_directory().clone(),
                     name,
                     length: length as u32,
+                    seed,
+                    checksum: crc32c::crc32c(&payload.batch_bytes[payload.range.clone()]),
                     may_be_listed: false,
                 })
             }

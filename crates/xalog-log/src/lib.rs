@@ -1,6 +1,7 @@
 //! A segmented, checksummed log with group commit. `docs/log-format.md` describes the bytes.
 
 pub mod batch;
+mod checksum_seed;
 mod directory;
 mod epoch_rounds;
 mod error;
@@ -28,6 +29,7 @@ mod tuning;
 mod watermark;
 mod writer;
 
+pub use checksum_seed::ChecksumSeed;
 pub use directory::{LogDirectory, ReadError, create_log};
 pub use epoch_rounds::EpochRounds;
 pub use error::{IoAction, IoContext, LogError, is_resource_exhausted, is_storage_full, retry_failed_read};

@@ -174,11 +174,12 @@ impl Log {
             }
         }
         let segment_length = get_segment_length(&directory, end.next_batch.segment, min_segment_size);
+        let queue = BatchQueue::new(directory.identity.salt, end.position, end.next_batch, segment_length);
         let shared = Arc::new(Shared {
             directory,
             incarnation,
             state: Mutex::new(WriterState {
-                queue: BatchQueue::new(end.position, end.next_batch, segment_length),
+                queue,
                 pending_bytes: 0,
                 is_writer_idle: false,
                 is_writing: false,

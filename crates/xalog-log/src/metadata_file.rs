@@ -10,7 +10,7 @@ use xalog_platform::file_system::{FileSystem, ReadMode};
 use crate::error::{IoAction, IoContext, LogError};
 
 /// The version of everything in a data directory.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

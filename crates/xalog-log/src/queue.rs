@@ -18,6 +18,7 @@ pub struct Appended {
 }
 
 pub(crate) struct BatchQueue {
+    salt: u64,
     closed_batches: VecDeque<BatchBuilder>,
     open_batch: BatchBuilder,
     /// The length of the open batch's segment.
@@ -29,10 +30,11 @@ pub(crate) struct BatchQueue {
 }
 
 impl BatchQueue {
-    pub fn new(position: LogPosition, next_batch: Location, segment_length: usize) -> Self {
+    pub fn new(salt: u64, position: LogPosition, next_batch: Location, segment_length: usize) -> Self {
         Self {
+            salt,
             closed_batches: VecDeque::new(),
-            open_batch: BatchBuilder::new(next_batch, position.sequence + 1, Vec::new()),
+            open_batch: BatchBuilder::new(salt, next_batch, position.sequence + 1, Vec::new()),
             segment_length,
             position,
             spare_buffer: Vec::new(),
@@ -106,7 +108,7 @@ impl BatchQueue {
             self.segment_length = get_segment_length(next_start.segment);
         }
         let next_batch =
-            BatchBuilder::new(next_start, self.position.sequence + 1, mem::take(&mut self.spare_buffer));
+            BatchBuilder::new(self.salt, next_start, self.position.sequence + 1, mem::take(&mut self.spare_buffer));
         self.closed_batches.push_back(mem::replace(&mut self.open_batch, next_batch));
     }
 

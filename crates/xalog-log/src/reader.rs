@@ -9,6 +9,7 @@ use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
     batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
+    checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     record::Record,
     replication::LogTip,
@@ -40,6 +41,22 @@ impl<'a> Batch<'a> {
         crc32c::crc32c(self.get_body()) == self.header.body_checksum
     }
 
+    pub fn to_damage_error(&self) -> LogError {
+        LogError::from_corruption(self.path, self.location.offset, "batch is damaged")
+    }
+
+    /// Fails if a record that parses could belong elsewhere, and hide the one that was written here. Without a
+    /// seed only the batch's checksum excludes that, or in a head segment the sequence numbers.
+    pub fn check_record_positions(&self) -> Result<(), LogError> {
+        if self.header.seed != ChecksumSeed::UNBOUND || self.is_intact() {
+            Ok(())
+        } else if self.location.segment.is_head() {
+            self.visit_records_in_sequence(self.header.first_sequence, |_| Ok(())).map(drop)
+        } else {
+            Err(self.to_damage_error())
+        }
+    }
+
     /// For a batch of a head segment, whose records must count from `first_sequence`. Returns the tip after it.
     pub(crate) fn visit_records_in_sequence<E: From<LogError>>(
         &self,
@@ -62,13 +79,13 @@ impl<'a> Batch<'a> {
 
     /// Ends after the first error.
     pub fn parse_records(&self) -> impl Iterator<Item = Result<Record<'a>, LogError>> + use<'a> {
-        let (mut rest, path) = (self.get_body(), self.path);
+        let (mut rest, path, seed) = (self.get_body(), self.path, self.header.seed);
         let mut location = self.location.advance_by(BATCH_HEADER_SIZE as u32);
         std::iter::from_fn(move || {
             if rest.is_empty() {
                 return None;
             }
-            let result = Record::parse(rest, location, path);
+            let result = Record::parse(rest, location, path, seed);
             let length = result.as_ref().map_or(rest.len() as u32, Record::get_length);
             rest = &rest[length as usize..];
             location = location.advance_by(length);

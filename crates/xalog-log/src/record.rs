@@ -6,11 +6,13 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{batch::BATCH_HEADER_SIZE, error::LogError, large_payload::LargePayload, segment::Location};
+use crate::{batch::BATCH_HEADER_SIZE, checksum_seed::ChecksumSeed, error::LogError, large_payload::LargePayload, segment::Location};
 
 /// Checksum (4), metadata length (4), payload length (4), sequence number (8).
 pub const RECORD_HEADER_SIZE: usize = 20;
+pub(crate) const CHECKSUM_SIZE: usize = 4;
 
 pub(crate) fn read_u32(bytes: &[u8], offset: usize) -> u32 {
     u32::from_le_bytes(bytes[offset..offset + 4].try_into().expect("the slice has 4 bytes"))
@@ -20,12 +22,14 @@ pub(crate) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(bytes[offset..offset + 8].try_into().expect("the slice has 8 bytes"))
 }
 
-/// A record that is encoded before the log's mutex is taken. It lacks only its sequence number.
+/// A record that is encoded before the log's mutex is taken. It lacks only its sequence number and position.
 pub struct RecordBuffer {
     /// Metadata, then payload.
     bytes: Vec<u8>,
     metadata_length: usize,
     metadata_checksum: u32,
+    /// From the start of the payload.
+    checksum_offsets: SmallVec<[u32; 8]>,
 }
 
 impl RecordBuffer {
@@ -43,11 +47,21 @@ impl RecordBuffer {
     }
 
     pub fn from_metadata(bytes: Vec<u8>) -> Self {
-        Self { metadata_length: bytes.len(), metadata_checksum: crc32c::crc32c(&bytes), bytes }
+        Self { metadata_length: bytes.len(), metadata_checksum: crc32c::crc32c(&bytes), bytes, checksum_offsets: SmallVec::new() }
     }
 
     pub fn extend_payload(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Extends the payload by `checksum`, which the log binds to its position; see [`ChecksumSeed`].
+    pub fn append_checksum(&mut self, checksum: u32) {
+        self.checksum_offsets.push((self.bytes.len() - self.metadata_length) as u32);
+        self.extend_payload(&checksum.to_le_bytes());
+    }
+
+    pub(crate) fn get_checksum_offsets(&self) -> &[u32] {
+        &self.checksum_offsets
     }
 
     /// The distance from the start of the record to its payload.
@@ -97,22 +111,25 @@ pub struct Record<'a> {
     pub location: Location,
     pub metadata: &'a [u8],
     pub payload: &'a [u8],
+    /// Of its batch.
+    pub seed: ChecksumSeed,
     /// The segment file, for error messages.
     pub path: &'a Path,
 }
 
 impl<'a> Record<'a> {
     /// Parses the record at the start of `bytes`, which were read from `location`.
-    pub fn parse(bytes: &'a [u8], location: Location, path: &'a Path) -> Result<Self, LogError> {
+    pub fn parse(bytes: &'a [u8], location: Location, path: &'a Path, seed: ChecksumSeed) -> Result<Self, LogError> {
         let corrupted = |reason| LogError::from_corruption(path, location.offset, reason);
         let truncated = || corrupted("record extends past the end of its batch");
         let (header, rest) = bytes.split_at_checked(RECORD_HEADER_SIZE).ok_or_else(truncated)?;
         let (metadata, rest) = rest.split_at_checked(read_u32(header, 4) as usize).ok_or_else(truncated)?;
         let payload = rest.get(..read_u32(header, 8) as usize).ok_or_else(truncated)?;
-        if crc32c::crc32c_append(crc32c::crc32c(metadata), &header[4..]) != read_u32(header, 0) {
+        let checksum = crc32c::crc32c_append(crc32c::crc32c(metadata), &header[4..]);
+        if checksum ^ seed.compute_mask(location.offset) != read_u32(header, 0) {
             return Err(corrupted("record checksum mismatch"));
         }
-        Ok(Self { sequence: read_u64(header, 12), location, metadata, payload, path })
+        Ok(Self { sequence: read_u64(header, 12), location, metadata, payload, seed, path })
     }
 
     /// The inverse of [`RecordBuffer::encode`].
@@ -123,14 +140,6 @@ impl<'a> Record<'a> {
 
     pub fn to_error(&self, reason: impl ToString) -> LogError {
         LogError::from_corruption(self.path, self.location.offset, reason)
-    }
-
-    pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
-        RecordBuffer::from_metadata(self.metadata.to_vec()).write_with_payload(
-            output,
-            self.sequence,
-            self.payload,
-        );
     }
 
     /// The distance from the start of the record to its payload.

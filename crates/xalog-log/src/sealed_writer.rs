@@ -41,7 +41,7 @@ impl SealedWriter {
             None => file_system.create_file(&path).with_path(IoAction::Create, &path),
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
-        let batch = BatchBuilder::new(Location { segment, offset: 0 }, 0, Vec::new());
+        let batch = BatchBuilder::new(directory.identity.salt, Location { segment, offset: 0 }, 0, Vec::new());
         Ok(Self { directory: directory.clone(), file, path, batch, synced_length: 0, may_be_listed: false })
     }
 
@@ -58,19 +58,21 @@ impl SealedWriter {
         self.write_full_batch().map(|()| location)
     }
 
-    /// Appends `record`, without a sequence number, as if its payload had been extended by `payload`.
+    /// Appends `record`, without a sequence number, as if its payload had been extended by `payload`, which
+    /// has unbound checksums at `checksum_offsets`.
     pub fn append_with_payload(
         &mut self,
         record: &RecordBuffer,
         payload: &[u8],
+        checksum_offsets: &[u32],
     ) -> Result<Location, LogError> {
-        let location = self.batch.push_with_payload(record, 0, payload);
+        let location = self.batch.push_with_payload(record, 0, payload, checksum_offsets);
         self.write_full_batch().map(|()| location)
     }
 
-    /// Appends a record of another segment, with its sequence number.
-    pub fn append_copy(&mut self, record: &Record<'_>) -> Result<Location, LogError> {
-        let location = self.batch.push_copy(record);
+    /// Appends a record of another segment, with its sequence number. Its payload has checksums at `checksum_offsets`.
+    pub fn append_copy(&mut self, record: &Record<'_>, checksum_offsets: &[u32]) -> Result<Location, LogError> {
+        let location = self.batch.push_copy(record, checksum_offsets);
         self.write_full_batch().map(|()| location)
     }
 
@@ -82,13 +84,14 @@ impl SealedWriter {
     fn write_batch(&mut self) -> Result<(), LogError> {
         let (start, is_last) = (self.batch.start, self.batch.ends_segment);
         let end = Location { segment: start.segment, offset: self.batch.get_end_offset(0) as u32 };
-        let batch = mem::replace(&mut self.batch, BatchBuilder::new(end, 0, Vec::new()));
+        let salt = self.directory.identity.salt;
+        let batch = mem::replace(&mut self.batch, BatchBuilder::new(salt, end, 0, Vec::new()));
         // A number can be reused after a restart, so copies are compared by incarnation as well.
         let incarnation = self.directory.get_manifest().get_incarnation_floor();
-        let bytes = batch.finish(self.directory.identity.salt, incarnation);
+        let bytes = batch.finish(incarnation);
         self.file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &self.path)?;
         if bytes.capacity() <= MAX_REUSED_SEALED_BUFFER_SIZE {
-            self.batch = BatchBuilder::new(end, 0, bytes);
+            self.batch = BatchBuilder::new(salt, end, 0, bytes);
         }
         if !is_last && ((end.offset - self.synced_length) as usize) < BACKGROUND_WRITE_SIZE {
             self.file.start_write_back(start.offset.into()..end.offset.into());

@@ -57,6 +57,7 @@ impl<'a> SegmentScanner<'a> {
             }
             let Some(batch) = reader.read_next_batch()? else { return Ok(head) };
             if !segment.is_head() {
+                batch.check_record_positions()?;
                 batch.parse_records().try_for_each(|record| visitor(record?))?;
                 continue;
             }

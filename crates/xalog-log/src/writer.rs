@@ -13,6 +13,7 @@ use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder},
+    checksum_seed::format_seed_property,
     error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
     log::{Shared, WriterState},
@@ -70,7 +71,7 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
     state.tip = Some(compute_tip(shared, &batch, sequence));
     let start = batch.start;
     let HeadFile { file, path, .. } = HeadFile::open(shared, start.segment)?;
-    let bytes = batch.finish(shared.directory.identity.salt, shared.incarnation);
+    let bytes = batch.finish(shared.incarnation);
     file.write_at(&bytes, start.offset.into()).with_path(IoAction::Write, &path)?;
     file.sync().with_path(IoAction::Sync, &path)
 }
@@ -170,7 +171,13 @@ async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<Hea
         sleep(SEGMENT_POLL_INTERVAL).await;
     }
     let is_staged = batch.staged_file.take().map_or(Ok(false), |file| file.replace_head(segment))?;
-    let staged_range = batch.large_payload.clone().filter(|_| is_staged).map(|(range, _)| range);
+    if batch.staged_payload.is_some() {
+        let (directory, value) = (shared.directory.clone(), batch.seed.0.to_string());
+        // The manifest's lock may be held for a sync.
+        let job = move || directory.set_volatile_property(format_seed_property(segment), value);
+        shared.directory.environment.scheduler.spawn_blocking(Box::new(job));
+    }
+    let staged_range = batch.staged_payload.clone().filter(|_| is_staged).map(|(range, _)| range);
     Ok(HeadFile { staged_range, ..HeadFile::open(shared, segment)? })
 }
 
@@ -210,7 +217,7 @@ pub(crate) async fn write_batch(
         extend_head(shared, head, end_offset).await?;
     }
     let (tip, replication) = (compute_tip(shared, &batch, last_sequence), shared.replication.get());
-    let bytes = Arc::new(batch.finish(shared.directory.identity.salt, shared.incarnation));
+    let bytes = Arc::new(batch.finish(shared.incarnation));
     shared.state.lock().unsynced_batch = Some((tip.last_batch, bytes.clone()));
     if let Some(replication) = replication {
         replication.send_batch(tip, &bytes);

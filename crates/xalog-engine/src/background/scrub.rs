@@ -89,6 +89,8 @@ impl Scrubber {
 
     async fn check_segment(&self, store: StoreView<'_>, segment: SegmentId) -> Result<(), StoreError> {
         let damage = store.log.find_segment_damage(segment, 0, store.log.get_tip())?;
+        // If the damage remains, it may no longer affect a live value.
+        store.state.segments.lock().clear_damage(segment);
         // A segment's file is deleted or recycled only after the manifest omits it.
         if let Some(offset) = damage.filter(|_| store.log.get_manifest().segments.contains_key(&segment)) {
             let error =

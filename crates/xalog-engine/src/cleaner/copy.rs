@@ -12,7 +12,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use xalog_index::{Entry, Key, Value};
-use xalog_log::{Batch, Location, LogError, Record, SegmentId};
+use xalog_log::{Batch, ChecksumSeed, Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
 use super::{
@@ -25,7 +25,7 @@ use crate::{
     format::{
         keys::{KeyRange, describe_key},
         records::{
-            Access, Decision, LockedKey, LogRecord, PrepareRecord, VALUE_CHECKSUM_SIZE, decode_record,
+            Access, Decision, LockedKey, LogRecord, PrepareRecord, decode_record, get_stored_value, is_value_intact, split_stored_value,
             get_payload_location, list_row_entries, list_writes, unpack_decisions,
         },
     },
@@ -53,7 +53,7 @@ struct Row<'a> {
     key: Key,
     /// For a tombstone, its version is the one that a copy gets.
     entry: Entry,
-    /// The checksum and the value. They are copied unverified, so damage stays detectable.
+    /// The checksum and the value.
     stored: &'a [u8],
 }
 
@@ -77,6 +77,10 @@ pub struct Copier<'a> {
     due_time: Instant,
     /// Of the current victim.
     liveness: LivenessCursor,
+    /// Of the current batch.
+    seed: ChecksumSeed,
+    /// The checksum of the current batch does not match, so each value that survives is verified.
+    is_batch_damaged: bool,
     /// Decided prepare records with deletes, by sequence number, with their metadata lengths. The decision
     /// usually follows in the same victim, and spares the deletes their lookups.
     undecided_deletes: BTreeMap<u64, (Arc<PrepareRecord>, usize)>,
@@ -95,6 +99,8 @@ impl<'a> Copier<'a> {
             min_horizon: 0,
             due_time: Instant::now(),
             liveness: LivenessCursor::default(),
+            seed: ChecksumSeed::UNBOUND,
+            is_batch_damaged: false,
             undecided_deletes: BTreeMap::new(),
             undecided_delete_bytes: 0,
             released_ranges: BTreeSet::new(),
@@ -121,14 +127,13 @@ impl<'a> Copier<'a> {
             let Some(batch) = reader.read_next_batch().map_err(damaged)? else {
                 return self.copy_undecided_deletes().await;
             };
-            // A copy would hide the damage under a new checksum, and replace the mirror's intact batch.
-            if self.store.may_have_mirrors() && !batch.is_intact() {
-                let path = self.store.log.get_segment_path(victim);
-                return Err(damaged(LogError::from_corruption(
-                    &path,
-                    batch.location.offset,
-                    "batch is damaged",
-                )));
+            (self.seed, self.is_batch_damaged) = (batch.header.seed, !batch.is_intact());
+            if self.is_batch_damaged {
+                // A mirror may have the intact batch.
+                if self.store.may_have_mirrors() {
+                    return Err(damaged(batch.to_damage_error()));
+                }
+                batch.check_record_positions().map_err(damaged)?;
             }
             self.copy_batch(&batch).await?;
             self.due_time += Duration::from_secs_f64(batch.bytes.len() as f64 / self.plan.read_rate);
@@ -164,6 +169,12 @@ impl<'a> Copier<'a> {
                     };
                     match in_doubt_location {
                         Some(location) if location == record.location => {
+                            if self.is_batch_damaged
+                                && let Some(write) = list_writes(&vote.keys, get_payload_location(&record))
+                                    .find(|write| !is_value_intact(&record, write.key, write.value))
+                            {
+                                return Err(self.report_damaged_value(write.key, record.location));
+                            }
                             self.output.add_prepare(vote, &record)?
                         }
                         // A crash left two copies, and the branch uses the other.
@@ -215,6 +226,21 @@ impl<'a> Copier<'a> {
         self.copy_live_rows(&mut rows).await
     }
 
+    /// A copy would have a valid batch checksum. The scrub would then miss the damage, and a backup would replace
+    /// its intact value with it.
+    fn report_damaged_value(&self, key: &[u8], Location { segment, offset }: Location) -> CopyError {
+        let reason = format!("checksum mismatch in the value of key {}", describe_key(key));
+        CopyError::DamagedVictim(segment, LogError::from_corruption(&self.store.log.get_segment_path(segment), offset, reason))
+    }
+
+    /// `stored` is at `source`, in the current batch.
+    fn copy_value(&mut self, key: &[u8], version: u64, stored: &[u8], source: Location) -> Result<(), CopyError> {
+        if self.is_batch_damaged && split_stored_value(key, stored).1 != self.seed.compute_mask(source.offset) {
+            return Err(self.report_damaged_value(key, source));
+        }
+        Ok(self.output.add_value(key, version, stored, source, self.seed)?)
+    }
+
     /// Empties `rows`.
     async fn copy_live_rows(&mut self, rows: &mut Vec<Row<'_>>) -> Result<(), CopyError> {
         self.assign_tombstone_versions(rows);
@@ -233,13 +259,13 @@ impl<'a> Copier<'a> {
         &mut self,
         rows: &[Row<'_>],
         current_entries: Vec<Option<Entry>>,
-    ) -> Result<(), LogError> {
+    ) -> Result<(), CopyError> {
         for (Row { key, entry, stored }, current) in rows.iter().zip(current_entries) {
             let current = current.filter(|current| current.value != Value::Tombstone);
             match (entry.value, current) {
                 (Value::Tombstone, None) => self.output.add_tombstone(key, entry.version)?,
                 (Value::Location { segment, offset, .. }, Some(current)) if current.value == entry.value => {
-                    self.output.add_value(
+                    self.copy_value(
                         key,
                         current.version,
                         stored,
@@ -289,7 +315,7 @@ impl<'a> Copier<'a> {
         rows: &mut Vec<Row<'b>>,
         record: &Record<'b>,
         prepare: Arc<PrepareRecord>,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), CopyError> {
         self.add_writes(rows, record, &prepare.keys, UNKNOWN_VERSION)?;
         if list_deleted_keys(&prepare).next().is_some() {
             self.undecided_delete_bytes += record.metadata.len();
@@ -305,7 +331,7 @@ impl<'a> Copier<'a> {
         record: &Record<'b>,
         keys: &[LockedKey],
         version: u64,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), CopyError> {
         list_writes(keys, get_payload_location(record))
             .filter(|write| write.value != Value::Tombstone || version != UNKNOWN_VERSION)
             .try_for_each(|write| {
@@ -320,12 +346,11 @@ impl<'a> Copier<'a> {
         record: &Record<'b>,
         key: &Key,
         entry: Entry,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), CopyError> {
         let Value::Location { offset, length, .. } = entry.value else {
             return Ok(self.add_tombstone(rows, key, entry.version)?);
         };
-        let stored = &record.payload[(offset - get_payload_location(record).offset) as usize..]
-            [..(length + VALUE_CHECKSUM_SIZE) as usize];
+        let stored = get_stored_value(record, offset, length);
         let stated_version = Some(entry.version).filter(|version| *version != UNKNOWN_VERSION);
         let liveness = self.liveness.find_liveness(key, record.location.offset, offset, stated_version);
         if cfg!(debug_assertions) {
@@ -334,7 +359,7 @@ impl<'a> Copier<'a> {
         match liveness {
             Liveness::Dead => {}
             Liveness::Live { version } => {
-                self.output.add_value(key, version, stored, Location { offset, ..record.location })?
+                self.copy_value(key, version, stored, Location { offset, ..record.location })?
             }
             Liveness::Unknown => rows.push(Row { key: key.clone(), entry, stored }),
         }

@@ -2,14 +2,15 @@
 
 use std::{mem, sync::Arc};
 
-use xalog_log::{Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
+use xalog_index::Value;
+use xalog_log::{ChecksumSeed, Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
 
 use crate::{
     format::{
         keys::KeyRange,
         records::{
             Decision, LogRecord, PrepareRecord, RelocatedRow, SegmentSummary, VALUE_CHECKSUM_SIZE,
-            get_row_size, pack_decisions,
+            get_row_size, list_writes, pack_decisions,
         },
     },
     state::segments::extend_bounds,
@@ -81,6 +82,7 @@ struct PendingRows {
     payload: Vec<u8>,
     /// One for each row that is not a tombstone.
     source_offsets: Vec<u32>,
+    checksum_offsets: Vec<u32>,
     source_segment: Option<SegmentId>,
     byte_count: usize,
 }
@@ -135,7 +137,10 @@ impl<'a> Output<'a> {
     }
 
     pub fn add_prepare(&mut self, vote: Arc<PrepareRecord>, record: &Record<'_>) -> Result<(), LogError> {
-        let destination = self.open_writer()?.append_copy(record)?;
+        let payload_start = Location { offset: 0, ..record.location };
+        let get_offset = |value| if let Value::Location { offset, .. } = value { Some(offset) } else { None };
+        let checksum_offsets: Vec<u32> = list_writes(&vote.keys, payload_start).filter_map(|write| get_offset(write.value)).collect();
+        let destination = self.open_writer()?.append_copy(record, &checksum_offsets)?;
         let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
 
         extend_bounds(&mut self.summary.prepare_sequences, record.sequence);
@@ -150,18 +155,23 @@ impl<'a> Output<'a> {
         Ok(())
     }
 
+    /// `stored` was at `source`, in a batch with `seed`. An invalid checksum stays so.
     pub fn add_value(
         &mut self,
         key: &[u8],
         version: u64,
         stored: &[u8],
         source: Location,
+        seed: ChecksumSeed,
     ) -> Result<(), LogError> {
         let length = stored.len() as u32 - VALUE_CHECKSUM_SIZE;
         if self.pending_rows.source_segment.is_some_and(|segment| segment != source.segment) {
             self.flush_rows()?;
         }
+        let checksum_offset = self.pending_rows.payload.len();
         self.pending_rows.payload.extend_from_slice(stored);
+        seed.toggle_mask(&mut self.pending_rows.payload[checksum_offset..], source.offset);
+        self.pending_rows.checksum_offsets.push(checksum_offset as u32);
         self.pending_rows.source_segment = Some(source.segment);
         self.pending_rows.source_offsets.push(source.offset);
         self.summary.copied_bytes += get_row_size(key, length) as u64;
@@ -189,7 +199,7 @@ impl<'a> Output<'a> {
         let metadata = postcard::to_allocvec(&rows).expect("encoding into memory cannot fail");
         let (metadata_length, metadata_checksum) = (metadata.len() as u32, crc32c::crc32c(&metadata));
         let record = RecordBuffer::from_metadata(metadata);
-        let location = self.open_writer()?.append_with_payload(&record, &pending.payload)?;
+        let location = self.open_writer()?.append_with_payload(&record, &pending.payload, &pending.checksum_offsets)?;
         // Tombstones alone leave nothing to swap.
         if let Some(source_segment) = pending.source_segment.take() {
             self.relocations.push(Relocation::Rows(RelocatedRecord {
@@ -202,6 +212,7 @@ impl<'a> Output<'a> {
         }
         pending.payload.clear();
         pending.source_offsets.clear();
+        pending.checksum_offsets.clear();
         self.pending_rows = PendingRows { byte_count: 0, ..pending };
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! What log records hold. `docs/log-format.md` describes the encoding.
 //!
 //! A record's metadata is a [`LogRecord`]. Its payload is the values that the metadata lists, in
-//! order, each as a CRC-32C of the key and the value followed by the value. The order of fields and
-//! variants is part of the format.
+//! order, each as a CRC-32C of the key and the value, which the log binds to its position, followed by the value.
+//! The order of fields and variants is part of the format.
 
 use std::{num::NonZeroU32, sync::Arc};
 
@@ -326,13 +326,13 @@ pub(crate) fn encode_record(
             Access::Counter { value, .. } => &value.to_be_bytes(),
             Access::DamagedCounter { .. } => {
                 let value = [0; COUNTER_LENGTH as usize];
-                record.extend_payload(&compute_value_checksum(key, &value).map(|byte| !byte));
+                record.append_checksum(!compute_value_checksum(key, &value));
                 record.extend_payload(&value);
                 continue;
             }
             _ => continue,
         };
-        record.extend_payload(&compute_value_checksum(key, value));
+        record.append_checksum(compute_value_checksum(key, value));
         record.extend_payload(value);
     }
     record
@@ -365,16 +365,26 @@ pub fn decode_record(record: &Record<'_>) -> Result<LogRecord, LogError> {
     Ok(content)
 }
 
-pub fn compute_value_checksum(key: &[u8], value: &[u8]) -> [u8; VALUE_CHECKSUM_SIZE as usize] {
-    crc32c::crc32c_append(crc32c::crc32c(key), value).to_le_bytes()
+pub fn compute_value_checksum(key: &[u8], value: &[u8]) -> u32 {
+    crc32c::crc32c_append(crc32c::crc32c(key), value)
 }
 
-/// Returns the value in `stored`, which starts with its checksum, unless it is damaged.
-pub fn verify_value<'a>(key: &[u8], stored: &'a [u8]) -> Option<&'a [u8]> {
-    stored
-        .split_first_chunk()
-        .filter(|(checksum, value)| **checksum == compute_value_checksum(key, value))
-        .map(|(_, value)| value)
+/// Returns the value in `stored`, which starts with its checksum, and the mask by which that differs from the CRC.
+pub fn split_stored_value<'a>(key: &[u8], stored: &'a [u8]) -> (&'a [u8], u32) {
+    let (checksum, value) = stored.split_first_chunk().expect("a stored value has a checksum");
+    (value, u32::from_le_bytes(*checksum) ^ compute_value_checksum(key, value))
+}
+
+/// The bytes of the value at `offset` of the segment of `record`, starting with its checksum.
+pub fn get_stored_value<'a>(record: &Record<'a>, offset: u32, length: u32) -> &'a [u8] {
+    let start = offset - get_payload_location(record).offset;
+    &record.payload[start as usize..][..(length + VALUE_CHECKSUM_SIZE) as usize]
+}
+
+/// False if `value` is the location of a damaged value in `record`.
+pub fn is_value_intact(record: &Record<'_>, key: &[u8], value: Value) -> bool {
+    let Value::Location { offset, length, .. } = value else { return true };
+    split_stored_value(key, get_stored_value(record, offset, length)).1 == record.seed.compute_mask(offset)
 }
 
 /// The bytes that a row takes in a sealed segment, which is its share of the live data.

@@ -4,13 +4,13 @@ use xalog_index::{Key, Value};
 use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_proto::{BranchState, Xid};
 
-use super::{Item, OfflineStore, get_stored_value};
+use super::{Item, OfflineStore};
 use crate::{
     format::{
         keys::{ROW_SPACE, to_user_key},
         records::{
             Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
-            get_payload_location, list_row_entries, list_writes, unpack_decisions, verify_value,
+            get_payload_location, list_row_entries, list_writes, unpack_decisions, is_value_intact, get_stored_value,
         },
     },
     state::branches::Heuristic,
@@ -77,6 +77,7 @@ impl<'a> DumpedRecord<'a> {
             Value::Location { offset, length, .. } => Some(get_stored_value(record, offset, length)),
             _ => None,
         };
+        let is_intact = is_value_intact(record, key, value);
         let value = stored.map(|stored| &stored[VALUE_CHECKSUM_SIZE as usize..]);
         if key[0] == ROW_SPACE {
             self.keys.push(DumpedKey {
@@ -85,7 +86,7 @@ impl<'a> DumpedRecord<'a> {
                 end_key: None,
                 value,
                 increment: None,
-                is_damaged: stored.is_some_and(|stored| verify_value(key, stored).is_none()),
+                is_damaged: !is_intact,
                 version,
             });
         } else if let (Some((id, _)), None) = (Heuristic::parse_row_key(key), version) {

@@ -28,7 +28,7 @@ use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
     format::records::{
-        LogRecord, VALUE_CHECKSUM_SIZE, decode_record, get_payload_location, list_row_entries, list_writes,
+        LogRecord, decode_record, get_payload_location, list_row_entries, list_writes,
     },
     options::EngineOptions,
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
@@ -214,12 +214,6 @@ impl OfflineStore {
             visit(to_damage(*offset as u32, format!("the file cannot be read to its end: {cause}")))
         })
     }
-}
-
-/// The bytes of a value in `record`, starting with its checksum.
-fn get_stored_value<'a>(record: &Record<'a>, offset: u32, length: u32) -> &'a [u8] {
-    let start = offset - get_payload_location(record).offset;
-    &record.payload[start as usize..][..(length + VALUE_CHECKSUM_SIZE) as usize]
 }
 
 /// The index entries that `record` writes, or will write if its branch commits.

@@ -15,13 +15,13 @@ use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 use xalog_platform::parallel::run_jobs;
 
-use super::{Item, OfflineStore, get_stored_value, list_written_entries, salvage::is_device_error};
+use super::{Item, OfflineStore, list_written_entries, salvage::is_device_error};
 use crate::{
     checkpoint::CHECKPOINT_FILE_NAME,
     error::StoreError,
     format::{
         keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-        records::{Decision, LogRecord, unpack_decisions, verify_value},
+        records::{Decision, LogRecord, unpack_decisions, is_value_intact},
     },
     state::values::read_stored_value,
 };
@@ -168,11 +168,11 @@ impl Verifier<'_> {
         counts: &mut SegmentCounts,
     ) -> Result<bool, StoreError> {
         let current = self.index.map(|index| index.get(key, ReadMode::Blocking)).transpose()?.flatten();
-        if let Value::Location { offset, length, .. } = written.value {
+        if let Value::Location { offset, .. } = written.value {
             let is_live = current.is_some_and(|current| current.value == written.value);
             counts.value_count += 1;
             counts.live_value_count += u64::from(is_live);
-            if verify_value(key, get_stored_value(record, offset, length)).is_none() {
+            if !is_value_intact(record, key, written.value) {
                 counts.fault_count += 1;
                 let impact = match self.index {
                     _ if is_live => Impact::LiveValue,

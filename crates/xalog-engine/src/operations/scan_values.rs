@@ -13,7 +13,7 @@ use xalog_proto::{Bytes, KeyValue};
 use crate::{
     format::{
         keys::to_user_key,
-        records::{VALUE_CHECKSUM_SIZE, verify_value},
+        records::{VALUE_CHECKSUM_SIZE, split_stored_value},
     },
     state::values::{ReadFailure, ValueReader},
     tuning::{MAX_ADJACENT_READ_BYTES, MAX_VALUE_GAP_BYTES, MIN_ADJACENT_COUNT},
@@ -134,7 +134,8 @@ impl ValueReader<'_> {
             }
             for StoredValue { offsets, row_index, .. } in group {
                 let key = &rows[*row_index].0;
-                if let Some(value) = verify_value(key, &buffer[offsets.start - start..offsets.end - start]) {
+                let (value, mask) = split_stored_value(key, &buffer[offsets.start - start..offsets.end - start]);
+                if let Ok(true) = self.log.verify_mask(Location { offset: offsets.start as u32, ..location }, mask, mode) {
                     output.copy_row(*row_index, key, value);
                 }
             }

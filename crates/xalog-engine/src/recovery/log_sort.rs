@@ -260,7 +260,7 @@ fn read_prepare_record(
 ) -> Result<PreparedBranch, LogError> {
     let path = directory.get_segment_path(location.segment);
     let bytes = directory.read_listed_bytes(location, length as usize)?;
-    let record = Record::parse(&bytes, location, &path)?;
+    let record = directory.parse_record(&bytes, location, &path)?;
     match decode_record(&record)? {
         LogRecord::Prepare(vote) => Ok(PreparedBranch::from_record(vote, &record)),
         _ => Err(record.to_error("expected a prepare record")),

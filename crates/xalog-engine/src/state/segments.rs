@@ -66,7 +66,7 @@ pub enum Availability {
     Cleanable,
     /// It is a victim or the output of a running pass, or a target of a running sweep.
     Busy,
-    /// The cleaner could not parse it, so it stays as it is.
+    /// The cleaner could not parse it, or found a live value damaged, so it stays as it is.
     Damaged,
 }
 
@@ -191,6 +191,13 @@ impl SegmentTable {
         self.set_availability(segment, Availability::Cleanable);
         if !self.liveness.has_marks(segment) {
             self.liveness.stop_tracking(segment);
+        }
+    }
+
+    /// Lets the cleaner try `segment` again, after a repair or an overwrite may have ended the damage.
+    pub fn clear_damage(&mut self, segment: SegmentId) {
+        if self.segments.get(&segment).is_some_and(|usage| usage.availability == Availability::Damaged) {
+            self.set_availability(segment, Availability::Cleanable);
         }
     }
 

@@ -8,7 +8,7 @@ use crate::{
     error::StoreError,
     format::{
         keys::describe_key,
-        records::{VALUE_CHECKSUM_SIZE, verify_value},
+        records::{VALUE_CHECKSUM_SIZE, split_stored_value},
     },
 };
 
@@ -31,6 +31,17 @@ impl From<IndexError> for ReadFailure {
     }
 }
 
+impl From<ReadError> for ReadFailure {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::WouldBlock => Self::WouldBlock,
+            ReadError::SegmentRemoved => Self::SegmentRemoved,
+            ReadError::Failed(error) if error.is_resource_exhausted() => Self::Store(error.into()),
+            ReadError::Failed(error) => Self::DamagedValue(error),
+        }
+    }
+}
+
 /// Reads and verifies the value at a synced location.
 pub fn read_stored_value(
     directory: &LogDirectory,
@@ -46,13 +57,8 @@ pub fn read_stored_value(
     };
     let location = Location { segment: SegmentId(segment), offset };
     let mut stored = vec![0; length as usize + VALUE_CHECKSUM_SIZE as usize];
-    directory.read_at(location, &mut stored, mode).map_err(|error| match error {
-        ReadError::WouldBlock => ReadFailure::WouldBlock,
-        ReadError::SegmentRemoved => ReadFailure::SegmentRemoved,
-        ReadError::Failed(error) if error.is_resource_exhausted() => ReadFailure::Store(error.into()),
-        ReadError::Failed(error) => ReadFailure::DamagedValue(error),
-    })?;
-    if verify_value(key, &stored).is_none() {
+    directory.read_at(location, &mut stored, mode)?;
+    if !directory.verify_mask(location, split_stored_value(key, &stored).1, mode)? {
         let reason = format!("checksum mismatch in the value of key {}", describe_key(key));
         let path = directory.get_segment_path(location.segment);
         return Err(ReadFailure::DamagedValue(LogError::from_corruption(&path, offset, reason)));

@@ -40,7 +40,7 @@ fn build_payload(workspace: &Workspace, other_metadata_length: usize) -> LargePa
         workspace.list_puts().map(|(_, value)| value.len() + VALUE_CHECKSUM_SIZE as usize).sum();
     let mut payload = LargePayload::new(metadata_length, value_bytes + counter_bytes);
     for (key, value) in workspace.list_puts() {
-        payload.append_bytes(&compute_value_checksum(key, value));
+        payload.append_checksum(compute_value_checksum(key, value));
         payload.append_bytes(value);
     }
     payload

@@ -76,6 +76,21 @@ fn open_fixture(version: u32) -> TestNode {
     TestNode::open(disk.into(), get_options())
 }
 
+/// Their record checksums do not cover a position, so in a damaged batch any record could be another segment's.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_sealed_batch_of_an_earlier_version_is_not_cleaned() {
+    for version in [1, 2] {
+        let node = open_fixture(version);
+        let segment = node.engine.get_log().list_segments().into_iter().find(|segment| !segment.is_head()).unwrap();
+        let path = node.engine.get_log().get_segment_path(segment);
+        // In a value that the overwrites make dead.
+        let offset = node.disk.read_file(&path).windows(100).position(|bytes| bytes == [1; 100]).unwrap();
+        node.disk.flip_bit(&path, offset as u64 + 50, 0);
+        node.overwrite_other_keys(2, 100_000).await;
+        assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), [segment]);
+    }
+}
+
 /// Replaces every segment of the fixture.
 async fn clean_fixture(version: u32) -> TestNode {
     let node = open_fixture(version);

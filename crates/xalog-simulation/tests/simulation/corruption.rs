@@ -164,10 +164,9 @@ fn damaged_value_stays_damaged_through_cleaning_until_it_is_overwritten() {
             list_damaged_keys(process, workload).await
         });
         assert_eq!(result.unwrap(), [b"b".to_vec()].into());
-        let is_copy = |path: &PathBuf| {
-            path.to_string_lossy().contains("sealed") && find_bytes(&world, path, b"amaged value").is_some()
-        };
-        assert!(world.disk.list_files(DATA_DIRECTORY).iter().any(is_copy), "the value was not relocated");
+        let mut paths = world.disk.list_files(DATA_DIRECTORY);
+        paths.retain(|path| find_bytes(&world, path, b"amaged value").is_some());
+        assert_eq!(paths, [path], "the cleaner has given the value a valid batch checksum");
 
         world.delete_derived_state();
         let result = world.run_process(async |process, workload| {

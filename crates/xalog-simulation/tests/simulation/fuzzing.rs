@@ -9,7 +9,7 @@ use xalog_engine::{
     records::{LogRecord, decode_record, unpack_decisions},
 };
 use xalog_log::{
-    Location, LogError, LogOptions, Record, RecordBuffer, RecoveringLog, SealedWriter, SegmentId,
+    ChecksumSeed, Location, LogError, LogOptions, Record, RecordBuffer, RecoveringLog, SealedWriter, SegmentId,
 };
 use xalog_platform::simulated_scheduler::{SimulatedScheduler, build_runtime};
 use xalog_proto::{Completion, Response};
@@ -139,10 +139,10 @@ fn mutated_record_is_decoded_or_refused() {
     for seed in 0..get_seed_count(12) {
         let (records, mut random) = (list_records(&create_used_world(seed)), SmallRng::seed_from_u64(seed));
         for (metadata, payload) in records.iter().cycle().take(20_000) {
-            let mut metadata = metadata.clone();
+            let (mut metadata, seed) = (metadata.clone(), ChecksumSeed::UNBOUND);
             mutate_bytes(&mut metadata, &mut random);
-            assert!(Record::parse(&metadata, location, path).is_err(), "the bytes have no valid checksum");
-            let record = Record { sequence: 1, location, metadata: &metadata, payload, path };
+            assert!(Record::parse(&metadata, location, path, seed).is_err(), "the bytes have no valid checksum");
+            let record = Record { sequence: 1, location, metadata: &metadata, payload, seed, path };
             let is_decoded = match decode_record(&record) {
                 Ok(LogRecord::Decisions(packed)) => unpack_decisions(&packed, &record).is_ok(),
                 result => result.is_ok(),

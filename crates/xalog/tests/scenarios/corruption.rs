@@ -211,7 +211,7 @@ async fn index_damage_is_repaired_while_the_node_serves_everything_else() {
 }
 
 #[tokio::test]
-async fn a_damaged_value_fails_only_its_own_reads_before_and_after_the_cleaner_moves_it() {
+async fn a_damaged_value_fails_only_its_own_reads_and_keeps_its_segment_from_the_cleaner() {
     let mut node = TestNode::start_with(&SMALL_SEGMENTS);
     let client = node.create_client();
     let mut rows = create_rows("row", 200, 1000);
@@ -231,13 +231,13 @@ async fn a_damaged_value_fails_only_its_own_reads_before_and_after_the_cleaner_m
     run_churn(&node).await;
     // A start deletes the files that were waiting to be recycled.
     node.crash_and_restart().commit(create_commit("x")).await.unwrap();
-    assert!(original_paths.iter().all(|path| !path.exists()), "the cleaner has not moved the values");
+    assert!(original_paths.iter().all(|path| path.exists()), "the cleaner has moved a damaged value");
     for rebuilds in [false, true] {
         run_churn(&node).await;
         let client = if rebuilds { node.crash_and_rebuild() } else { node.crash_and_restart() };
-        for key in damaged_keys {
-            let error = assert_refused(client.read_value(key).await, ErrorCode::DataCorrupted);
-            assert!(error.message.contains("sealed-") && error.message.contains("offset"), "{error:?}");
+        for (key, path) in damaged_keys.iter().zip(&original_paths) {
+            let error = assert_refused(client.read_value(*key).await, ErrorCode::DataCorrupted);
+            assert_names_location(&error.message, path);
         }
         for (key, value) in &rows {
             assert!(client.read_value(&**key).await.unwrap().as_ref() == Some(value));

@@ -1,0 +1,117 @@
+//! Binds the checksum of each record and value to its position, so that intact bytes in the wrong place, as
+//! after a misdirected or a lost write, fail their check.
+//!
+//! A stored checksum is the CRC of the content, XORed with a mask of its offset and its batch's seed. The seed
+//! is that of the segment, with two exceptions, which the first header of the segment reveals: batches from
+//! before format version 3 have none, and a staged batch has a random one, because its segment is not yet known
+//! when its payload is written.
+
+use std::path::Path;
+
+use xalog_platform::file_system::ReadMode;
+
+use crate::{
+    batch::{BATCH_HEADER_SIZE, BatchHeader, SegmentTag},
+    directory::{LogDirectory, ReadError},
+    error::LogError,
+    manifest::Manifest,
+    record::{CHECKSUM_SIZE, Record, read_u32},
+    segment::{Location, SegmentId},
+};
+
+/// With a segment's file name, the manifest property that repeats the seed of its staged batch. Otherwise damage
+/// to one header would make every value of that batch unreadable.
+const SEED_PROPERTY_PREFIX: &str = "seed-of-";
+
+/// The finalizer of SplitMix64.
+fn mix_bits(mut bits: u64) -> u64 {
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
+
+/// 31 bits, which a batch header stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChecksumSeed(pub(crate) u32);
+
+impl ChecksumSeed {
+    /// Its masks are zero.
+    pub const UNBOUND: Self = Self(0);
+
+    /// Never [`Self::UNBOUND`].
+    pub(crate) fn from_bits(bits: u64) -> Self {
+        Self(((mix_bits(bits) >> 33) as u32).max(1))
+    }
+
+    /// For the checksum that is stored at `offset` of its segment.
+    #[inline]
+    pub fn compute_mask(self, offset: u32) -> u32 {
+        if self == Self::UNBOUND { 0 } else { mix_bits(u64::from(self.0) << 32 | u64::from(offset)) as u32 }
+    }
+
+    /// Binds the checksum at the start of `bytes`, which are at `offset`, or reverses that.
+    #[inline]
+    pub fn toggle_mask(self, bytes: &mut [u8], offset: u32) {
+        let checksum = read_u32(bytes, 0) ^ self.compute_mask(offset);
+        bytes[..CHECKSUM_SIZE].copy_from_slice(&checksum.to_le_bytes());
+    }
+}
+
+pub(crate) fn format_seed_property(segment: SegmentId) -> String {
+    format!("{SEED_PROPERTY_PREFIX}{segment}")
+}
+
+impl Manifest {
+    pub(crate) fn remove_unused_seeds(&mut self) {
+        self.properties.retain(|name, _| {
+            let segment = name.strip_prefix(SEED_PROPERTY_PREFIX).and_then(SegmentId::from_file_name);
+            segment.is_none_or(|segment| self.segments.contains_key(&segment))
+        });
+    }
+}
+
+impl LogDirectory {
+    fn get_tag(&self, segment: SegmentId) -> SegmentTag {
+        SegmentTag::new(self.identity.salt, segment)
+    }
+
+    /// The seed of the first batch of `segment`.
+    fn read_first_seed(&self, segment: SegmentId, mode: ReadMode) -> Result<ChecksumSeed, ReadError> {
+        if let Some(seed) = self.first_seeds.read().get(&segment) {
+            return Ok(*seed);
+        }
+        let mut bytes = [0; BATCH_HEADER_SIZE];
+        let header = match self.read_at(Location { segment, offset: 0 }, &mut bytes, mode) {
+            Ok(()) => BatchHeader::parse(&bytes, self.get_tag(segment), 0),
+            Err(ReadError::Failed(error)) if !error.is_resource_exhausted() => None,
+            Err(error) => return Err(error),
+        };
+        if let Some(header) = header {
+            self.first_seeds.write().insert(segment, header.seed);
+            return Ok(header.seed);
+        }
+        let manifest = self.get_manifest();
+        let recorded_seed = manifest.properties.get(&format_seed_property(segment));
+        Ok(recorded_seed.and_then(|text| text.parse().ok()).map_or(ChecksumSeed::UNBOUND, ChecksumSeed))
+    }
+
+    /// Whether the checksum at `location` was written there, given its XOR with the CRC of its content.
+    #[inline]
+    pub fn verify_mask(&self, location: Location, mask: u32, mode: ReadMode) -> Result<bool, ReadError> {
+        Ok(mask == self.get_tag(location.segment).get_seed().compute_mask(location.offset)
+            || mask == self.read_first_seed(location.segment, mode)?.compute_mask(location.offset))
+    }
+
+    /// [`Record::parse`] for `bytes` that were read without their batch, from a segment that stays listed. Blocks.
+    pub fn parse_record<'a>(
+        &self,
+        bytes: &'a [u8],
+        location: Location,
+        path: &'a Path,
+    ) -> Result<Record<'a>, LogError> {
+        Record::parse(bytes, location, path, self.get_tag(location.segment).get_seed()).or_else(|_| {
+            let seed = self.read_first_seed(location.segment, ReadMode::Blocking);
+            Record::parse(bytes, location, path, seed.map_err(|error| self.to_log_error(error, location))?)
+        })
+    }
+}

@@ -279,6 +279,16 @@ impl LogDirectory {
         if is_dirty { self.update_manifest(|_| ()) } else { Ok(()) }
     }
 
+    /// Makes the manifest prove every record that is synced. The log's own proof lies in the next block, where
+    /// the same damage can take it. Does nothing on a full volume.
+    pub fn persist_synced_position(&self) -> Result<(), LogError> {
+        if self.synced_sequence.load(Ordering::Acquire) <= self.get_manifest().synced_sequence {
+            return Ok(());
+        }
+        let _guard = self.hold_ownership()?;
+        self.update_manifest(|_| ()).or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })
+    }
+
     /// Durably sets a property, or removes it if `value` is `None`.
     pub fn set_property(&self, name: &str, value: Option<&str>) -> Result<(), LogError> {
         self.update_manifest(|manifest| {

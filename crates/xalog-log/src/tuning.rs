@@ -19,6 +19,8 @@ pub const RUN_QUEUE_PASS_COUNT: usize = 4;
 pub const MAX_REUSED_BUFFER_SIZE: usize = 8 << 20;
 /// An idle log gets its marker within two of these intervals.
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+/// The manifest records the synced position this often, which bounds what damage to the log's end can hide.
+pub const SYNCED_POSITION_INTERVAL: Duration = Duration::from_millis(500);
 
 // Segment sizes.
 

@@ -1,14 +1,16 @@
-//! The log's background tasks: the writer and the idle timer. `head_allocation` has the third.
+//! The log's background tasks: the writer, the idle timer and the recorder of the synced position.
+//! `head_allocation` has the fourth.
 
 use std::{
     io,
     ops::Range,
     path::PathBuf,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
 };
 
 use futures::future::{BoxFuture, OptionFuture};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
@@ -21,7 +23,7 @@ use crate::{
     segment::{Location, SegmentId},
     tuning::{
         MAX_RATE_BASED_SEGMENT_SIZE, MAX_REUSED_BUFFER_SIZE, MIN_BUSY_WRITE_RATE, MIN_SEGMENT_COUNT,
-        SEGMENT_POLL_INTERVAL, TIMER_INTERVAL,
+        SEGMENT_POLL_INTERVAL, SYNCED_POSITION_INTERVAL, TIMER_INTERVAL,
     },
 };
 
@@ -78,8 +80,9 @@ pub(crate) fn write_first_marker(shared: &Shared) -> Result<(), LogError> {
 
 pub(crate) fn spawn_tasks(shared: &Arc<Shared>) {
     type Task = for<'a> fn(&'a Shared) -> BoxFuture<'a, Result<(), LogError>>;
-    let tasks: [(_, Task); 2] = [
+    let tasks: [(_, Task); 3] = [
         ("log-writer", |shared| Box::pin(run_writer(shared))),
+        ("log-recorder", |shared| Box::pin(run_recorder(shared))),
         ("log-allocator", |shared| Box::pin(run_allocator(shared))),
     ];
     for (name, task) in tasks {
@@ -134,6 +137,18 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
         // After an error `is_writing` stays set, so no waiter writes either.
         write_batch(shared, &mut head, batch, last_sequence, false).await?;
         shared.state.lock().end_write(head);
+    }
+}
+
+/// Records the synced position in the manifest, periodically and after the writer's last batch.
+async fn run_recorder(shared: &Shared) -> Result<(), LogError> {
+    let mut failure = pin!(shared.durable.wait_for(u64::MAX));
+    loop {
+        match timeout(SYNCED_POSITION_INTERVAL, &mut failure).await {
+            Err(_) => shared.directory.persist_synced_position()?,
+            Ok(Err(LogError::Closed)) => return shared.directory.persist_synced_position(),
+            Ok(_) => return Ok(()),
+        }
     }
 }
 

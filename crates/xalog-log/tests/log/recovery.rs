@@ -142,6 +142,35 @@ async fn damage_before_an_idle_marker_is_corruption() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_that_takes_the_last_batches_with_their_marker_is_corruption() {
+    for ending in ["close", "idle", "load"] {
+        let disk = create_disk(1);
+        let (log, ..) = open_log(&disk, None).unwrap();
+        // Afterwards the spare segments exist, so nothing else writes the manifest.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let location = append_durably(&log, 0).await.location;
+        match ending {
+            "close" => log.close().await,
+            "idle" => tokio::time::sleep(Duration::from_secs(1)).await,
+            _ => {
+                for number in 1..5 {
+                    tokio::time::sleep(Duration::from_millis(150)).await;
+                    append_durably(&log, number).await;
+                }
+            }
+        }
+        disk.lose_power();
+        for segment in log.list_segments() {
+            let (path, is_first) = (get_segment_path(segment), segment == location.segment);
+            let mut bytes = disk.read_file(&path);
+            bytes[if is_first { location.offset as usize / 4096 * 4096 } else { 0 }..].fill(0);
+            disk.write_file(&path, &bytes);
+        }
+        assert_corrupted(&disk, &get_segment_path(location.segment));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn damage_to_the_very_last_batch_is_cut_off_and_saved() {
     let disk = create_disk(1);
     let (log, ..) = open_log(&disk, None).unwrap();

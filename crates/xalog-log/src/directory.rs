@@ -56,6 +56,8 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
     let manifest_path = directory.join(MANIFEST_FILE_NAME);
     match metadata_file::read::<Manifest>(file_system, &manifest_path) {
         Err(LogError::Corrupted { .. }) => return Err(LogError::UnrelatedFile(manifest_path)),
+        // The store has lost its other files, and a new one in its place would hide that.
+        Ok(Some(manifest)) if manifest.is_used() => return Err(LogError::NotEmpty(directory.into())),
         result => result?,
     };
     let generate_random = || environment.scheduler.generate_random();
@@ -133,12 +135,17 @@ impl LogDirectory {
         let files: BTreeSet<SegmentId> =
             names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
         let missing = |name: &str| LogError::from_corruption(&path.join(name), 0u64, "file is missing");
+        let manifest_path = path.join(MANIFEST_FILE_NAME);
+        let has_used_manifest = || match metadata_file::read::<Manifest>(file_system, &manifest_path) {
+            // Another program's file.
+            Err(LogError::Corrupted { .. }) => Ok(false),
+            result => Ok::<_, LogError>(result?.is_some_and(|manifest| manifest.is_used())),
+        };
         let identity: Identity = match metadata_file::read(file_system, &path.join(IDENTITY_FILE_NAME))? {
             Some(identity) => identity,
-            None if files.is_empty() => return Err(LogError::NoStore(path.into())),
+            None if files.is_empty() && !has_used_manifest()? => return Err(LogError::NoStore(path.into())),
             None => return Err(missing(IDENTITY_FILE_NAME)),
         };
-        let manifest_path = path.join(MANIFEST_FILE_NAME);
         let manifest_bytes = metadata_file::read_bytes(file_system, &manifest_path)?
             .ok_or_else(|| missing(MANIFEST_FILE_NAME))?;
         let manifest: Manifest = metadata_file::decode(&manifest_bytes, &manifest_path)?;

@@ -71,6 +71,11 @@ impl Incarnation {
 }
 
 impl Manifest {
+    /// False for the manifest that an interrupted creation leaves.
+    pub(crate) fn is_used(&self) -> bool {
+        self.next_head_number > 0
+    }
+
     pub fn sum_segment_lengths(&self) -> u64 {
         self.segments.values().map(|length| u64::from(*length)).sum()
     }

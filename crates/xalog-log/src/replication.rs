@@ -56,7 +56,7 @@ impl LogTip {
 }
 
 impl Batch<'_> {
-    pub(crate) fn compute_tip(&self) -> LogTip {
+    pub fn compute_tip(&self) -> LogTip {
         let next_sequence = self.header.first_sequence + self.parse_records().count() as u64;
         LogTip::new(&self.header, self.location, next_sequence.saturating_sub(1))
     }

@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
-use xalog_log::{IoAction, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file};
+use xalog_log::{
+    IoAction, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file,
+};
 
 pub use crate::{
     checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, xa::queries::STALE_PROPERTY,
@@ -72,11 +74,13 @@ impl StoreView<'_> {
 
     /// Returns whether the damage that `error` reports is gone.
     pub(crate) async fn repair_from_mirror(&self, error: &LogError) -> bool {
-        let (LogError::Corrupted { path, .. } | LogError::Io { action: IoAction::Read, path, .. }) = error else {
+        let (LogError::Corrupted { path, .. } | LogError::Io { action: IoAction::Read, path, .. }) = error
+        else {
             return false;
         };
         let Some(replicator) = self.log.get_replicator() else { return false };
-        let Some(segment) = path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?)) else {
+        let Some(segment) = path.file_name().and_then(|name| SegmentId::from_file_name(name.to_str()?))
+        else {
             return false;
         };
         let is_repaired = replicator.repair_segment(segment).await;

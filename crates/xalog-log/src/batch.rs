@@ -131,7 +131,9 @@ impl BatchBuilder {
         assert_eq!(self.get_body_length(), 0, "the batch would lose its records");
         assert!(payload.file.is_none() || self.start.offset == 0, "a staged payload must start a segment");
         match &payload.file {
-            Some(file) => (self.seed, self.staged_payload) = (file.seed, Some((payload.range.clone(), file.checksum))),
+            Some(file) => {
+                (self.seed, self.staged_payload) = (file.seed, Some((payload.range.clone(), file.checksum)))
+            }
             None => payload.toggle_masks(self.seed, self.start.offset),
         }
         record.write_around_payload(&mut payload, sequence);
@@ -189,7 +191,9 @@ impl BatchBuilder {
         let (index, buffer) = (self.bytes.len(), RecordBuffer::from_metadata(record.metadata.to_vec()));
         let location = self.push_with_payload(&buffer, record.sequence, record.payload, checksum_offsets);
         for offset in checksum_offsets.iter().map(|offset| record.get_payload_offset() + offset) {
-            record.seed.toggle_mask(&mut self.bytes[index + offset as usize..], record.location.offset + offset);
+            record
+                .seed
+                .toggle_mask(&mut self.bytes[index + offset as usize..], record.location.offset + offset);
         }
         location
     }

@@ -293,7 +293,8 @@ impl LogDirectory {
             return Ok(());
         }
         let _guard = self.hold_ownership()?;
-        self.update_manifest(|_| ()).or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })
+        self.update_manifest(|_| ())
+            .or_else(|error| if error.is_storage_full() { Ok(()) } else { Err(error) })
     }
 
     /// Durably sets a property, or removes it if `value` is `None`.
@@ -444,7 +445,8 @@ impl LogDirectory {
     /// [`Self::read_at`] for a segment that must stay listed during the read. Blocks.
     pub fn read_listed_bytes(&self, location: Location, length: usize) -> Result<Vec<u8>, LogError> {
         let mut bytes = vec![0; length];
-        self.read_at(location, &mut bytes, ReadMode::Blocking).map_err(|error| self.to_log_error(error, location))?;
+        self.read_at(location, &mut bytes, ReadMode::Blocking)
+            .map_err(|error| self.to_log_error(error, location))?;
         Ok(bytes)
     }
 
@@ -479,9 +481,9 @@ impl LogDirectory {
                 let path = self.get_segment_path(segment);
                 Err(ReadError::Failed(LogError::from_corruption(&path, location.offset, error)))
             }
-            Err(error) => {
-                Err(error).with_path(IoAction::Read, &self.get_segment_path(segment)).map_err(ReadError::Failed)
-            }
+            Err(error) => Err(error)
+                .with_path(IoAction::Read, &self.get_segment_path(segment))
+                .map_err(ReadError::Failed),
             Ok(()) => Ok(()),
         }
     }

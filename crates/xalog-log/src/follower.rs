@@ -314,7 +314,9 @@ fn cut_incomplete_group(directory: &LogDirectory) -> Result<(), LogError> {
         // The manifest's position passes a record of the group only after the sync of all of it.
         for offset in (start_offset..end_offset).step_by(BLOCK_SIZE) {
             is_synced = is_synced
-                || reader.read_header(offset)?.is_some_and(|header| header.first_sequence <= manifest.synced_sequence);
+                || reader
+                    .read_header(offset)?
+                    .is_some_and(|header| header.first_sequence <= manifest.synced_sequence);
         }
         if !is_synced && let Some(offset) = reader.find_damage(start_offset, end_offset)? {
             directory.cut_torn_tail(TornTail {

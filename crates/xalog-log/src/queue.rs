@@ -107,8 +107,12 @@ impl BatchQueue {
             next_start = Location { segment: next_start.segment.get_successor(), offset: 0 };
             self.segment_length = get_segment_length(next_start.segment);
         }
-        let next_batch =
-            BatchBuilder::new(self.salt, next_start, self.position.sequence + 1, mem::take(&mut self.spare_buffer));
+        let next_batch = BatchBuilder::new(
+            self.salt,
+            next_start,
+            self.position.sequence + 1,
+            mem::take(&mut self.spare_buffer),
+        );
         self.closed_batches.push_back(mem::replace(&mut self.open_batch, next_batch));
     }
 

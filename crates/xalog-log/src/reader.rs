@@ -179,7 +179,8 @@ impl SegmentReader {
             for (chunk, offset) in
                 self.buffer[kept_length..new_length].chunks_mut(chunk_size).zip(chunk_offsets)
             {
-                retry_failed_read(|| self.file.read_at(chunk, offset, ReadMode::Blocking)).with_path(IoAction::Read, &self.path)?;
+                retry_failed_read(|| self.file.read_at(chunk, offset, ReadMode::Blocking))
+                    .with_path(IoAction::Read, &self.path)?;
             }
             self.buffered_length = new_length;
         }

@@ -8,7 +8,10 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{batch::BATCH_HEADER_SIZE, checksum_seed::ChecksumSeed, error::LogError, large_payload::LargePayload, segment::Location};
+use crate::{
+    batch::BATCH_HEADER_SIZE, checksum_seed::ChecksumSeed, error::LogError, large_payload::LargePayload,
+    segment::Location,
+};
 
 /// Checksum (4), metadata length (4), payload length (4), sequence number (8).
 pub const RECORD_HEADER_SIZE: usize = 20;
@@ -47,7 +50,12 @@ impl RecordBuffer {
     }
 
     pub fn from_metadata(bytes: Vec<u8>) -> Self {
-        Self { metadata_length: bytes.len(), metadata_checksum: crc32c::crc32c(&bytes), bytes, checksum_offsets: SmallVec::new() }
+        Self {
+            metadata_length: bytes.len(),
+            metadata_checksum: crc32c::crc32c(&bytes),
+            bytes,
+            checksum_offsets: SmallVec::new(),
+        }
     }
 
     pub fn extend_payload(&mut self, bytes: &[u8]) {
@@ -119,7 +127,12 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Parses the record at the start of `bytes`, which were read from `location`.
-    pub fn parse(bytes: &'a [u8], location: Location, path: &'a Path, seed: ChecksumSeed) -> Result<Self, LogError> {
+    pub fn parse(
+        bytes: &'a [u8],
+        location: Location,
+        path: &'a Path,
+        seed: ChecksumSeed,
+    ) -> Result<Self, LogError> {
         let corrupted = |reason| LogError::from_corruption(path, location.offset, reason);
         let truncated = || corrupted("record extends past the end of its batch");
         let (header, rest) = bytes.split_at_checked(RECORD_HEADER_SIZE).ok_or_else(truncated)?;

@@ -296,7 +296,8 @@ impl LogDirectory {
         let (file_system, directory) = (&*self.environment.file_system, self.get_path());
         let prefix = Path::new(&location.segment.to_string()).with_extension(format!("{}-", location.offset));
         let names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
-        let is_saved_tail = |name: &&String| name.starts_with(&*prefix.to_string_lossy()) && name.ends_with(".torn");
+        let is_saved_tail =
+            |name: &&String| name.starts_with(&*prefix.to_string_lossy()) && name.ends_with(".torn");
         names.iter().filter(is_saved_tail).try_fold(0, |max_length: u32, name| {
             let path = directory.join(name);
             let length = file_system.open_for_reading(&path).and_then(|file| file.get_length());

@@ -41,7 +41,8 @@ impl SealedWriter {
             None => file_system.create_file(&path).with_path(IoAction::Create, &path),
         };
         let file = file.inspect_err(|_| directory.discard_file(segment))?;
-        let batch = BatchBuilder::new(directory.identity.salt, Location { segment, offset: 0 }, 0, Vec::new());
+        let batch =
+            BatchBuilder::new(directory.identity.salt, Location { segment, offset: 0 }, 0, Vec::new());
         Ok(Self { directory: directory.clone(), file, path, batch, synced_length: 0, may_be_listed: false })
     }
 
@@ -71,7 +72,11 @@ impl SealedWriter {
     }
 
     /// Appends a record of another segment, with its sequence number. Its payload has checksums at `checksum_offsets`.
-    pub fn append_copy(&mut self, record: &Record<'_>, checksum_offsets: &[u32]) -> Result<Location, LogError> {
+    pub fn append_copy(
+        &mut self,
+        record: &Record<'_>,
+        checksum_offsets: &[u32],
+    ) -> Result<Location, LogError> {
         let location = self.batch.push_copy(record, checksum_offsets);
         self.write_full_batch().map(|()| location)
     }

@@ -75,6 +75,6 @@ mod tests {
             let error = replica.files.read_chunk(&segment.to_string(), 0, 100).unwrap_err();
             assert_eq!(matches!(error, MirrorError::DamagedFile(_)), is_damage, "{error}");
         }
-        assert_eq!(check_with_faults(FaultEffect::Error, 2).await, (true, Duration::ZERO, true));
+        assert_eq!(check_with_faults(FaultEffect::Error, 4).await, (true, Duration::ZERO, true));
     }
 }

@@ -332,8 +332,10 @@ impl FileSystem for OsFileSystem {
         match rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::NLINK) {
             Ok(status) => status.stx_nlink > 1,
             Err(Errno::NOENT) => false,
-            Err(_) => fs::metadata(path)
-                .map_or_else(|error| error.kind() != io::ErrorKind::NotFound, |metadata| metadata.nlink() > 1),
+            Err(_) => fs::metadata(path).map_or_else(
+                |error| error.kind() != io::ErrorKind::NotFound,
+                |metadata| metadata.nlink() > 1,
+            ),
         }
     }
 

@@ -25,8 +25,9 @@ use crate::{
     format::{
         keys::{KeyRange, describe_key},
         records::{
-            Access, Decision, LockedKey, LogRecord, PrepareRecord, decode_record, get_stored_value, is_value_intact, split_stored_value,
-            get_payload_location, list_row_entries, list_writes, unpack_decisions,
+            Access, Decision, LockedKey, LogRecord, PrepareRecord, decode_record, get_payload_location,
+            get_stored_value, is_value_intact, list_row_entries, list_writes, split_stored_value,
+            unpack_decisions,
         },
     },
     state::liveness::{Liveness, LivenessCursor},
@@ -230,12 +231,22 @@ impl<'a> Copier<'a> {
     /// its intact value with it.
     fn report_damaged_value(&self, key: &[u8], Location { segment, offset }: Location) -> CopyError {
         let reason = format!("checksum mismatch in the value of key {}", describe_key(key));
-        CopyError::DamagedVictim(segment, LogError::from_corruption(&self.store.log.get_segment_path(segment), offset, reason))
+        CopyError::DamagedVictim(
+            segment,
+            LogError::from_corruption(&self.store.log.get_segment_path(segment), offset, reason),
+        )
     }
 
     /// `stored` is at `source`, in the current batch.
-    fn copy_value(&mut self, key: &[u8], version: u64, stored: &[u8], source: Location) -> Result<(), CopyError> {
-        if self.is_batch_damaged && split_stored_value(key, stored).1 != self.seed.compute_mask(source.offset) {
+    fn copy_value(
+        &mut self,
+        key: &[u8],
+        version: u64,
+        stored: &[u8],
+        source: Location,
+    ) -> Result<(), CopyError> {
+        if self.is_batch_damaged && split_stored_value(key, stored).1 != self.seed.compute_mask(source.offset)
+        {
             return Err(self.report_damaged_value(key, source));
         }
         Ok(self.output.add_value(key, version, stored, source, self.seed)?)

@@ -3,7 +3,9 @@
 use std::{mem, sync::Arc};
 
 use xalog_index::Value;
-use xalog_log::{ChecksumSeed, Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId};
+use xalog_log::{
+    ChecksumSeed, Location, LogDirectory, LogError, Record, RecordBuffer, SealedWriter, SegmentId,
+};
 
 use crate::{
     format::{
@@ -139,7 +141,8 @@ impl<'a> Output<'a> {
     pub fn add_prepare(&mut self, vote: Arc<PrepareRecord>, record: &Record<'_>) -> Result<(), LogError> {
         let payload_start = Location { offset: 0, ..record.location };
         let get_offset = |value| if let Value::Location { offset, .. } = value { Some(offset) } else { None };
-        let checksum_offsets: Vec<u32> = list_writes(&vote.keys, payload_start).filter_map(|write| get_offset(write.value)).collect();
+        let checksum_offsets: Vec<u32> =
+            list_writes(&vote.keys, payload_start).filter_map(|write| get_offset(write.value)).collect();
         let destination = self.open_writer()?.append_copy(record, &checksum_offsets)?;
         let (payload_offset, record_length) = (record.get_payload_offset(), record.get_length());
 
@@ -199,7 +202,8 @@ impl<'a> Output<'a> {
         let metadata = postcard::to_allocvec(&rows).expect("encoding into memory cannot fail");
         let (metadata_length, metadata_checksum) = (metadata.len() as u32, crc32c::crc32c(&metadata));
         let record = RecordBuffer::from_metadata(metadata);
-        let location = self.open_writer()?.append_with_payload(&record, &pending.payload, &pending.checksum_offsets)?;
+        let location =
+            self.open_writer()?.append_with_payload(&record, &pending.payload, &pending.checksum_offsets)?;
         // Tombstones alone leave nothing to swap.
         if let Some(source_segment) = pending.source_segment.take() {
             self.relocations.push(Relocation::Rows(RelocatedRecord {

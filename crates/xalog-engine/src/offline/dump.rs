@@ -10,7 +10,8 @@ use crate::{
         keys::{ROW_SPACE, to_user_key},
         records::{
             Access, Decision, HeuristicDetails, LockedKey, LogRecord, Reservation, VALUE_CHECKSUM_SIZE,
-            get_payload_location, list_row_entries, list_writes, unpack_decisions, is_value_intact, get_stored_value,
+            get_payload_location, get_stored_value, is_value_intact, list_row_entries, list_writes,
+            unpack_decisions,
         },
     },
     state::branches::Heuristic,

@@ -134,8 +134,11 @@ impl ValueReader<'_> {
             }
             for StoredValue { offsets, row_index, .. } in group {
                 let key = &rows[*row_index].0;
-                let (value, mask) = split_stored_value(key, &buffer[offsets.start - start..offsets.end - start]);
-                if let Ok(true) = self.log.verify_mask(Location { offset: offsets.start as u32, ..location }, mask, mode) {
+                let (value, mask) =
+                    split_stored_value(key, &buffer[offsets.start - start..offsets.end - start]);
+                if let Ok(true) =
+                    self.log.verify_mask(Location { offset: offsets.start as u32, ..location }, mask, mode)
+                {
                     output.copy_row(*row_index, key, value);
                 }
             }

@@ -4,7 +4,10 @@
 
 use std::{fs, path::PathBuf};
 
-use xalog_engine::EngineOptions;
+use xalog_engine::{
+    EngineOptions,
+    records::{LogRecord, get_payload_location},
+};
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
 use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{
@@ -81,12 +84,18 @@ fn open_fixture(version: u32) -> TestNode {
 async fn a_damaged_sealed_batch_of_an_earlier_version_is_not_cleaned() {
     for version in [1, 2] {
         let node = open_fixture(version);
-        let segment = node.engine.get_log().list_segments().into_iter().find(|segment| !segment.is_head()).unwrap();
+        let segment =
+            node.engine.get_log().list_segments().into_iter().find(|segment| !segment.is_head()).unwrap();
         let path = node.engine.get_log().get_segment_path(segment);
-        // In a value that the overwrites make dead.
-        let offset = node.disk.read_file(&path).windows(100).position(|bytes| bytes == [1; 100]).unwrap();
-        node.disk.flip_bit(&path, offset as u64 + 50, 0);
-        node.overwrite_other_keys(2, 100_000).await;
+        let mut reader = node.engine.get_log().open_reader(segment).unwrap();
+        let mut records = reader.read_next_batch().unwrap().unwrap().parse_records().map(Result::unwrap);
+        let rows = records.find(|record| matches!(record.decode(), Ok(LogRecord::Rows(_)))).unwrap();
+        let Ok(LogRecord::Rows(decoded_rows)) = rows.decode() else { unreachable!() };
+        let first_row = decoded_rows.iter().find(|row| row.length.is_some()).unwrap();
+        node.disk.flip_bit(&path, get_payload_location(&rows).offset.into(), 0);
+        // A damaged value that is dead would not keep a segment of the current version.
+        let key = str::from_utf8(&first_row.key[1..]).unwrap();
+        node.start("deletion", vec![delete(key)], Commit).await.unwrap();
         assert_eq!(node.engine.clean_segments(vec![segment]).await.unwrap(), [segment]);
     }
 }

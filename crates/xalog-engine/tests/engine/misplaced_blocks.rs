@@ -23,7 +23,8 @@ fn get_options() -> EngineOptions {
 /// Returns the segment file and the offset of `pattern`.
 fn find_bytes(disk: &SimulatedDisk, pattern: &str) -> (PathBuf, usize) {
     let find_offset = |path: PathBuf| {
-        let offset = disk.read_file(&path).windows(pattern.len()).position(|bytes| bytes == pattern.as_bytes());
+        let offset =
+            disk.read_file(&path).windows(pattern.len()).position(|bytes| bytes == pattern.as_bytes());
         Some((path, offset?))
     };
     disk.list_files("/data/log").into_iter().find_map(find_offset).unwrap()
@@ -35,7 +36,8 @@ fn to_segment(path: &Path) -> SegmentId {
 
 /// Overwrites the block of `target` with that of `source`, at the same offset within it. Returns the damaged file.
 fn misplace_block(disk: &SimulatedDisk, source: &str, target: &str) -> PathBuf {
-    let [(source_path, source_offset), (path, offset)] = [source, target].map(|pattern| find_bytes(disk, pattern));
+    let [(source_path, source_offset), (path, offset)] =
+        [source, target].map(|pattern| find_bytes(disk, pattern));
     assert_eq!(source_offset % BLOCK_SIZE, offset % BLOCK_SIZE, "the layouts of the blocks differ");
     let get_block = |offset: usize| offset - offset % BLOCK_SIZE..(offset + 1).next_multiple_of(BLOCK_SIZE);
     let mut bytes = disk.read_file(&path);
@@ -54,7 +56,8 @@ fn assert_rebuild_is_refused(node: &TestNode, path: &Path) {
     let disk = node.disk.fork(1);
     disk.delete_file("/data/index/checkpoint");
     let environment = SimulatedScheduler::new(1).create_environment(&disk);
-    let result = Engine::open(environment, Path::new(DATA_DIRECTORY), get_options(), &RecoveryProgress::default());
+    let result =
+        Engine::open(environment, Path::new(DATA_DIRECTORY), get_options(), &RecoveryProgress::default());
     let error = result.err().expect("the rebuild has ignored the damage").to_string();
     assert!(error.contains(path.to_str().unwrap()), "{error}");
 }
@@ -133,7 +136,9 @@ async fn a_foreign_record_stops_the_cleaner_and_a_rebuild_instead_of_hiding_a_pr
 async fn the_cleaner_leaves_a_segment_until_its_damaged_value_is_dead() {
     for (completion, is_requested) in [(Commit, true), (Prepare, true), (Commit, false)] {
         let node = TestNode::create(get_options());
-        node.start("row", vec![put("a", "damaged value"), put("b", "intact value")], completion).await.unwrap();
+        node.start("row", vec![put("a", "damaged value"), put("b", "intact value")], completion)
+            .await
+            .unwrap();
         let node = fill_segment_and_restart(node, 0).await;
         let (path, offset) = find_bytes(&node.disk, "damaged value");
         node.disk.flip_bit(&path, offset as u64, 0);

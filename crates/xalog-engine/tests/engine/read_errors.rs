@@ -31,9 +31,12 @@ async fn no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corru
     node.engine.clean_log().await.unwrap();
     node.engine.close().await;
     let faults = [IoKind::Open, IoKind::Read].map(|kind| {
-        [FaultEffect::Error, FaultEffect::Exhaustion].map(|effect| Fault { effect, ..Fault::fail_next(kind, "") })
+        [FaultEffect::Error, FaultEffect::Exhaustion]
+            .map(|effect| Fault { effect, ..Fault::fail_next(kind, "") })
     });
-    for (fault, has_checkpoint) in faults.as_flattened().iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+    for (fault, has_checkpoint) in
+        faults.as_flattened().iter().flat_map(|fault| [(fault, true), (fault, false)])
+    {
         for skip_count in 0.. {
             let disk = node.disk.fork(1);
             if !has_checkpoint {
@@ -42,7 +45,8 @@ async fn no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corru
             disk.schedule_fault(Fault { skip_count, ..fault.clone() });
             let (environment, progress) =
                 (SimulatedScheduler::new(1).create_environment(&disk), RecoveryProgress::default());
-            let error = Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
+            let error =
+                Engine::open(environment, Path::new(DATA_DIRECTORY), get_small_options(), &progress).err();
             let injected_faults = disk.take_injected_faults();
             assert!(
                 matches!(error, None | Some(StoreError::Log(LogError::Io { .. }))),

@@ -3,7 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use tokio::time::sleep;
-use xalog_log::{FollowerLog, IoAction, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog, create_log};
+use xalog_log::{
+    FollowerLog, IoAction, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog, create_log,
+};
 use xalog_platform::{
     Environment,
     simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
@@ -118,7 +120,8 @@ async fn failed_reads_never_cut_an_intact_group() {
     for (kind, fault_count) in [(IoKind::Read, 1), (IoKind::Read, 2), (IoKind::Open, 1), (IoKind::Open, 2)] {
         for skip_count in 0.. {
             let disk = disk.fork(1);
-            (0..fault_count).for_each(|_| disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(kind, "") }));
+            (0..fault_count)
+                .for_each(|_| disk.schedule_fault(Fault { skip_count, ..Fault::fail_next(kind, "") }));
             match open_follower(&disk) {
                 Ok(reopened) => assert_eq!(reopened.get_tip(), follower.get_tip(), "{kind:?} {skip_count}"),
                 Err(error) => assert!(matches!(error, LogError::Io { .. }), "{error}"),

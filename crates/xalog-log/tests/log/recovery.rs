@@ -209,7 +209,10 @@ async fn any_missing_file_is_corruption() {
 async fn a_log_of_which_only_the_manifest_is_left_is_neither_absent_nor_created_again() {
     let disk = create_disk(1);
     open_log(&disk, None).unwrap().0.close().await;
-    disk.list_files(DIRECTORY).iter().filter(|path| !path.ends_with("manifest")).for_each(|path| disk.delete_file(path));
+    disk.list_files(DIRECTORY)
+        .iter()
+        .filter(|path| !path.ends_with("manifest"))
+        .for_each(|path| disk.delete_file(path));
     assert_corrupted(&disk, &Path::new(DIRECTORY).join("identity"));
     let result = create_log(&SimulatedScheduler::new(1).create_environment(&disk), Path::new(DIRECTORY));
     assert!(matches!(result, Err(LogError::NotEmpty(_))), "{result:?}");

@@ -9,7 +9,8 @@ use xalog_engine::{
     records::{LogRecord, decode_record, unpack_decisions},
 };
 use xalog_log::{
-    ChecksumSeed, Location, LogError, LogOptions, Record, RecordBuffer, RecoveringLog, SealedWriter, SegmentId,
+    ChecksumSeed, Location, LogError, LogOptions, Record, RecordBuffer, RecoveringLog, SealedWriter,
+    SegmentId,
 };
 use xalog_platform::simulated_scheduler::{SimulatedScheduler, build_runtime};
 use xalog_proto::{Completion, Response};
@@ -141,7 +142,10 @@ fn mutated_record_is_decoded_or_refused() {
         for (metadata, payload) in records.iter().cycle().take(20_000) {
             let (mut metadata, seed) = (metadata.clone(), ChecksumSeed::UNBOUND);
             mutate_bytes(&mut metadata, &mut random);
-            assert!(Record::parse(&metadata, location, path, seed).is_err(), "the bytes have no valid checksum");
+            assert!(
+                Record::parse(&metadata, location, path, seed).is_err(),
+                "the bytes have no valid checksum"
+            );
             let record = Record { sequence: 1, location, metadata: &metadata, payload, seed, path };
             let is_decoded = match decode_record(&record) {
                 Ok(LogRecord::Decisions(packed)) => unpack_decisions(&packed, &record).is_ok(),

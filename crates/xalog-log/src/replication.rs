@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use crate::{
     batch::{BLOCK_SIZE, BatchHeader},
     directory::LogDirectory,
-    error::LogError,
+    error::{IoAction, IoContext, LogError},
     log::Log,
     manifest::Manifest,
     reader::Batch,
@@ -187,6 +187,19 @@ impl Log {
     /// The last batch that is synced in this directory.
     pub fn get_tip(&self) -> LogTip {
         self.0.state.lock().tip.expect("starting the log writes a batch")
+    }
+
+    /// Repairs a synced batch with an intact copy. A failed write or sync fails the log, like any other: the
+    /// cache could keep pages that the device lacks, and hide the damage from reads and from the scrub.
+    pub fn overwrite_batch(&self, batch: &Batch<'_>) -> Result<(), LogError> {
+        let (path, _guard) = (self.get_segment_path(batch.location.segment), self.hold_ownership()?);
+        let file = self.environment.file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
+        let write_result =
+            file.write_at(batch.bytes, batch.location.offset.into()).with_path(IoAction::Write, &path);
+        let sync_result = file.sync().with_path(IoAction::Sync, &path);
+        // Also after an error, because the cache outlives the process.
+        let eviction_result = file.drop_cache().with_path(IoAction::Evict, &path);
+        write_result.and(sync_result).and(eviction_result).inspect_err(|error| self.fail_with(error.clone()))
     }
 
     /// Fails every pending and later wait for durability with `error`.

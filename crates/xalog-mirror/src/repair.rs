@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::mpsc::UnboundedReceiver;
 use xalog_engine::TableSummary;
 use xalog_log::{
-    Batch, IoAction, IoContext, Location, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
+    Batch, Location, Log, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
     batch::{BATCH_HEADER_SIZE, SegmentTag},
 };
 use xalog_platform::file_system::ReadMode;
@@ -36,22 +36,13 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
 }
 
 /// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
-fn overwrite_batch(
-    set: &MirrorSet,
-    directory: &LogDirectory,
-    location: Location,
-    bytes: &[u8],
-) -> Result<bool, LogError> {
-    let tag = SegmentTag::new(directory.get_identity().salt, location.segment);
+fn overwrite_batch(log: &Log, location: Location, bytes: &[u8]) -> Result<bool, LogError> {
+    let tag = SegmentTag::new(log.get_identity().salt, location.segment);
     let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
-    if !location.segment.is_head() && !is_of_own_segment(directory, &batch)? {
+    if !location.segment.is_head() && !is_of_own_segment(log, &batch)? {
         return Ok(false);
     }
-    let (path, _guard) = (directory.get_segment_path(location.segment), directory.hold_ownership()?);
-    let file = set.node.environment.file_system.open_for_writing(&path).with_path(IoAction::Open, &path)?;
-    file.write_at(batch.bytes, location.offset.into()).with_path(IoAction::Write, &path)?;
-    file.sync().and_then(|()| file.drop_cache()).with_path(IoAction::Sync, &path)?;
-    Ok(true)
+    log.overwrite_batch(&batch).map(|()| true)
 }
 
 impl MirrorSet {
@@ -137,7 +128,7 @@ impl MirrorSet {
                 continue;
             };
             let set = self.clone();
-            let job = move || Ok(overwrite_batch(&set, set.engine.get_log(), location, &bytes)?);
+            let job = move || Ok(overwrite_batch(set.engine.get_log(), location, &bytes)?);
             if run_blocking(&self.node.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
                 return Ok(());

@@ -219,9 +219,10 @@ fn convert_free_blocks(block_count: u64, block_size: u64) -> u64 {
     block_count.cast_signed().saturating_mul(block_size.cast_signed()).max(0).cast_unsigned()
 }
 
-fn disable_read_ahead(file: fs::File) -> io::Result<Arc<dyn File>> {
-    rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
-    Ok(Arc::new(RandomAccessFile(Arc::new(file))))
+fn disable_read_ahead(file: fs::File) -> Arc<dyn File> {
+    // Only a hint, so its failure says nothing about the file.
+    let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+    Arc::new(RandomAccessFile(Arc::new(file)))
 }
 
 fn shorten_gradually(file: &fs::File, length: u64) -> io::Result<()> {
@@ -242,7 +243,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        disable_read_ahead(fs::File::open(path)?)
+        fs::File::open(path).map(disable_read_ahead)
     }
 
     fn open_if_cached(&self, path: &Path) -> Option<Arc<dyn File>> {
@@ -254,7 +255,7 @@ impl FileSystem for OsFileSystem {
             Mode::empty(),
             ResolveFlags::CACHED,
         );
-        disable_read_ahead(file.ok()?.into()).ok()
+        Some(disable_read_ahead(file.ok()?.into()))
     }
 
     fn open_for_writing(&self, path: &Path) -> io::Result<Arc<dyn File>> {

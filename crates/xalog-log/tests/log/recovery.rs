@@ -6,8 +6,8 @@ use std::{
 };
 
 use xalog_log::{
-    Appended, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer, RecoveringLog,
-    SegmentId, create_log, metadata_file,
+    Appended, Location, Log, LogEnd, LogError, LogOptions, LogPosition, MIN_SEGMENT_SIZE, RecordBuffer,
+    RecoveringLog, SegmentId, create_log, metadata_file,
 };
 use xalog_platform::{
     simulated_disk::{Fault, IoKind, SimulatedDisk, Writeback},
@@ -230,6 +230,22 @@ async fn restart_does_not_trust_the_cached_pages_of_a_failed_sync() {
     assert!(log.wait_until_durable(append_number(&log, 2, 10).sequence).await.is_err());
     disk.crash_process();
     assert_eq!(open_log(&disk, None).unwrap().1, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_sync_of_a_repaired_batch_fails_the_log_and_leaves_the_damage_visible() {
+    let disk = create_disk(1);
+    disk.set_writeback(Writeback::Nothing);
+    let (log, ..) = open_log(&disk, None).unwrap();
+    let Location { segment, offset } = append_durably(&log, 0).await.location;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (batch_offset, mut reader) = (offset / 4096 * 4096, log.open_reader(segment).unwrap());
+    let batch = reader.read_batch(batch_offset).unwrap().unwrap();
+    disk.flip_bit(get_segment_path(segment), u64::from(offset) + 50, 0);
+    disk.schedule_fault(Fault::fail_next(IoKind::Sync, "head"));
+    log.overwrite_batch(&batch).unwrap_err();
+    assert_eq!(log.find_segment_damage(segment, 0, log.get_tip()).unwrap(), Some(batch_offset));
+    assert!(log.wait_until_durable(append_number(&log, 1, 10).sequence).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

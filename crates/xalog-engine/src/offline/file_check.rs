@@ -2,26 +2,23 @@
 
 use std::path::Path;
 
-use xalog_index::{Index, IndexError, IndexOptions, Value};
+use xalog_index::{Index, IndexError, IndexOptions};
 use xalog_log::{LogError, Record, SegmentReader};
 use xalog_platform::Environment;
 
-use super::{get_stored_value, list_written_entries};
+use super::list_written_entries;
 use crate::{
     error::StoreError,
-    format::records::{decode_record, verify_value},
+    format::records::{decode_record, is_value_intact},
     mirroring::CheckpointHeader,
 };
 
 /// A valid batch checksum proves nothing about a value that was damaged before the cleaner copied it.
 fn has_intact_values(record: &Record<'_>) -> bool {
     decode_record(record).is_ok_and(|content| {
-        list_written_entries(record, &content).into_iter().all(|(key, entry)| match entry.value {
-            Value::Location { offset, length, .. } => {
-                verify_value(key, get_stored_value(record, offset, length)).is_some()
-            }
-            _ => true,
-        })
+        list_written_entries(record, &content)
+            .into_iter()
+            .all(|(key, entry)| is_value_intact(record, key, entry.value))
     })
 }
 

@@ -27,9 +27,7 @@ use xalog_platform::Environment;
 use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
-    format::records::{
-        LogRecord, decode_record, get_payload_location, list_row_entries, list_writes,
-    },
+    format::records::{LogRecord, decode_record, get_payload_location, list_row_entries, list_writes},
     options::EngineOptions,
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},

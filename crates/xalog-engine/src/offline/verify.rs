@@ -21,7 +21,7 @@ use crate::{
     error::StoreError,
     format::{
         keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-        records::{Decision, LogRecord, unpack_decisions, is_value_intact},
+        records::{Decision, LogRecord, is_value_intact, unpack_decisions},
     },
     state::values::read_stored_value,
 };

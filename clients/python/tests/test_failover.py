@@ -101,6 +101,35 @@ def test_idle_client_learns_the_replacements_of_both_followers(members, connect,
         members[new_address] = start_member(start_node, new_address, members)
         run_xalog("replace-member", old_address, new_address, "--endpoint", leader.endpoint)
         wait_for_leader(members)
-    wait_until(lambda: set(client._channel._connection._members.reported_addresses) == members.keys())
+    wait_until(lambda: set(client._channel._connection.members.reported_addresses) == members.keys())
     leader.kill()
     wait_until(lambda: client.get_store_id() == store_id)
+
+
+@pytest.fixture
+def foreign_follower(start_node, cleanup):
+    """The address of a follower of another group, whose epoch is higher than that of members."""
+    addresses = [reserve_address(cleanup) for _ in range(3)]
+    group = {
+        address: start_member(start_node, address, addresses, creates_store=address == addresses[0])
+        for address in addresses
+    }
+    for _ in range(3):
+        wait_for_leader(group)
+        run_xalog("transfer-leadership", "--endpoint", "+".join(group))
+    return (group.keys() - {wait_for_leader(group).endpoint}).pop()
+
+
+def test_reused_address_does_not_stop_a_pinned_client(members, foreign_follower, connect):
+    leader = wait_for_leader(members)
+    store_id = connect(leader.endpoint).get_store_id()
+    followers = members.keys() - {leader.endpoint}
+    client = connect("+".join([*followers, foreign_follower]), store_id=store_id)
+    leader.kill()
+    wait_until(lambda: client.get_store_id() == store_id)
+
+
+def test_reused_address_is_not_pinned_while_the_members_are_down(foreign_follower, connect, cleanup):
+    client = connect("+".join([reserve_address(cleanup), reserve_address(cleanup), foreign_follower]))
+    with pytest.raises(xalog.UnavailableError, match="no member leads"):
+        client.get_store_id()

@@ -155,7 +155,8 @@ def test_unresolved_commit_is_not_retryable(client, proxy, connect):
     assert client.resolve_outcome(caught.value.xid)
 
 
-def test_lost_vote_leaves_the_branch_to_the_caller(client, proxy, connect, xid):
+@pytest.mark.parametrize("uses_branch", [False, True])
+def test_lost_vote_leaves_the_branch_to_the_caller(client, proxy, connect, xid, uses_branch):
     branch = connect(proxy.endpoint).start_branch(xid)
     branch.put(b"a", b"1")
     proxy.discard("responses")
@@ -164,7 +165,7 @@ def test_lost_vote_leaves_the_branch_to_the_caller(client, proxy, connect, xid):
             proxy, branch.prepare, lambda: client.get_branch_state(xid) is BranchState.PREPARED
         )
     assert branch.state is BranchState.UNKNOWN
-    client.rollback(xid)
+    (branch.rollback if uses_branch else lambda: client.rollback(xid))()
     assert client.get(b"a") is None
 
 
@@ -181,3 +182,64 @@ def test_empty_disk_never_answers_for_the_old_store(client, node, connect, xid):
         with pytest.raises(xalog.StaleStoreError):
             old_client.recover()
     assert connect(node.endpoint).get_branch_state(xid) is BranchState.UNKNOWN
+
+
+def test_old_disk_is_refused(client, node, tmp_path):
+    client.get_store_id()
+    node.kill()
+    shutil.copytree(node.directory, tmp_path / "image")
+    node.start()
+    wait_until(client.get_store_id)
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+    node.kill()
+    node.directory = tmp_path / "image"
+    node.start()
+    with pytest.raises(xalog.StaleStoreError):
+        wait_until(lambda: client.get(b"a") is None)
+
+
+def test_expired_commit_is_unknown(start_node, connect):
+    client = connect(start_node("--outcome-retention=2s").endpoint)
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+    wait_until(lambda: client.get_branch_state(transaction.xid) is BranchState.UNKNOWN)
+    with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
+        client.resolve_outcome(transaction.xid)
+    assert client.get_branch_state(transaction.xid) is BranchState.UNKNOWN
+
+
+def test_unresolved_commit_is_not_retried_after_another_error(client, proxy, connect):
+    proxied_client = connect(proxy.endpoint, request_timeout=3)
+    transactions = []
+
+    def run_attempt():
+        assert not transactions, "the attempt was repeated"
+        transaction = proxied_client.begin_transaction()
+        transactions.append(transaction)
+        transaction.add(b"n", 1)
+        proxy.discard("responses")
+        proxy.refuses_connections = True
+        try:
+            transaction.commit()
+        finally:
+            proxied_client.get(b"status")
+
+    with pytest.raises(xalog.UnavailableError):
+        xalog.run_with_retries(run_attempt, timeout=600)
+
+
+def test_commit_is_unknown_if_the_client_closes_meanwhile(client, proxy, connect):
+    proxied_client = connect(proxy.endpoint)
+    transaction, later_transaction = proxied_client.begin_transaction(), proxied_client.begin_transaction()
+    transaction.put(b"a", b"1")
+    proxy.discard("responses")
+    with ThreadPoolExecutor() as executor:
+        commit = executor.submit(transaction.commit)
+        wait_until(lambda: client.get_branch_state(transaction.xid) is BranchState.COMMITTED)
+        proxied_client.close()
+        with pytest.raises(xalog.OutcomeUnknownError):
+            commit.result()
+    with pytest.raises(xalog.UnavailableError, match="closed") as caught:
+        later_transaction.commit()
+    assert not caught.value.retryable

@@ -104,3 +104,26 @@ def test_recover_returns_every_page(client):
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(lambda xid: client.start_branch(xid).prepare(), xids))
     assert {branch.xid for branch in client.recover().in_doubt} == xids
+
+
+@pytest.mark.parametrize("has_commit", [False, True])
+def test_exception_after_a_vote_rolls_back_unless_a_sibling_is_committing(client, xid, has_commit):
+    sibling_xid = xalog.Xid(xid.format_id, xid.global_transaction_id, b"sibling")
+    prepare_put(client, sibling_xid, key=b"b")
+
+    def run_block():
+        with client.start_branch(xid) as branch:
+            branch.put(b"a", b"1")
+            branch.prepare(context=b"booking")
+            if has_commit:
+                client.commit(sibling_xid)
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        run_block()
+    assert client.get_branch_state(xid) is (BranchState.PREPARED if has_commit else BranchState.ROLLED_BACK)
+
+
+def test_add_refuses_none(client):
+    with pytest.raises(TypeError):
+        client.begin_transaction().add(b"n", None)

@@ -2,17 +2,51 @@
 
 from __future__ import annotations
 
-import contextlib
+import functools
 import operator
-from collections.abc import Callable, Iterator
+import os
+import time
+from collections.abc import Callable
 from types import TracebackType
+from typing import Concatenate, ParamSpec, TypeVar
+
+from google.protobuf.message import Message
 
 from xalog._channel import Channel, convert_timeout
+from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._errors import AlreadyDecidedError, ErrorCode, OutcomeUnknownError, UnavailableError, XalogError
 from xalog._reader import Reader, check_bytes
-from xalog._retry import current_retry_state, record_commit
+from xalog._retry import current_retry_state, record_commit, record_rollback
 from xalog._xid import BranchState, Xid, encode_xid
 from xalog.v1 import xalog_pb2 as proto
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+_Response = TypeVar("_Response", bound=Message)
+_SessionType = TypeVar("_SessionType", bound="_Session")
+
+
+def _abort_on_exception(
+    method: Callable[Concatenate[_SessionType, _Parameters], _Result],
+) -> Callable[Concatenate[_SessionType, _Parameters], _Result]:
+    """Also covers a signal handler's exception, so nothing precedes the try or the assignment."""
+
+    @functools.wraps(method)
+    def run_method(
+        session: _SessionType, /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
+    ) -> _Result:
+        try:
+            return method(session, *arguments, **keywords)
+        except BaseException as failure:
+            if session.state in _UNFINISHED_STATES and session._failure is None:
+                session._failure = failure
+            session._abort()
+            raise
+
+    return run_method
+
+
+_UNFINISHED_STATES = (BranchState.ACTIVE, BranchState.UNKNOWN)
 
 
 class _Session(Reader):
@@ -27,11 +61,13 @@ class _Session(Reader):
         self._token = b""
         self._is_started = False
         self._failure: BaseException | None = None
+        self._process_id = os.getpid()
 
     def get_for_update(self, key: bytes) -> bytes | None:
         """Like `get`, with an exclusive lock."""
         return self._read_value(key, for_update=True)
 
+    @_abort_on_exception
     def put(self, key: bytes, value: bytes) -> None:
         self._run_operation(
             lambda: proto.Operation(
@@ -39,19 +75,24 @@ class _Session(Reader):
             )
         )
 
+    @_abort_on_exception
     def delete(self, key: bytes) -> None:
         self._run_operation(lambda: proto.Operation(delete=proto.Delete(key=check_bytes("key", key))))
 
+    @_abort_on_exception
     def add(self, key: bytes, delta: int, *, minimum: int | None = None) -> int:
         """Adds delta to the big-endian integer in the value's first 8 bytes, and returns the sum.
 
         An absent key counts as 0. Raises ConditionFailedError if the sum is below minimum.
         """
         result = self._run_operation(
-            lambda: proto.Operation(add=proto.Add(key=check_bytes("key", key), delta=delta, minimum=minimum))
+            lambda: proto.Operation(
+                add=proto.Add(key=check_bytes("key", key), delta=operator.index(delta), minimum=minimum)
+            )
         )
         return int.from_bytes(result.value, "big", signed=True)
 
+    @_abort_on_exception
     def increment(
         self, key: bytes, delta: int, *, minimum: int | None = None, maximum: int | None = None
     ) -> None:
@@ -68,6 +109,7 @@ class _Session(Reader):
             )
         )
 
+    @_abort_on_exception
     def check(self, key: bytes, expected_value: bytes | None) -> None:
         """Raises ConditionFailedError unless the key holds expected_value, or is absent when that is None."""
         self._run_operation(
@@ -85,21 +127,33 @@ class _Session(Reader):
         if self.state is BranchState.ROLLED_BACK:
             self._failure = None
 
-    def _abort(self) -> None:
-        if self.state is BranchState.ACTIVE:
+    def _is_inherited(self) -> bool:
+        """A forked child has a copy of its parent's branch, whose state it cannot know."""
+        return self._process_id != os.getpid()
+
+    def _build_rollback(self) -> proto.RollbackRequest:
+        return proto.RollbackRequest(xid=encode_xid(self.xid))
+
+    def _abort(self, *, waits: bool = True) -> None:
+        if self.state is BranchState.ACTIVE and not self._is_inherited():
             self.state = BranchState.ROLLED_BACK
-            if self._is_started:
-                with contextlib.suppress(XalogError):
-                    request = proto.RollbackRequest(xid=encode_xid(self.xid))
-                    self._channel.call(request, proto.RollbackResponse)
+            if self._is_started and waits:
+                self._channel.try_call(self._build_rollback(), proto.RollbackResponse)
+            elif self._is_started:
+                self._channel.send_without_waiting(self._build_rollback())
 
+    @_abort_on_exception
     def _run_operation(self, build_operation: Callable[[], proto.Operation]) -> proto.OperationResult:
-        with self._guard_request():
-            return self._send_execute(proto.ExecuteRequest(operations=[build_operation()])).results[0]
+        self._check_active()
+        return self._send_execute(proto.ExecuteRequest(operations=[build_operation()])).results[0]
 
-    @contextlib.contextmanager
-    def _guard_request(self) -> Iterator[None]:
-        """Refuses a finished branch, and rolls back on any exception, KeyboardInterrupt included."""
+    def _check_active(self) -> None:
+        if self._is_inherited():
+            message = f"XID {self.xid} belongs to process {self._process_id}, which forked this one"
+            raise XalogError(ErrorCode.INVALID_STATE, message)
+        if self._failure is not None:
+            # The rollback after that failure may itself have been interrupted.
+            self._abort()
         if self.state is not BranchState.ACTIVE:
             message = f"XID {self.xid} is in state {self.state.name}"
             if self.state is BranchState.UNKNOWN:
@@ -111,22 +165,22 @@ class _Session(Reader):
             if isinstance(self._failure, XalogError):
                 error.retryable, error.retry_time = self._failure.retryable, self._failure.retry_time
             raise error
-        try:
-            self._channel.pin_store_id()
-            yield
-        except BaseException as failure:
-            self._failure = failure
-            if isinstance(failure, XalogError) and not isinstance(failure, UnavailableError):
-                # The node refused, so the branch is neither prepared nor committed.
-                self.state = BranchState.ACTIVE
-                # A duplicate XID belongs to another branch, which a rollback from this one would destroy.
-                self._is_started &= failure.code is not ErrorCode.DUPLICATE_XID
-                # The node itself rolled it back: at a restart, or at the end of its stream or timeout.
-                failure.retryable |= failure.code is ErrorCode.UNKNOWN_XID or (
-                    type(failure) is AlreadyDecidedError and failure.state is BranchState.ROLLED_BACK
-                )
-            self._abort()
-            raise
+        self._channel.pin_store_id()
+
+    def _send_request(self, request: Message, response_class: type[_Response]) -> _Response:
+        result = self._channel.try_call(request, response_class)
+        if not isinstance(result, XalogError):
+            return result
+        if not isinstance(result, UnavailableError):
+            # A duplicate XID belongs to another branch, which a rollback from this one would destroy.
+            self._is_started &= result.code is not ErrorCode.DUPLICATE_XID
+            # The node itself rolled it back: at a restart, or at the end of its stream or timeout.
+            result.retryable |= result.code is ErrorCode.UNKNOWN_XID or (
+                type(result) is AlreadyDecidedError and result.state is BranchState.ROLLED_BACK
+            )
+            # The node refused, so the branch is neither prepared nor committed.
+            self._failure, self.state = result, BranchState.ACTIVE
+        raise result
 
     def _send_execute(self, request: proto.ExecuteRequest) -> proto.ExecuteResponse:
         request.xid.CopyFrom(encode_xid(self.xid))
@@ -141,14 +195,15 @@ class _Session(Reader):
         self._is_started = True
         if request.completion != proto.COMPLETION_UNSPECIFIED:
             self.state = BranchState.UNKNOWN
-        response = self._channel.call(request, proto.ExecuteResponse)
+        response = self._send_request(request, proto.ExecuteResponse)
         self._token = response.branch_token
         self.state = BranchState(response.state)
         return response
 
     def _exit_block(self, exception: BaseException | None, complete: Callable[[], object]) -> None:
         if exception is not None:
-            self._abort()
+            # The garbage collector may close a generator on the very thread that would read the response.
+            self._abort(waits=not isinstance(exception, GeneratorExit))
         # A failure that the block caught must not pass for success, unless the block then called rollback.
         elif self.state is BranchState.ACTIVE or self._failure is not None:
             complete()
@@ -167,25 +222,37 @@ class Transaction(_Session):
 
     def commit(self) -> None:
         """Returns once the commit is durable. Any XalogError but OutcomeUnknownError means a rollback."""
+        start_time = time.monotonic()
         try:
-            with self._guard_request():
-                self._send_execute(proto.ExecuteRequest(completion=proto.COMPLETION_COMMIT))
+            self._send_commit()
         except UnavailableError:
             if self.state is not BranchState.UNKNOWN:
                 raise
-            if not resolve_outcome(self._channel, self.xid):
+            if not resolve_outcome(self._channel, self.xid, lambda: time.monotonic() - start_time):
                 self.state = BranchState.ROLLED_BACK
                 raise
             self.state = BranchState.COMMITTED
             self._failure = None
-        record_commit()
+        finally:
+            if self.state is BranchState.ROLLED_BACK:
+                record_rollback(self.xid)
+
+    @_abort_on_exception
+    def _send_commit(self) -> None:
+        self._check_active()
+        record_commit(self.xid)
+        self._send_execute(proto.ExecuteRequest(completion=proto.COMPLETION_COMMIT))
 
 
 class Branch(_Session):
     """One node's part of a distributed transaction. Its `with` block prepares, or rolls back on an exception.
 
-    The caller then logs its decision and calls `Client.commit` or `Client.rollback`.
+    After the block, the caller logs its decision and calls `Client.commit` or `Client.rollback`.
     """
+
+    def __init__(self, channel: Channel, xid: Xid, timeout: float) -> None:
+        super().__init__(channel, xid, timeout)
+        self._commit_marker = CommitMarker.register(xid)
 
     def __enter__(self) -> Branch:
         return self
@@ -194,7 +261,27 @@ class Branch(_Session):
         self, kind: type[BaseException] | None, exception: BaseException | None, trace: TracebackType | None
     ) -> None:
         self._exit_block(exception, self.prepare)
+        if exception is not None and self._may_withdraw_vote():
+            if isinstance(exception, GeneratorExit):
+                self._channel.send_without_waiting(self._build_rollback())
+            else:
+                self.rollback()
 
+    def rollback(self) -> None:
+        """Rolls back an active branch, or one that may have voted yes. The latter is `Client.rollback`.
+
+        It does nothing once this process has called `Client.commit` for any branch of the global transaction.
+        """
+        if self._may_withdraw_vote():
+            send_decision(self._channel, self._build_rollback(), proto.RollbackResponse)
+            self.state = BranchState.ROLLED_BACK
+        super().rollback()
+
+    def _may_withdraw_vote(self) -> bool:
+        may_have_voted = self.state in (BranchState.PREPARED, BranchState.UNKNOWN)
+        return may_have_voted and not self._is_inherited() and not self._commit_marker.has_commit()
+
+    @_abort_on_exception
     def prepare(self, *, context: bytes = b"", allow_read_only: bool = False) -> BranchState:
         """Returns PREPARED. After an exception the caller must roll back, since the vote may have been yes.
 
@@ -202,27 +289,15 @@ class Branch(_Session):
         returns READ_ONLY and needs no decision. That saves a round trip, but is serializable only if every
         other branch of the transaction has already run all its operations.
         """
-        with self._guard_request():
-            if allow_read_only and self._is_started:
-                request = proto.PrepareRequest(
-                    xid=encode_xid(self.xid), branch_token=self._token, coordinator_context=context
-                )
-                self.state = BranchState.UNKNOWN
-                self.state = BranchState(self._channel.call(request, proto.PrepareResponse).state)
-            else:
-                self._send_execute(
-                    proto.ExecuteRequest(completion=proto.COMPLETION_PREPARE, coordinator_context=context)
-                )
+        self._check_active()
+        if allow_read_only and self._is_started:
+            request = proto.PrepareRequest(
+                xid=encode_xid(self.xid), branch_token=self._token, coordinator_context=context
+            )
+            self.state = BranchState.UNKNOWN
+            self.state = BranchState(self._send_request(request, proto.PrepareResponse).state)
+        else:
+            self._send_execute(
+                proto.ExecuteRequest(completion=proto.COMPLETION_PREPARE, coordinator_context=context)
+            )
         return self.state
-
-
-def resolve_outcome(channel: Channel, xid: Xid) -> bool:
-    try:
-        channel.call_with_retries(proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
-    except XalogError as error:
-        if isinstance(error, AlreadyDecidedError) and error.state is BranchState.COMMITTED:
-            record_commit()
-            return True
-        message = f"the outcome of XID {xid} is unknown: {error.message}"
-        raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=xid) from error
-    return False

@@ -14,8 +14,8 @@ from typing import Any, TypeVar, cast
 import grpc
 from google.protobuf.message import Message
 
-from xalog._connection import Connection
-from xalog._errors import UnavailableError, decode_error
+from xalog._connection import CLOSED_ERROR, Connection
+from xalog._errors import UnavailableError, XalogError, decode_error
 from xalog.v1 import xalog_pb2 as proto
 
 _Response = TypeVar("_Response", bound=Message)
@@ -67,6 +67,11 @@ def _open_channel(credentials: grpc.ChannelCredentials | None, address: str) -> 
     return grpc.insecure_channel(target, _CHANNEL_OPTIONS)
 
 
+def _wrap_request(request: Message) -> proto.MultiplexRequest:
+    fields: dict[str, Any] = {_FIELD_NAMES[request.DESCRIPTOR.name]: request}
+    return proto.MultiplexRequest(**fields)
+
+
 def convert_timeout(name: str, seconds: float, *, minimum_milliseconds: int = 1) -> int:
     """Returns the timeout in milliseconds."""
     if not minimum_milliseconds <= seconds * 1000 < 2**31 - 1:
@@ -93,25 +98,38 @@ class Channel:
         self._connection = Connection(endpoint, open_channel, bytes.fromhex(store_id or ""))
         # The connection's threads would otherwise outlive a client that was never closed.
         self.close = weakref.finalize(self, self._connection.close)
+        # The application's own exit handlers may still use the client.
+        self.close.atexit = False
 
     def get_store_id(self) -> str:
         return self.call(proto.GetStoreInfoRequest(), proto.GetStoreInfoResponse).point.store_id.hex()
 
     def pin_store_id(self) -> None:
         """Asks the node for its store ID, unless one is pinned already."""
+        if self._connection.is_closed:
+            raise decode_error(CLOSED_ERROR, self._endpoint)
         if not self._connection.store_id:
             self.get_store_id()
 
-    def call(self, request: Message, response_class: type[_Response]) -> _Response:
+    def try_call(self, request: Message, response_class: type[_Response]) -> _Response | XalogError:
+        """Returns the request's error, which the caller can then tell from a signal handler's exception."""
         name = _FIELD_NAMES[request.DESCRIPTOR.name]
         lock_timeout = self.lock_timeout_ms / 1000 if name in ("execute", "read") else 0
-        fields: dict[str, Any] = {name: request}
-        response = self._connection.run_request(
-            proto.MultiplexRequest(**fields), self._request_timeout + lock_timeout
-        )
+        response = self._connection.run_request(_wrap_request(request), self._request_timeout + lock_timeout)
         if not response.HasField(name):
-            raise decode_error(response.error, self._endpoint)
+            return decode_error(response.error, self._endpoint)
         return cast(_Response, getattr(response, name))
+
+    def call(self, request: Message, response_class: type[_Response]) -> _Response:
+        result = self.try_call(request, response_class)
+        if isinstance(result, XalogError):
+            raise result
+        return result
+
+    def send_without_waiting(self, request: Message) -> None:
+        """Does nothing if no stream is open."""
+        if stream := self._connection.get_open_stream():
+            stream.send_request(_wrap_request(request), lambda _: None)
 
     def call_with_retries(self, request: Message, response_class: type[_Response]) -> _Response:
         """Resends an idempotent request until the request timeout has passed."""
@@ -119,7 +137,7 @@ class Channel:
         while True:
             try:
                 return self.call(request, response_class)
-            except UnavailableError:
-                if time.monotonic() >= deadline:
+            except UnavailableError as error:
+                if not error.retryable or time.monotonic() >= deadline:
                     raise
             time.sleep(_RETRY_INTERVAL)

@@ -2,21 +2,16 @@
 
 from __future__ import annotations
 
+import math
 import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime, timezone
 
-from xalog._branch import Branch, Transaction, resolve_outcome
+from xalog._branch import Branch, Transaction
 from xalog._channel import Channel, TlsFiles
-from xalog._errors import (
-    AlreadyDecidedError,
-    ErrorCode,
-    HeuristicError,
-    UnavailableError,
-    UndeliveredDecisionError,
-)
+from xalog._decisions import CommitMarker, resolve_outcome, send_decision
 from xalog._reader import Reader
 from xalog._retry import current_retry_state, record_commit
 from xalog._xid import BranchState, Xid, decode_xid, encode_xid
@@ -89,12 +84,13 @@ class Client(Reader):
 
     def commit(self, xid: Xid) -> None:
         """Commits a prepared branch. Idempotent; after UndeliveredDecisionError, call it again."""
-        record_commit()
-        self._send_decision(proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
+        CommitMarker.mark_commit(xid)
+        record_commit(xid)
+        send_decision(self._channel, proto.CommitRequest(xid=encode_xid(xid)), proto.CommitResponse)
 
     def rollback(self, xid: Xid) -> None:
         """Rolls back an active, prepared or unknown branch. Idempotent, like `commit`."""
-        self._send_decision(proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
+        send_decision(self._channel, proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse)
 
     def recover(self) -> RecoveryList:
         """Returns the node's whole list, or raises."""
@@ -117,8 +113,11 @@ class Client(Reader):
         return BranchState(self._channel.call(request, proto.GetBranchResponse).state)
 
     def resolve_outcome(self, xid: Xid) -> bool:
-        """Returns whether an unanswered one-phase commit took effect. If not, it rolls the branch back."""
-        return resolve_outcome(self._channel, xid)
+        """Returns whether an unanswered one-phase commit took effect. If not, it rolls the branch back.
+
+        Raises OutcomeUnknownError if the node does not answer, or the outcome may have expired.
+        """
+        return resolve_outcome(self._channel, xid, lambda: _get_age(xid))
 
     def release_outcomes(self, format_id: int, start_id: bytes, end_id: bytes) -> None:
         """Lets the node discard the outcomes of the finished global transactions in [start_id, end_id)."""
@@ -137,24 +136,11 @@ class Client(Reader):
             request.lock_timeout_ms = min(request.lock_timeout_ms, retry_state.get_remaining_time_ms())
         return self._channel.call(request, proto.ReadResponse).results[0]
 
-    def _send_decision(
-        self,
-        request: proto.CommitRequest | proto.RollbackRequest,
-        response_class: type[proto.CommitResponse | proto.RollbackResponse],
-    ) -> None:
-        try:
-            response = self._channel.call_with_retries(request, response_class)
-        except UnavailableError as error:
-            raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
-        except AlreadyDecidedError as error:
-            # Either decision is correct for a branch that voted read-only.
-            if error.state is BranchState.READ_ONLY:
-                return
-            raise
-        if response.heuristic:
-            state = BranchState(response.state)
-            message = f"an operator decided XID {decode_xid(request.xid)} as {state.name}"
-            raise HeuristicError(ErrorCode.ALREADY_DECIDED, message, state=state)
+
+def _get_age(xid: Xid) -> float:
+    """The seconds since `Client.begin_transaction` created xid, or infinity if they are unknown."""
+    age_ns = time.time_ns() - int.from_bytes(xid.global_transaction_id[:8], "big")
+    return age_ns / 1e9 if xid.format_id == _LOCAL_FORMAT_ID and age_ns >= 0 else math.inf
 
 
 def _decode_time(unix_ms: int) -> datetime:

@@ -1,4 +1,9 @@
-"""Keeps a stream to a store's leader."""
+"""Keeps a stream to a store's leader.
+
+An application's thread takes no lock here and makes no gRPC call, so no signal handler or finalizer can
+deadlock it or leave shared state half updated. If it finds no open stream, it starts a worker and waits on a
+queue of its own. The workers take turns, and the one that opens a stream stays with it until it ends.
+"""
 
 from __future__ import annotations
 
@@ -6,10 +11,9 @@ import os
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
-from concurrent.futures import TimeoutError as FutureTimeoutError
 from contextlib import suppress
-from weakref import WeakSet
+from dataclasses import dataclass
+from queue import Empty, SimpleQueue
 
 import grpc
 
@@ -26,152 +30,196 @@ _MAX_CHECK_COUNT = 4
 # One leader can outlast all of its followers, so the members are refreshed this often.
 _REFRESH_CHECK_COUNT = 20
 
-_connections: WeakSet[Connection] = WeakSet()
-# Also held during a fork, so that no thread opens a stream meanwhile.
-_attempt_lock = threading.Lock()
+CLOSED_ERROR = proto.Error(code=proto.ERROR_CODE_UNAVAILABLE, message="the client is closed")
+
+_workers: set[_Worker] = set()
+# Held while a worker registers, and during a fork.
+_fork_lock = threading.RLock()
+
+
+@dataclass(frozen=True)
+class _AcceptedStream:
+    stream: Stream
+    incarnation: int
 
 
 class Connection:
-    """Each stream's handshake checks the store ID, so a node with a replaced disk never answers a request."""
+    """Each handshake checks the store's ID and history, so no other or older disk answers a request."""
 
     def __init__(self, endpoint: str, open_channel: Callable[[str], grpc.Channel], store_id: bytes) -> None:
         self.store_id = store_id
-        self._members = MemberSet(endpoint)
-        self._open_channel = open_channel
-        self._is_closed = False
-        # The latest stream, and the latest whose handshake succeeded.
-        self._latest_stream: Stream | None = None
-        self._accepted_stream: Stream | None = None
-        # Shared by the threads that need a new stream.
-        self._attempt: Future[Stream] | None = None
-        with _attempt_lock:
-            _connections.add(self)
+        self.members = MemberSet(endpoint)
+        self.open_channel = open_channel
+        self.is_closed = False
+        self.accepted: _AcceptedStream | None = None
+        """The latest stream whose handshake succeeded."""
+        self.attempt_lock = threading.Lock()
+        self.attempt_count = 0
+        self.attempt_error: proto.Error | None = None
+        """Of the latest attempt that has ended."""
 
     def close(self) -> None:
-        self._is_closed = True
-        if self._latest_stream:
-            self._latest_stream.close(create_unavailable("the client is closed"))
+        self.is_closed = True
+        for worker in _workers.copy():
+            if worker.connection is self:
+                worker.cancel(CLOSED_ERROR)
 
-    def prepare_fork(self) -> None:
-        """gRPC is unusable in a child that was forked while a call was open."""
-        self._attempt = None
-        if self._latest_stream:
-            self._latest_stream.close(create_unavailable("the process forked"))
-            self._latest_stream.reader.join()
+    def get_open_stream(self) -> Stream | None:
+        accepted = self.accepted
+        return accepted.stream if accepted and accepted.stream.accepts_requests() else None
 
     def run_request(self, request: proto.MultiplexRequest, timeout: float) -> proto.MultiplexResponse:
         """Resends the request only after NOT_LEADER, which means that it had no effect."""
         deadline = time.monotonic() + timeout
-        try:
-            while (remaining_time := deadline - time.monotonic()) > 0:
-                response = self._wait_for_stream(remaining_time).run_request(
-                    request, deadline - time.monotonic()
-                )
-                if not self._members.record_leader_hint(response.error):
+        while not self.is_closed and (remaining_time := deadline - time.monotonic()) > 0:
+            if stream := self.get_open_stream():
+                response = stream.run_request(request, remaining_time)
+                if not self.members.record_leader_hint(response.error):
                     return response
-        except ConnectError as failure:
-            return proto.MultiplexResponse(error=failure.error)
-        except FutureTimeoutError:
-            pass
-        return proto.MultiplexResponse(error=TIMEOUT_ERROR)
+            elif (error := _Worker(self, remaining_time).run_attempt()) is not None:
+                return proto.MultiplexResponse(error=error)
+        return proto.MultiplexResponse(error=CLOSED_ERROR if self.is_closed else TIMEOUT_ERROR)
 
-    def _wait_for_stream(self, timeout: float) -> Stream:
-        with _attempt_lock:
-            if self._is_closed:
-                raise ValueError("the client is closed")
-            if self._accepted_stream and self._accepted_stream.accepts_requests():
-                return self._accepted_stream
-            if not self._attempt or self._attempt.done():
-                self._attempt = Future()
-                threading.Thread(
-                    target=self._run_stream,
-                    args=(self._attempt, timeout),
-                    name="xalog-connection",
-                    daemon=True,
-                ).start()
-            attempt = self._attempt
-        return attempt.result(timeout)
 
-    def _run_stream(self, attempt: Future[Stream], timeout: float) -> None:
-        """Has its own thread, so that one caller's timeout or interruption fails no other."""
+class _Worker:
+    """One caller's attempt to connect. The caller's timeout or interruption fails no other caller."""
+
+    def __init__(self, connection: Connection, timeout: float) -> None:
+        self.connection = connection
+        self.thread = threading.Thread(target=self._run_thread, name="xalog-connection", daemon=True)
+        self._timeout = timeout
+        self._initial_attempt_count = connection.attempt_count
+        self._results: SimpleQueue[proto.Error | None] = SimpleQueue()
+        self._stream: Stream | None = None
+        self._is_cancelled = False
+
+    def run_attempt(self) -> proto.Error | None:
+        """Returns None if the caller should look for an open stream again."""
+        self.thread.start()
         try:
-            stream, incarnation = self._open_stream(timeout)
+            return self._results.get(timeout=self._timeout)
+        except Empty:
+            return TIMEOUT_ERROR
+
+    def cancel(self, error: proto.Error) -> None:
+        self._is_cancelled = True
+        if stream := self._stream:
+            stream.close(error)
+
+    def _should_continue(self) -> bool:
+        return not (self._is_cancelled or self.connection.is_closed)
+
+    def _run_thread(self) -> None:
+        with _fork_lock:
+            _workers.add(self)
+        try:
+            with self.connection.attempt_lock:
+                accepted = self._connect()
+            if accepted:
+                self._monitor_stream(accepted)
         except Exception as failure:
-            attempt.set_exception(failure)
-            return
-        self._accepted_stream = stream
-        attempt.set_result(stream)
-        if self._members.is_group():
-            self._detect_failure(stream, incarnation)
+            self._results.put(create_unavailable(f"the connection failed: {failure!r}"))
+            raise
+        finally:
+            self._release_stream()
+            _workers.discard(self)
+
+    def _connect(self) -> _AcceptedStream | None:
+        """Answers the caller. Returns a stream only if this worker has opened it."""
+        connection, accepted, error = self.connection, None, None
+        if connection.attempt_count != self._initial_attempt_count:
+            # An attempt has ended while the caller was waiting.
+            error = connection.attempt_error
+        elif self._should_continue() and not connection.get_open_stream():
+            try:
+                accepted = connection.accepted = self._open_stream()
+            except ConnectError as failure:
+                error = failure.error if self._should_continue() else None
+            connection.attempt_error = error
+            connection.attempt_count += 1
+        self._results.put(error)
+        return accepted
+
+    def _release_stream(self) -> None:
+        if stream := self._stream:
+            self._stream = None
+            stream.release_channel()
 
     def _start_search(self) -> LeaderSearch:
-        return LeaderSearch(self._members, self._open_channel, self.store_id)
+        connection = self.connection
+        return LeaderSearch(connection.members, connection.open_channel, connection.store_id)
 
-    def _open_stream(self, timeout: float) -> tuple[Stream, int]:
-        """Returns the stream and its node's incarnation."""
+    def _open_stream(self) -> _AcceptedStream:
+        connection, members, timeout = self.connection, self.connection.members, self._timeout
         deadline = time.monotonic() + timeout
+        handshake, min_incarnation = self._build_probe(), 0
+        if previous := connection.accepted:
+            point = handshake.get_store_info.known_point
+            point.store_id, point.incarnation = connection.store_id, previous.incarnation
+            point.synced_position = previous.stream.synced_position
+            # A deposed leader may answer before it knows, and would lack the point. If no later one was
+            # found, the store may be an old copy, and the handshake decides.
+            min_incarnation = previous.incarnation if connection.attempt_error is None else 0
         while True:
-            if self._members.is_group():
-                channel, timeout = (
-                    self._start_search().find_leader(0, lambda: not self._is_closed),
-                    PROBE_TIMEOUT,
-                )
+            if members.is_group():
+                channel = self._start_search().find_leader(min_incarnation, self._should_continue)
+                timeout = PROBE_TIMEOUT
             else:
-                channel = self._open_channel(self._members.configured_addresses[0])
-            stream = self._latest_stream = Stream(channel)
-            if self._is_closed:
-                self.close()
-            response = stream.run_request(self._build_probe(), timeout)
+                channel = connection.open_channel(members.configured_addresses[0])
+            stream = self._stream = Stream(channel)
+            if not self._should_continue():
+                raise ConnectError(CLOSED_ERROR)
+            response = stream.run_request(handshake, timeout)
             if response.HasField("get_store_info") and not response.get_store_info.has_rollback_conditions:
                 # It ignores the fields that it does not know, so a reverse scan would return ascending rows.
                 response.error.code = proto.ERROR_CODE_INVALID_ARGUMENT
                 response.error.message = "it runs xalog 0.1.0; upgrade nodes before clients"
             if not response.HasField("error"):
-                self._members.reported_addresses = response.get_store_info.member_addresses
-                self.store_id = response.get_store_info.point.store_id
-                return stream, response.get_store_info.point.incarnation
-            stream.close(response.error)
-            self._members.record_leader_hint(response.error)
-            if not (response.error.retryable and self._members.is_group() and time.monotonic() < deadline):
+                members.reported_addresses = response.get_store_info.member_addresses
+                connection.store_id = response.get_store_info.point.store_id
+                return _AcceptedStream(stream, response.get_store_info.point.incarnation)
+            self._release_stream()
+            members.record_leader_hint(response.error)
+            if not (response.error.retryable and members.is_group() and time.monotonic() < deadline):
                 raise ConnectError(response.error)
 
     def _build_probe(self) -> proto.MultiplexRequest:
         """A request that the node answers without waiting for a lock or a sync."""
         return proto.MultiplexRequest(
-            get_store_info=proto.GetStoreInfoRequest(expected_store_id=self.store_id)
+            get_store_info=proto.GetStoreInfoRequest(expected_store_id=self.connection.store_id)
         )
 
-    def _record_members(self, probe: Future[proto.MultiplexResponse]) -> None:
-        if probe.result().HasField("get_store_info"):
-            self._members.reported_addresses = probe.result().get_store_info.member_addresses
+    def _record_members(self, response: proto.MultiplexResponse) -> None:
+        if response.HasField("get_store_info"):
+            self.connection.members.reported_addresses = response.get_store_info.member_addresses
 
-    def _detect_failure(self, stream: Stream, incarnation: int) -> None:
+    def _monitor_stream(self, accepted: _AcceptedStream) -> None:
         """A machine that loses power closes no connection. A wrong suspicion costs only a search."""
-        check_count = unanswered_check_count = 0
-        while stream.close_error is None:
-            response_count = stream.response_count
-            if unanswered_check_count >= _MAX_CHECK_COUNT:
-                self._search_for_successor(stream, incarnation)
-            time.sleep(_CHECK_INTERVAL)
+        stream = accepted.stream
+        check_interval = _CHECK_INTERVAL if self.connection.members.is_group() else None
+        check_count = unanswered_check_count = response_count = 0
+        while not stream.wait_until_closed(check_interval):
             check_count += 1
             if stream.response_count != response_count:
-                unanswered_check_count = 0
-            if stream.has_pending_requests() and not self._is_closed:
+                unanswered_check_count, response_count = 0, stream.response_count
+            if stream.has_pending_requests():
                 unanswered_check_count += 1
             elif not stream.accepts_requests():
                 stream.close(create_unavailable("the node no longer leads"))
-            if unanswered_check_count == _PROBE_CHECK_COUNT or check_count % _REFRESH_CHECK_COUNT == 0:
-                self._send_probe(stream)
+            is_probe_due = (
+                unanswered_check_count == _PROBE_CHECK_COUNT or check_count % _REFRESH_CHECK_COUNT == 0
+            )
+            if is_probe_due and stream.accepts_requests():
+                stream.send_request(self._build_probe(), self._record_members)
+            if unanswered_check_count >= _MAX_CHECK_COUNT:
+                self._search_for_successor(accepted)
 
-    def _send_probe(self, stream: Stream) -> None:
-        if stream.accepts_requests():
-            stream.send_request(self._build_probe()).add_done_callback(self._record_members)
-
-    def _search_for_successor(self, stream: Stream, incarnation: int) -> None:
+    def _search_for_successor(self, accepted: _AcceptedStream) -> None:
+        stream = accepted.stream
         response_count = stream.response_count
         with suppress(ConnectError):
             successor = self._start_search().find_leader(
-                incarnation + 1,
+                accepted.incarnation + 1,
                 lambda: stream.response_count == response_count and stream.close_error is None,
             )
             stream.close(create_unavailable("another member now leads"))
@@ -179,12 +227,16 @@ class Connection:
 
 
 def _prepare_fork() -> None:
-    _attempt_lock.acquire()
-    for connection in _connections:
-        connection.prepare_fork()
+    """gRPC is unusable in both processes if one thread forks while another is in a call."""
+    _fork_lock.acquire()
+    workers = _workers.copy()
+    for worker in workers:
+        worker.cancel(create_unavailable("the process forked"))
+    for worker in workers:
+        worker.thread.join()
 
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(
-        before=_prepare_fork, after_in_parent=_attempt_lock.release, after_in_child=_attempt_lock.release
+        before=_prepare_fork, after_in_parent=_fork_lock.release, after_in_child=_fork_lock.release
     )

@@ -34,24 +34,38 @@ class MemberSet:
             if not match or not 0 < int(match[1]) < 2**16:
                 raise ValueError(f"endpoint {address!r} does not have the form HOST:PORT")
         self.reported_addresses: Sequence[str] = ()
-        # The NOT_LEADER that names the leader of the highest epoch.
-        self.leader_hint = proto.Error()
+        # By store ID, the NOT_LEADER that names the leader of the highest epoch. An address may have passed
+        # from a replaced member to another store, whose epochs are unrelated.
+        self.leader_hints: dict[bytes, proto.Error] = {}
         self._has_follower = False
 
     def is_group(self) -> bool:
         return len(self.configured_addresses) > 1 or bool(self.reported_addresses) or self._has_follower
 
-    def list_addresses(self) -> list[str]:
-        addresses = {*self.configured_addresses, *self.reported_addresses, self.leader_hint.leader_address}
-        return sorted(addresses - {""})
+    def list_hinted_addresses(self, store_id: bytes) -> list[str]:
+        """Those that followers of store_id have named, or of any store if it is empty."""
+        hints = self.leader_hints.copy().values()
+        return [hint.leader_address for hint in hints if store_id in (b"", hint.store_id)]
+
+    def list_addresses(self, store_id: bytes) -> list[str]:
+        addresses = {
+            *self.configured_addresses,
+            *self.reported_addresses,
+            *self.list_hinted_addresses(store_id),
+        }
+        # A member with an empty disk states no store.
+        if hint := self.leader_hints.get(b""):
+            addresses.add(hint.leader_address)
+        return sorted(addresses)
 
     def record_leader_hint(self, error: proto.Error) -> bool:
         """Returns whether error is NOT_LEADER."""
         if error.code != proto.ERROR_CODE_NOT_LEADER:
             return False
         self._has_follower = True
-        if error.leader_address and error.leader_epoch >= self.leader_hint.leader_epoch:
-            self.leader_hint = error
+        latest_hint = self.leader_hints.get(error.store_id, error)
+        if error.leader_address and error.leader_epoch >= latest_hint.leader_epoch:
+            self.leader_hints[error.store_id] = error
         return True
 
 
@@ -65,6 +79,14 @@ class _Probe:
     next_send_time: float = -math.inf
     response: proto.GetStoreInfoResponse | None = None
     error: proto.Error | None = None
+
+    def get_stated_store_id(self) -> bytes:
+        if self.response:
+            return self.response.point.store_id
+        return self.error.store_id if self.error else b""
+
+    def get_refusal(self) -> proto.Error | None:
+        return self.error if self.error and not self.error.retryable else None
 
     def close_channel(self) -> None:
         if self.channel:
@@ -82,6 +104,7 @@ class LeaderSearch:
         self._open_channel = open_channel
         self._store_id = store_id
         self._start_time = time.monotonic()
+        self._check_deadline = math.inf
         self._probes: dict[str, _Probe] = {}
         self._results: SimpleQueue[tuple[_Probe, grpc.Future[bytes]]] = SimpleQueue()
 
@@ -89,7 +112,7 @@ class LeaderSearch:
         """Returns a channel that the caller must close, or raises ConnectError."""
         try:
             while time.monotonic() < self._start_time + _SEARCH_TIMEOUT and should_continue():
-                for address in self._members.list_addresses():
+                for address in self._members.list_addresses(self._store_id):
                     self._send_if_due(self._probes.setdefault(address, _Probe(address)))
                 self._receive_result()
                 for probe in self._probes.values():
@@ -97,16 +120,13 @@ class LeaderSearch:
                         probe.channel
                         and probe.response
                         and probe.response.point.incarnation >= min_incarnation
+                        and (self._store_id or self._is_endpoint_store(probe.address, probe.response))
                     ):
                         self._members.reported_addresses = probe.response.member_addresses
-                        if not self._store_id:
-                            self._check_unreported_addresses(probe.address, probe.response.point.store_id)
                         del self._probes[probe.address]
                         return probe.channel
-                    # Any other address may have passed from a replaced member to another store.
-                    is_leader = probe.address == self._members.leader_hint.leader_address
-                    if probe.error and not probe.error.retryable and is_leader:
-                        raise ConnectError(probe.error)
+                if refusal := self._find_final_refusal():
+                    raise ConnectError(refusal)
             raise ConnectError(self._combine_failures())
         finally:
             for probe in self._probes.values():
@@ -138,25 +158,52 @@ class LeaderSearch:
                 if not self._members.record_leader_hint(probe.error):
                     probe.close_channel()
 
-    def _check_unreported_addresses(self, leader_address: str, store_id: bytes) -> None:
-        """Otherwise two stores that are joined by + would get each other's writes."""
-        deadline = time.monotonic() + _STORE_CHECK_TIMEOUT
-        for address in set(self._members.configured_addresses).difference(self._members.reported_addresses):
+    def _is_endpoint_store(self, leader_address: str, info: proto.GetStoreInfoResponse) -> bool:
+        """Whether a client without a store ID may pin the store of this leader.
+
+        Most of the configured addresses must be its members, and no other may have another store: two stores
+        may be joined by +, and a replaced member's address may be reused.
+        """
+        self._check_deadline = min(self._check_deadline, time.monotonic() + _STORE_CHECK_TIMEOUT)
+        addresses = set(self._members.configured_addresses)
+        member_count, has_silent_address = 0, False
+        for address in addresses:
             probe = self._probes[address]
-            while not (probe.response or probe.error) and time.monotonic() < deadline:
-                self._receive_result()
-            if probe.response and probe.response.point.store_id != store_id:
+            stated_id = probe.get_stated_store_id()
+            if stated_id not in (b"", info.point.store_id):
                 message = (
                     f"{leader_address} and {address} serve different stores; + joins one store's members"
                 )
                 raise ConnectError(proto.Error(code=proto.ERROR_CODE_INVALID_ARGUMENT, message=message))
+            if stated_id or address in info.member_addresses:
+                member_count += 1
+            elif not probe.error:
+                has_silent_address = True
+        is_check_over = time.monotonic() >= self._check_deadline
+        return 2 * member_count > len(addresses) and (is_check_over or not has_silent_address)
+
+    def _find_final_refusal(self) -> proto.Error | None:
+        """The refusal of the leader that this store's followers name, or of every address."""
+        refusals = {address: probe.get_refusal() for address, probe in self._probes.items()}
+        for address in self._members.list_hinted_addresses(self._store_id):
+            if refusal := refusals.get(address):
+                return refusal
+        return refusals.popitem()[1] if all(refusals.values()) else None
 
     def _combine_failures(self) -> proto.Error:
-        errors = {
-            probe.address: probe.error or create_unavailable("no response") for probe in self._probes.values()
-        }
-        refusals = [error for error in errors.values() if not error.retryable]
-        if refusals and all(error.code != proto.ERROR_CODE_NOT_LEADER for error in errors.values()):
+        probes = self._probes.values()
+        # One refusal may come from another store at a replaced member's address.
+        refusals = [refusal for probe in probes if (refusal := probe.get_refusal())]
+        has_follower = any(
+            probe.error and probe.error.code == proto.ERROR_CODE_NOT_LEADER for probe in probes
+        )
+        if 2 * len(refusals) > len(probes) and not has_follower:
             return refusals[0]
-        reasons = "; ".join(f"{address}: {error.message}" for address, error in errors.items())
+
+        def describe_probe(probe: _Probe) -> str:
+            if probe.response:
+                return "it serves, but is outdated or not confirmed by most of the endpoint's addresses"
+            return probe.error.message if probe.error else "no response"
+
+        reasons = "; ".join(f"{probe.address}: {describe_probe(probe)}" for probe in probes)
         return create_unavailable(f"no member leads ({reasons})")

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from xalog._channel import convert_timeout
 from xalog._errors import UndeliveredDecisionError, XalogError
+from xalog._xid import Xid
 
 _Result = TypeVar("_Result")
 
@@ -25,7 +26,8 @@ class RetryState:
         self._timeout_ms = convert_timeout("timeout", timeout)
         self._start_time = time.monotonic()
         self.deadline = self._start_time + timeout
-        self.has_commit = False
+        self.commit_xids: set[Xid] = set()
+        """The commits that were sent, and are not proven to have failed."""
 
     def get_age_ms(self) -> int:
         return min(int((time.monotonic() - self._start_time) * 1000), _MAX_AGE_MS)
@@ -37,18 +39,24 @@ class RetryState:
 current_retry_state: ContextVar[RetryState | None] = ContextVar("xalog_retry_state", default=None)
 
 
-def record_commit() -> None:
-    """Ends the current retries, because another attempt would repeat the committed writes."""
+def record_commit(xid: Xid) -> None:
+    """Precedes a commit. It ends the current retries, because another attempt could repeat the writes."""
     if state := current_retry_state.get():
-        state.has_commit = True
+        state.commit_xids.add(xid)
+
+
+def record_rollback(xid: Xid) -> None:
+    """Follows the proof that the commit of xid has not taken effect, and never will."""
+    if state := current_retry_state.get():
+        state.commit_xids.discard(xid)
 
 
 def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.0) -> _Result:
     """Calls run_attempt until it returns, fails for good, or cannot start again within timeout seconds.
 
     Each call must use new XIDs, and roll back its prepared branches before it raises. Its requests on this
-    thread tell the node the work's age and remaining time. No attempt follows one that committed anything on
-    this thread, or that raised UndeliveredDecisionError or OutcomeUnknownError.
+    thread tell the node the work's age and remaining time. No attempt follows one that may have committed
+    anything on this thread, or that raised UndeliveredDecisionError or OutcomeUnknownError.
     """
     state = RetryState(timeout)
     token = current_retry_state.set(state)
@@ -56,9 +64,9 @@ def run_with_retries(run_attempt: Callable[[], _Result], *, timeout: float = 10.
         return _run_attempts(run_attempt, state)
     finally:
         current_retry_state.reset(token)
-        if state.has_commit:
-            # An enclosing call must not repeat the commit either.
-            record_commit()
+        # An enclosing call must not repeat the commits either.
+        for xid in state.commit_xids:
+            record_commit(xid)
 
 
 def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Result:
@@ -67,7 +75,7 @@ def _run_attempts(run_attempt: Callable[[], _Result], state: RetryState) -> _Res
         try:
             return run_attempt()
         except XalogError as error:
-            if not error.retryable or state.has_commit or isinstance(error, UndeliveredDecisionError):
+            if not error.retryable or state.commit_xids or isinstance(error, UndeliveredDecisionError):
                 raise
             now = time.monotonic()
             retry_time = max(now, error.retry_time or now + backoff * random.uniform(0.5, 1))

@@ -1,0 +1,87 @@
+"""Decisions, and the outcome of an unanswered one-phase commit."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import ClassVar
+from weakref import WeakValueDictionary
+
+from xalog._channel import Channel
+from xalog._errors import (
+    AlreadyDecidedError,
+    ErrorCode,
+    HeuristicError,
+    OutcomeUnknownError,
+    UnavailableError,
+    UndeliveredDecisionError,
+    XalogError,
+)
+from xalog._retry import record_commit, record_rollback
+from xalog._xid import BranchState, Xid, decode_xid, encode_xid
+from xalog.v1 import xalog_pb2 as proto
+
+
+class CommitMarker:
+    """Tells the branches of one global transaction that this process has begun to commit it.
+
+    Their cleanup must then withdraw no vote, whichever node or client the commit was for.
+    """
+
+    _markers: ClassVar[WeakValueDictionary[tuple[int, bytes], CommitMarker]] = WeakValueDictionary()
+
+    def __init__(self, xid: Xid) -> None:
+        self._key = (xid.format_id, xid.global_transaction_id)
+
+    @classmethod
+    def register(cls, xid: Xid) -> CommitMarker:
+        marker = cls(xid)
+        return cls._markers.setdefault(marker._key, marker)
+
+    @classmethod
+    def mark_commit(cls, xid: Xid) -> None:
+        cls._markers.pop(cls(xid)._key, None)
+
+    def has_commit(self) -> bool:
+        """Two threads that register at once can make this true too, which only leaves a branch in doubt."""
+        return self._markers.get(self._key) is not self
+
+
+def send_decision(
+    channel: Channel,
+    request: proto.CommitRequest | proto.RollbackRequest,
+    response_class: type[proto.CommitResponse | proto.RollbackResponse],
+) -> None:
+    try:
+        response = channel.call_with_retries(request, response_class)
+    except UnavailableError as error:
+        raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
+    except AlreadyDecidedError as error:
+        # Either decision is correct for a branch that voted read-only.
+        if error.state is BranchState.READ_ONLY:
+            return
+        raise
+    if response.heuristic:
+        state = BranchState(response.state)
+        message = f"an operator decided XID {decode_xid(request.xid)} as {state.name}"
+        raise HeuristicError(ErrorCode.ALREADY_DECIDED, message, state=state)
+
+
+def resolve_outcome(channel: Channel, xid: Xid, get_age: Callable[[], float]) -> bool:
+    """get_age returns an upper bound of the seconds since the commit was sent."""
+    record_commit(xid)
+    try:
+        response = channel.call_with_retries(
+            proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse
+        )
+    except XalogError as error:
+        if isinstance(error, AlreadyDecidedError) and error.state is BranchState.COMMITTED:
+            return True
+        message = f"the outcome of XID {xid} is unknown: {error.message}"
+        raise OutcomeUnknownError(ErrorCode.UNAVAILABLE, message, xid=xid) from error
+    if response.HasField("retained_age_ms") and get_age() * 1000 >= response.retained_age_ms:
+        message = (
+            f"the outcome of XID {xid} is unknown: the node has no record of it, and it may have expired"
+        )
+        raise OutcomeUnknownError(ErrorCode.UNKNOWN_XID, message, xid=xid)
+    record_rollback(xid)
+    return False

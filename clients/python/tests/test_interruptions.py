@@ -1,0 +1,191 @@
+"""Signal handlers, finalizers, forks and exit handlers."""
+
+import itertools
+import signal
+import subprocess
+import sys
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from conftest import wait_until
+
+import xalog
+from xalog import BranchState
+
+PACKAGE_DIRECTORY = str(Path(xalog.__file__).parent)
+
+
+class InjectedError(Exception):
+    pass
+
+
+def raise_injected_error():
+    raise InjectedError
+
+
+@contextmanager
+def interrupt_at(call_index, handler):
+    """Runs handler, as Python would run a signal's, where the package enters a function for that time.
+
+    Yields a list that is empty if it entered fewer. Index 0 is the first function below the caller's.
+    """
+    call_indexes, interruptions = itertools.count(-1), []
+
+    def trace_call(frame, event, argument):
+        is_in_package = PACKAGE_DIRECTORY in frame.f_code.co_filename + frame.f_back.f_code.co_filename
+        if is_in_package and next(call_indexes) == call_index:
+            interruptions.append(frame.f_code.co_name)
+            handler()
+
+    sys.settrace(trace_call)
+    try:
+        yield interruptions
+    finally:
+        sys.settrace(None)
+
+
+def run_script(script, node):
+    subprocess.run([sys.executable, "-c", script, node.endpoint], check=True, timeout=120)
+
+
+def test_caught_exception_from_any_point_of_a_write_prevents_the_commit(client):
+    for call_index in itertools.count():
+        transaction = client.begin_transaction()
+        transaction.put(b"debit", b"1")
+        with suppress(InjectedError), interrupt_at(call_index, raise_injected_error) as interruptions:
+            transaction.increment(b"credit", 1)
+        if not interruptions:
+            break
+        with pytest.raises(xalog.AlreadyDecidedError):
+            transaction.commit()
+    assert call_index > 5
+
+
+def test_exception_from_any_point_of_a_connection_attempt_leaves_the_client_usable(node, connect):
+    for call_index in itertools.count():
+        client = connect(node.endpoint)
+        with suppress(InjectedError), interrupt_at(call_index, raise_injected_error) as interruptions:
+            client.get(b"a")
+        assert client.get(b"a") is None
+        client.close()
+        if not interruptions:
+            break
+    assert call_index > 5
+
+
+NESTED_CALLS = """
+import sys, xalog
+client, other_client = xalog.Client(sys.argv[1]), xalog.Client(sys.argv[1])
+def trace_call(frame, event, argument):
+    if "/xalog/_" in frame.f_code.co_filename:
+        assert client.get(b"a") is other_client.get(b"a") is None
+sys.settrace(trace_call)
+client.get(b"a")
+"""
+
+
+def test_handler_can_use_a_client_at_any_point_of_a_call(node):
+    run_script(NESTED_CALLS, node)
+
+
+def test_timeout_error_of_a_signal_handler_reaches_the_caller(client, proxy, connect, cleanup):
+    def raise_timeout(*_):
+        raise TimeoutError
+
+    def send_signal():
+        proxy.discarded_request.wait()
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+    proxied_client = connect(proxy.endpoint)
+    proxied_client.get(b"a")
+    cleanup.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, raise_timeout))
+    proxy.discard("requests")
+    threading.Thread(target=send_signal, daemon=True).start()
+    with pytest.raises(TimeoutError):
+        proxied_client.get(b"a" * 100)
+
+
+def test_collected_generator_does_not_wait_for_its_rollback(client, proxy, connect):
+    """The collector may run on the thread that reads the responses."""
+    proxied_client = connect(proxy.endpoint, request_timeout=600)
+
+    def read_rows():
+        with proxied_client.begin_transaction() as transaction:
+            transaction.put(b"a", b"1")
+            yield transaction.xid
+
+    rows = read_rows()
+    xid = next(rows)
+    proxy.discard("responses")
+    collector = threading.Thread(target=rows.close, daemon=True)
+    collector.start()
+    wait_until(lambda: not collector.is_alive() and client.get_branch_state(xid) is BranchState.ROLLED_BACK)
+
+
+EXIT_HANDLER = """
+import atexit, sys
+def write_row():
+    with client.begin_transaction() as transaction:
+        transaction.put(b"a", b"1")
+atexit.register(write_row)
+import xalog
+client = xalog.Client(sys.argv[1])
+client.get(b"a")
+"""
+
+
+def test_exit_handler_can_write(client, node):
+    run_script(EXIT_HANDLER, node)
+    assert client.get(b"a") == b"1"
+
+
+FORK_IN_BLOCK = """
+import os, sys, xalog
+client, xid = xalog.Client(sys.argv[1]), xalog.Xid(1, b"parent")
+with client.start_branch(xid) as branch:
+    branch.put(b"a", b"1")
+    branch.prepare()
+    if os.fork() == 0:
+        sys.exit()
+    os.wait()
+active_branch = client.start_branch(xalog.Xid(1, b"unstarted"))
+if os.fork() == 0:
+    try:
+        active_branch.put(b"b", b"1")
+    except xalog.XalogError as error:
+        sys.exit("forked" not in error.message)
+    sys.exit(1)
+assert os.wait()[1] == 0
+"""
+
+
+def test_forked_child_leaves_its_parents_branches_alone(client, node):
+    run_script(FORK_IN_BLOCK, node)
+    assert client.get_branch_state(xalog.Xid(1, b"parent")) is BranchState.PREPARED
+
+
+FORK_DURING_CONNECTION = """
+import os, sys, threading, time, grpc, xalog
+open_channel, is_opening = grpc.insecure_channel, threading.Event()
+def open_slowly(*arguments):
+    is_opening.set()
+    time.sleep(0.5)
+    is_opening.clear()
+    return open_channel(*arguments)
+grpc.insecure_channel = open_slowly
+client, values = xalog.Client(sys.argv[1], request_timeout=60), []
+reader = threading.Thread(target=lambda: values.append(client.get(b"a")))
+reader.start()
+is_opening.wait()
+if os.fork() == 0:
+    os._exit(is_opening.is_set())
+assert os.wait()[1] == 0, "the process forked during a gRPC call"
+reader.join()
+assert values == [None]
+"""
+
+
+def test_fork_waits_for_a_connection_attempt(node):
+    run_script(FORK_DURING_CONNECTION, node)

@@ -1,0 +1,10 @@
+# `run_with_retries` repeats an attempt that has committed
+
+Status: fixed
+Scripts: python/retry-after-unknown-commit
+
+- **Found by:** a model tester, on real processes of 0.2.0.
+- **Symptom:** A retryable error from a `finally` block replaced `OutcomeUnknownError`, and a charge of 1,800 became 3,600.
+- **Cause:** A commit was recorded only once it was known to have taken effect.
+- **Fix:** It is recorded before it is sent, and removed only by a proven rollback.
+- **Test:** `clients/python/tests/test_faults.py`, `test_unresolved_commit_is_not_retried_after_another_error`.

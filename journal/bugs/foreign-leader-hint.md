@@ -6,5 +6,5 @@ Scripts: coordinator/follower-of-another-group-redirects-writes, coordinator/fol
 - **Found by:** a model tester, on real processes of 0.2.0.
 - **Symptom:** A replaced member's address is reused by a follower of another group. Clients without a store ID wrote to that group, and pinned clients failed every failover with `STALE_STORE`.
 - **Cause:** `NOT_LEADER` named no store, and a follower checked no pin. The clients kept one hint, that of the highest epoch, ended the search when its address refused, and took the silence of the other addresses for agreement.
-- **Fix:** A follower checks `expected_store_id` and the metadata, and states its store ID. Clients keep a hint for each store, and only their own store's hint can end a search. Without a store ID, they pin a store only if most configured addresses are its members and none has another store. One refusal among silent addresses is retryable. Cost: such a client needs a store ID or an updated endpoint once two of its three addresses are replaced. Taking the majority's store despite a conflict was rejected, because it hides a `+` typed for a comma.
+- **Fix:** A follower checks `expected_store_id` and the metadata, and states its store ID. Clients keep a hint for each store, and only their own store's hint can end a search. Without a store ID, they pin a store only if most configured addresses are its members. More addresses than members, with two stores among them, is a `+` typed for a comma, and is refused. One refusal among silent addresses is retryable. Cost: such a client needs a store ID or an updated endpoint once two of its three addresses are replaced. The first version refused every conflict, and so every such client of an endpoint with one reused address.
 - **Test:** `a_follower_states_and_checks_its_store` in `end_to_end/store_identity.rs`, the last three tests of `xalog-client/tests/client/group.rs`, and `test_reused_address_*` in the Python client's `test_failover.py`.

@@ -133,3 +133,11 @@ def test_reused_address_is_not_pinned_while_the_members_are_down(foreign_followe
     client = connect("+".join([reserve_address(cleanup), reserve_address(cleanup), foreign_follower]))
     with pytest.raises(xalog.UnavailableError, match="no member leads"):
         client.get_store_id()
+
+
+def test_reused_address_is_outvoted_by_the_members(members, foreign_follower, connect):
+    leader = wait_for_leader(members)
+    client = connect("+".join([*(members.keys() - {leader.endpoint}), foreign_follower]))
+    assert client.get_store_id() == connect(leader.endpoint).get_store_id()
+    with pytest.raises(xalog.XalogError, match="different stores"):
+        connect("+".join([*members, foreign_follower])).get_store_id()

@@ -174,7 +174,7 @@ impl MemberSet {
         let deadline = sleep(self.options.connect_timeout).deadline();
         let (mut probes, mut polled_addresses) = (FuturesUnordered::new(), BTreeSet::new());
         let mut results = ProbeResults::new();
-        let (mut leader, mut check_deadline) = (None, None);
+        let (mut leaders, mut check_deadline) = (BTreeMap::new(), None);
         loop {
             let addresses = self.list_addresses(store_id);
             for address in &addresses {
@@ -186,20 +186,18 @@ impl MemberSet {
             let wake_time = check_deadline.filter(|time| *time > Instant::now()).unwrap_or(deadline);
             match timeout_at(wake_time.min(deadline), probes.next()).await {
                 Ok(Some((address, channel, result))) => {
+                    leaders.remove(&address);
                     let result = result.map(|(channel, info)| {
                         let incarnation = info.point.as_ref().map(|point| point.incarnation);
                         if let Some(incarnation) = incarnation.filter(|id| is_acceptable(*id)) {
-                            leader = Some((
-                                Leader { address: address.clone(), channel, incarnation },
-                                info.clone(),
-                            ));
+                            let leader = Leader { address: address.clone(), channel, incarnation };
+                            leaders.insert(address.clone(), (leader, info.clone()));
                             check_deadline.get_or_insert(Instant::now() + STORE_CHECK_TIMEOUT);
                         }
                         info
                     });
                     if let Err(error) = &result {
                         self.record_leader_hint(error);
-                        leader.take_if(|(leader, _)| leader.address == address);
                     }
                     results.insert(address.clone(), result);
                     let interval = (start_time.elapsed() / POLL_INTERVAL_DIVISOR)
@@ -210,12 +208,13 @@ impl MemberSet {
                 _ => return Err(self.combine_failures(&addresses, &results)),
             }
             let is_check_over = check_deadline.is_some_and(|time| time <= Instant::now());
-            if let Some((leader, info)) = &leader
-                && (store_id.is_some()
-                    || self.is_endpoint_store(&leader.address, info, &results, is_check_over)?)
-            {
-                self.record_members(info.member_addresses.clone());
-                return Ok(leader.clone());
+            for (leader, info) in leaders.values() {
+                if store_id.is_some()
+                    || self.is_endpoint_store(&leader.address, info, &results, is_check_over)?
+                {
+                    self.record_members(info.member_addresses.clone());
+                    return Ok(leader.clone());
+                }
             }
             if let Some(refusal) = self.find_final_refusal(store_id, &results) {
                 return Err(refusal.clone());
@@ -224,8 +223,8 @@ impl MemberSet {
     }
 
     /// Whether a client without a store ID may pin the store of this leader. Most of the configured addresses
-    /// must be its members, and no other may have another store: two stores may be joined by `+` instead of a
-    /// comma, and a replaced member's address may be reused.
+    /// must be its members. Another store may have taken the address of a replaced member, but if there are
+    /// more addresses than members, two stores are joined by `+` instead of a comma.
     fn is_endpoint_store(
         &self,
         leader_address: &str,
@@ -235,26 +234,36 @@ impl MemberSet {
     ) -> Result<bool, ClientError> {
         let store_id = info.point.as_ref().map(|point| &point.store_id);
         let configured = &self.addresses.borrow().configured;
-        let (mut member_count, mut has_silent_address) = (0, false);
-        for address in configured {
-            let result = results.get(address);
-            let stated_id = match result {
+        let get_stated_id = |address: &String| {
+            let stated_id = match results.get(address) {
                 Some(Ok(info)) => info.point.as_ref().map(|point| &point.store_id),
                 Some(Err(error)) => {
                     error.get_node_error().map(|error| &error.store_id).filter(|id| !id.is_empty())
                 }
                 None => None,
             };
-            if stated_id.is_some() && stated_id != store_id {
-                return Err(ClientError::InvalidArgument(format!(
-                    "{leader_address} and {address} serve different stores, but + joins the members of one store"
-                )));
-            }
-            let is_member = stated_id.is_some() || info.member_addresses.contains(address);
-            member_count += usize::from(is_member);
-            has_silent_address |= !is_member && result.is_none();
+            stated_id.or(store_id.filter(|_| info.member_addresses.contains(address)))
+        };
+        let stated_ids: Vec<_> = configured.iter().map(get_stated_id).collect();
+        let count_addresses = |id| stated_ids.iter().filter(|stated_id| **stated_id == id).count();
+        let is_majority = |address_count| 2 * address_count > configured.len();
+        let has_majority = is_majority(count_addresses(store_id));
+        let has_extra_addresses = configured.len() > info.member_addresses.len();
+        let is_majority_possible = stated_ids
+            .iter()
+            .any(|id| is_majority(count_addresses(*id) + id.map_or(0, |_| count_addresses(None))));
+        if ((has_majority && has_extra_addresses) || !is_majority_possible)
+            && let Some(address) = configured
+                .iter()
+                .find(|address| get_stated_id(address).is_some_and(|id| Some(id) != store_id))
+        {
+            return Err(ClientError::InvalidArgument(format!(
+                "{leader_address} and {address} serve different stores, but + joins the members of one store"
+            )));
         }
-        Ok(2 * member_count > configured.len() && (is_check_over || !has_silent_address))
+        let is_silent = |address| get_stated_id(address).is_none() && !results.contains_key(address);
+        let is_check_pending = has_extra_addresses && !is_check_over && configured.iter().any(is_silent);
+        Ok(has_majority && !is_check_pending)
     }
 
     /// The refusal of the leader that this store's followers name, or of every address.

@@ -7,6 +7,7 @@ queue of its own. The workers take turns, and the one that opens a stream stays 
 
 from __future__ import annotations
 
+import _thread
 import os
 import threading
 import time
@@ -86,7 +87,7 @@ class _Worker:
 
     def __init__(self, connection: Connection, timeout: float) -> None:
         self.connection = connection
-        self.thread = threading.Thread(target=self._run_thread, name="xalog-connection", daemon=True)
+        self.running_lock = threading.Lock()
         self._timeout = timeout
         self._initial_attempt_count = connection.attempt_count
         self._results: SimpleQueue[proto.Error | None] = SimpleQueue()
@@ -95,7 +96,8 @@ class _Worker:
 
     def run_attempt(self) -> proto.Error | None:
         """Returns None if the caller should look for an open stream again."""
-        self.thread.start()
+        # Thread.start waits on a condition, which turns an interruption into a RuntimeError.
+        _thread.start_new_thread(self._run_thread, ())
         try:
             return self._results.get(timeout=self._timeout)
         except Empty:
@@ -110,6 +112,7 @@ class _Worker:
         return not (self._is_cancelled or self.connection.is_closed)
 
     def _run_thread(self) -> None:
+        self.running_lock.acquire()
         with _fork_lock:
             _workers.add(self)
         try:
@@ -121,8 +124,11 @@ class _Worker:
             self._results.put(create_unavailable(f"the connection failed: {failure!r}"))
             raise
         finally:
-            self._release_stream()
-            _workers.discard(self)
+            try:
+                self._release_stream()
+            finally:
+                _workers.discard(self)
+                self.running_lock.release()
 
     def _connect(self) -> _AcceptedStream | None:
         """Answers the caller. Returns a stream only if this worker has opened it."""
@@ -233,7 +239,7 @@ def _prepare_fork() -> None:
     for worker in workers:
         worker.cancel(create_unavailable("the process forked"))
     for worker in workers:
-        worker.thread.join()
+        worker.running_lock.acquire()
 
 
 if hasattr(os, "register_at_fork"):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import re
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -161,26 +162,34 @@ class LeaderSearch:
     def _is_endpoint_store(self, leader_address: str, info: proto.GetStoreInfoResponse) -> bool:
         """Whether a client without a store ID may pin the store of this leader.
 
-        Most of the configured addresses must be its members, and no other may have another store: two stores
-        may be joined by +, and a replaced member's address may be reused.
+        Most of the configured addresses must be its members. Another store may have taken the address of a
+        replaced member, but if there are more addresses than members, two stores are joined by +.
         """
         self._check_deadline = min(self._check_deadline, time.monotonic() + _STORE_CHECK_TIMEOUT)
-        addresses = set(self._members.configured_addresses)
-        member_count, has_silent_address = 0, False
-        for address in addresses:
-            probe = self._probes[address]
-            stated_id = probe.get_stated_store_id()
-            if stated_id not in (b"", info.point.store_id):
-                message = (
-                    f"{leader_address} and {address} serve different stores; + joins one store's members"
-                )
-                raise ConnectError(proto.Error(code=proto.ERROR_CODE_INVALID_ARGUMENT, message=message))
-            if stated_id or address in info.member_addresses:
-                member_count += 1
-            elif not probe.error:
-                has_silent_address = True
-        is_check_over = time.monotonic() >= self._check_deadline
-        return 2 * member_count > len(addresses) and (is_check_over or not has_silent_address)
+        probes = [self._probes[address] for address in set(self._members.configured_addresses)]
+        store_id = info.point.store_id
+        stated_ids = {
+            probe.address: probe.get_stated_store_id()
+            or (store_id if probe.address in info.member_addresses else b"")
+            for probe in probes
+        }
+        counts = Counter(stated_ids.values())
+        unknown_count = counts.pop(b"", 0)
+        has_majority = 2 * counts[store_id] > len(probes)
+        has_extra_addresses = len(probes) > len(info.member_addresses)
+        is_majority_possible = 2 * (max(counts.values(), default=0) + unknown_count) > len(probes)
+        if (has_majority and has_extra_addresses) or not is_majority_possible:
+            for address, stated_id in stated_ids.items():
+                if stated_id not in (b"", store_id):
+                    message = (
+                        f"{leader_address} and {address} serve different stores; + joins one store's members"
+                    )
+                    raise ConnectError(proto.Error(code=proto.ERROR_CODE_INVALID_ARGUMENT, message=message))
+        has_silent_address = any(not (stated_ids[probe.address] or probe.error) for probe in probes)
+        is_check_pending = (
+            has_extra_addresses and has_silent_address and time.monotonic() < self._check_deadline
+        )
+        return has_majority and not is_check_pending
 
     def _find_final_refusal(self) -> proto.Error | None:
         """The refusal of the leader that this store's followers name, or of every address."""

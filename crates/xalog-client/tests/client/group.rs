@@ -204,20 +204,22 @@ async fn the_hint_of_another_stores_follower_neither_ends_nor_misleads_the_searc
 async fn a_client_without_a_store_id_does_not_pin_the_store_of_one_reused_address() {
     let point = HistoryPoint { store_id: vec![9; 16], ..Default::default() };
     let [foreign_follower, mut foreign_leader] = start_foreign_group(create_store_info(point, &[]));
-    let members = [(); 2].map(|()| ScriptedNode::start());
-    for (response, expected_message) in
-        [(None, "not confirmed"), (Some(create_not_leader("")), "different stores")]
-    {
-        members.iter().for_each(|member| member.probes.lock().response = response.clone());
-        let options = if response.is_some() { build_options() } else { ClientOptions::default() };
-        let client = create_client_with(&[&members[0], &members[1], &foreign_follower], options);
-        tokio::select! {
-            result = client.read_value("key") => {
-                let error = result.unwrap_err();
-                assert!(error.to_string().contains(expected_message), "{error}");
-            }
-            _ = foreign_leader.accept_stream() => panic!("the client opened a stream to the other store"),
-        }
+    let [follower, other_follower, mut leader] = [(); 3].map(|()| ScriptedNode::start());
+    let nodes = [&follower, &other_follower, &foreign_follower];
+    let script = async {
+        let error = create_client_with(&nodes, ClientOptions::default()).read_value("key").await.unwrap_err();
+        assert!(error.to_string().contains("not confirmed"), "{error}");
+
+        let members = create_store_info(create_point(1, 10), &[&follower, &other_follower, &leader]);
+        leader.probes.lock().response = Some(members);
+        follower.probes.lock().response = Some(create_not_leader(&leader.endpoint));
+        let client = create_client_with(&nodes, build_options());
+        let _request = client.execute(create_execute("booking"));
+        leader.accept_stream().await
+    };
+    tokio::select! {
+        _ = script => {}
+        _ = foreign_leader.accept_stream() => panic!("the client opened a stream to the other store"),
     }
 }
 

@@ -46,6 +46,12 @@
       <classifier>jakarta</classifier>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>com.atomikos</groupId>
+      <artifactId>transactions</artifactId>
+      <version>6.0.0</version>
+      <optional>true</optional>
+    </dependency>
 
     <dependency>
       <groupId>io.xalog</groupId>
@@ -60,6 +66,13 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <!-- For the import of Narayana's journal. -->
+    <dependency>
+      <groupId>org.apache.activemq</groupId>
+      <artifactId>artemis-journal</artifactId>
+      <version>2.44.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

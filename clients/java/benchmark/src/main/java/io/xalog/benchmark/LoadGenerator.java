@@ -2,8 +2,8 @@ package io.xalog.benchmark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
 import io.xalog.client.Retries;
+import io.xalog.client.narayana.XalogObjectStore;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
@@ -20,7 +20,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 import org.apache.commons.rng.simple.RandomSource;
 
 /**
- * One JVM with its own Narayana and journal, whose threads book in a closed loop. It reads four lines: its index
+ * One JVM with its own Narayana and decision log, whose threads book in a closed loop. It reads four lines: its index
  * with the stores' addresses, then the signal to start, the measurement's start time and the signal to stop.
  */
 final class LoadGenerator {
@@ -54,7 +54,7 @@ final class LoadGenerator {
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         List<String> fields = List.of(input.readLine().split("\t"));
         int jvmIndex = Integer.parseInt(fields.get(0));
-        configureNarayana(settings, jvmIndex);
+        configureNarayana(jvmIndex);
         List<Store> stores = new ArrayList<>();
         for (String address : fields.subList(1, fields.size())) {
             stores.add(settings.openStore(address));
@@ -69,17 +69,12 @@ final class LoadGenerator {
     }
 
     /** The same for every backend. Each decision is synced; the deletion of a finished one is not. */
-    private static void configureNarayana(Settings settings, int jvmIndex) {
+    private static void configureNarayana(int jvmIndex) {
         Map.of("CoreEnvironmentBean.nodeIdentifier", "jvm" + jvmIndex,
                 "JTAEnvironmentBean.xaRecoveryNodes", "jvm" + jvmIndex,
                 "CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false",
-                "ObjectStoreEnvironmentBean.objectStoreType", HornetqObjectStoreAdaptor.class.getName(),
-                "HornetqJournalEnvironmentBean.storeDir", "journal",
-                "HornetqJournalEnvironmentBean.asyncIO", "false",
-                "HornetqJournalEnvironmentBean.syncWrites", "true",
-                "HornetqJournalEnvironmentBean.syncDeletes", "false",
-                "HornetqJournalEnvironmentBean.fileSize", Integer.toString(16 << 20),
-                "HornetqJournalEnvironmentBean.bufferFlushesPerSecond", Integer.toString(settings.journalFlushRate))
+                "ObjectStoreEnvironmentBean.objectStoreType", XalogObjectStore.class.getName(),
+                "ObjectStoreEnvironmentBean.objectStoreDir", "decisions")
                 .forEach(System::setProperty);
     }
 

@@ -30,8 +30,6 @@ final class Settings {
     int jvmCount = 1;
     @Option(names = "--threads", description = "threads in each JVM")
     int threadCount = 64;
-    @Option(names = "--journal-flushes", description = "bufferFlushesPerSecond of Narayana's journal")
-    int journalFlushRate = 10_000;
     @Option(names = "--warmup", description = "seconds before the measurement")
     int warmupSeconds = 10;
     @Option(names = "--duration", description = "seconds of measurement")

@@ -206,7 +206,7 @@ final class Branch {
                 }
                 Supplier<BranchState> request = earlyVote;
                 if (isCompleting) {
-                    request = () -> client.getNode().startPrepare(xid, token).get();
+                    request = () -> sendPrepare().get();
                 } else if (request == null) {
                     request = () -> startVote(mayVoteReadOnly).get();
                 }
@@ -251,10 +251,14 @@ final class Branch {
 
     private Supplier<BranchState> startVote(boolean mayVoteReadOnly) {
         if (mayVoteReadOnly && buffer.getOperations().isEmpty()) {
-            return client.getNode().startPrepare(xid, token);
+            return sendPrepare();
         }
         Supplier<ExecuteResponse> response = startExecute(List.of(), Completion.COMPLETION_PREPARE);
         return () -> response.get().getState();
+    }
+
+    private Supplier<BranchState> sendPrepare() {
+        return client.getNode().startPrepare(xid, token, ManagerAdapter.buildCoordinatorContext(this));
     }
 
     /** Sends the request of {@link #commit}. Requires the manager's decision, so a duplicate is harmless. */
@@ -376,7 +380,7 @@ final class Branch {
             attempt.setTimes(request);
         }
         if (completion == Completion.COMPLETION_PREPARE) {
-            request.setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
+            request.setCoordinatorContext(ManagerAdapter.buildCoordinatorContext(this));
         }
         Supplier<ExecuteResponse> pendingResponse = client.getNode().startExecute(request);
         return () -> {

@@ -20,7 +20,7 @@ final class BranchTable {
 
     /** Returns null if there is no such branch. */
     static Branch findBranch(XalogClient client, XalogXid xid) {
-        return findBranch(TRANSACTIONS.getOrDefault(getKey(xid), List.of()), client, xid);
+        return findBranch(listBranches(xid), client, xid);
     }
 
     static boolean containsBranch(Branch branch) {
@@ -54,16 +54,19 @@ final class BranchTable {
                 .forEach(BranchTable::removeBranch);
     }
 
+    /** The branches of the XID's global transaction, in the order of enlistment. */
+    static List<Branch> listBranches(XalogXid xid) {
+        return TRANSACTIONS.getOrDefault(getKey(xid), List.of());
+    }
+
     /** The branch and its siblings, in the order of enlistment. Empty if it is in no group. */
     static List<Branch> listSiblingGroup(Branch branch) {
-        return TRANSACTIONS.getOrDefault(getKey(branch.getXid()), List.of()).stream()
-                .filter(branch::isInSameGroup)
-                .toList();
+        return listBranches(branch.getXid()).stream().filter(branch::isInSameGroup).toList();
     }
 
     /** Whether any branch of the XID's global transaction has locks left to acquire. */
     static boolean hasDeferredLocks(XalogXid xid) {
-        for (Branch branch : TRANSACTIONS.getOrDefault(getKey(xid), List.of())) {
+        for (Branch branch : listBranches(xid)) {
             if (branch.hasDeferredLocks()) {
                 return true;
             }

@@ -3,6 +3,7 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.xalog.v1.Completion;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.MultiplexRequest;
@@ -44,8 +45,8 @@ final class Connection {
     MultiplexResponse call(MultiplexRequest.Builder request, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         do {
-            MultiplexStream stream = waitForStream(timeout, deadlineNanos);
-            MultiplexResponse response = waitForResponse(stream, stream.sendRequest(request), deadlineNanos);
+            MultiplexStream stream = waitForStream(request, timeout, deadlineNanos);
+            MultiplexResponse response = waitForResponse(request, stream, stream.sendRequest(request), deadlineNanos);
             if (!response.hasError()) {
                 return response;
             }
@@ -64,7 +65,8 @@ final class Connection {
         }
         CompletableFuture<MultiplexResponse> future = stream.sendRequest(request);
         return () -> {
-            MultiplexResponse response = waitForResponse(stream, future, System.nanoTime() + timeout.toNanos());
+            MultiplexResponse response =
+                    waitForResponse(request, stream, future, System.nanoTime() + timeout.toNanos());
             return response.hasError() ? call(request, timeout) : response;
         };
     }
@@ -74,11 +76,10 @@ final class Connection {
         return stream != null && stream.acceptsRequests() ? stream : null;
     }
 
-    private MultiplexStream waitForStream(Duration timeout, long deadlineNanos) {
+    private MultiplexStream waitForStream(MultiplexRequest.Builder request, Duration timeout, long deadlineNanos) {
         MultiplexStream stream = findOpenStream();
         try {
-            return stream != null ? stream
-                    : joinAttempt(timeout).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return stream != null ? stream : waitForFuture(request, joinAttempt(timeout), deadlineNanos);
         } catch (ExecutionException exception) {
             throw exception.getCause() instanceof XalogException failure
                     ? convertError(failure.getError(), false, failure.getCause())
@@ -123,11 +124,11 @@ final class Connection {
     }
 
     /** Returns no error but NOT_LEADER. */
-    private MultiplexResponse waitForResponse(
+    private MultiplexResponse waitForResponse(MultiplexRequest.Builder request,
             MultiplexStream stream, CompletableFuture<MultiplexResponse> future, long deadlineNanos) {
         long initialResponseCount = stream.getResponseCount();
         try {
-            MultiplexResponse response = future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            MultiplexResponse response = waitForFuture(request, future, deadlineNanos);
             if (response.hasError() && !members.recordLeaderHint(response.getError())) {
                 throw convertError(response.getError(), true, null);
             }
@@ -142,6 +143,33 @@ final class Connection {
             throw createUnavailable(TIMEOUT_REASON, true, exception);
         } catch (InterruptedException exception) {
             throw convertInterruption(exception, true);
+        }
+    }
+
+    /**
+     * An interruption ends only the wait for an application's operations. Ending that for a vote or a decision would
+     * report a healthy node as failed and its outcome as unknown, so those only keep the interrupt status.
+     */
+    private static <T> T waitForFuture(
+            MultiplexRequest.Builder request, CompletableFuture<T> future, long deadlineNanos)
+            throws ExecutionException, TimeoutException, InterruptedException {
+        boolean wasInterrupted = false;
+        try {
+            while (true) {
+                try {
+                    return future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                } catch (InterruptedException interruption) {
+                    if (request.hasRead() || request.hasExecute()
+                            && request.getExecute().getCompletion() == Completion.COMPLETION_UNSPECIFIED) {
+                        throw interruption;
+                    }
+                    wasInterrupted = true;
+                }
+            }
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 

@@ -1,10 +1,9 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
-import io.xalog.v1.ErrorCode;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.RunHistory;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
@@ -15,29 +14,23 @@ import javax.transaction.xa.Xid;
  * {@code NarayanaRecoveryHelper} or {@code AtomikosResource} instead.
  *
  * <p>A manager rolls back every branch that has its name and no record in its log, which is wrong if the decision
- * is in another log. Each prepare therefore names its log, and recovery lists only the branches of its own.
+ * is in another log. Each prepare therefore names its run, and recovery lists only those of its own log.
  */
 public abstract class ManagerAdapter {
     /** By XID format. Each manager is a singleton in its JVM. */
     private static final Map<Integer, ManagerAdapter> INSTALLED = new ConcurrentHashMap<>();
 
     private final int formatId;
-    /** Null if the log is not in a directory. */
-    private final LogIdentity identity;
+    private final RunHistory runs;
 
-    /** identityFile is in the directory of the manager's log, or null if the log has none. */
-    protected ManagerAdapter(int formatId, Path identityFile) {
+    /** Starts a run on the log. */
+    protected ManagerAdapter(int formatId, DecisionLog log) {
         this.formatId = formatId;
-        try {
-            identity = identityFile == null ? null : LogIdentity.openFile(identityFile);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(
-                    "cannot open the log ID file " + identityFile.toAbsolutePath() + ": " + exception, exception);
-        }
+        runs = new RunHistory(log);
     }
 
-    /** Whether the log shows that a branch of an earlier run will never be committed. */
-    protected abstract boolean isOrphan(Xid xid);
+    /** Whether the XID has this manager's name, and the log has no record of its transaction. */
+    protected abstract boolean lacksRecord(Xid xid);
 
     /** Whether recovery may see a branch that names no log. */
     protected abstract boolean acceptsUnmarkedBranch(Xid xid);
@@ -75,48 +68,32 @@ public abstract class ManagerAdapter {
         INSTALLED.put(formatId, this);
     }
 
-    /** Requires that the manager has stopped, because another run may then take over its log. */
+    /** Requires that the manager has stopped. */
     protected final void uninstallAdapter() {
         INSTALLED.remove(formatId, this);
-        try {
-            if (identity != null) {
-                identity.close();
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
-    /** A resource whose recover omits the branches of other logs. */
-    public final XAResource createRecoveryResource(XalogClient client) {
-        return new XalogXaResource(client, (xid, context) ->
-                context.isEmpty() ? acceptsUnmarkedBranch(xid) : identity != null && identity.isSameLog(context));
     }
 
     /**
-     * Rolls back the undecided branches of earlier runs as soon as the node answers. The managers wait for minutes,
-     * because they cannot tell those from branches that are about to be decided.
+     * Starts to decide the node's orphans, and returns the resource for the manager's recovery. Its recover omits the
+     * branches of other logs, and the orphans, which the manager would roll back without asking their siblings.
      */
-    public final void startOrphanRollback(XalogClient client) {
-        if (identity != null) {
-            client.getNode().retryInBackground("xalog-orphan-rollback", () -> rollBackOrphans(client.getNode()));
-        }
+    public final XAResource startRecovery(XalogClient client) {
+        OrphanResolver resolver = new OrphanResolver(this, client.getNode());
+        resolver.startResolution();
+        return new XalogXaResource(client, (xid, encodedContext) -> {
+            BranchContext context = BranchContext.parseContext(xid, encodedContext);
+            if (isOrphan(xid, context)) {
+                // The node may have finished its prepare after the resolver's last pass.
+                resolver.startResolution();
+                return false;
+            }
+            return encodedContext.isEmpty() ? acceptsUnmarkedBranch(xid)
+                    : context.runId().equals(runs.getCurrentRunId()) || runs.isEarlierRun(context.runId());
+        });
     }
 
-    private void rollBackOrphans(NodeApi node) {
-        for (XalogXid xid : node.recover((candidate, context) -> identity.isEarlierRun(context))) {
-            try {
-                // After uninstallAdapter, another run's branches may be those of a later run.
-                if (INSTALLED.get(formatId) == this && isOrphan(xid)) {
-                    node.rollback(xid);
-                }
-            } catch (XalogException exception) {
-                // The manager may have committed the branch and deleted its record since the node listed it.
-                if (exception.getCode() != ErrorCode.ERROR_CODE_ALREADY_DECIDED) {
-                    throw exception;
-                }
-            }
-        }
+    final boolean isOrphan(XalogXid xid, BranchContext context) {
+        return runs.isEarlierRun(context.runId()) && xid.getFormatId() == formatId && lacksRecord(xid);
     }
 
     /** Returns null if no adapter is installed for the XID's format. */
@@ -124,8 +101,21 @@ public abstract class ManagerAdapter {
         return INSTALLED.get(xid.getFormatId());
     }
 
-    static ByteString getCoordinatorContext(Xid xid) {
-        ManagerAdapter adapter = findAdapter(xid);
-        return adapter == null || adapter.identity == null ? ByteString.EMPTY : adapter.identity.getContext();
+    /** Connects the siblings' clients that do not know their store yet. */
+    static ByteString buildCoordinatorContext(Branch branch) {
+        ManagerAdapter adapter = findAdapter(branch.getXid());
+        if (adapter == null) {
+            return ByteString.EMPTY;
+        }
+        List<BranchContext.Sibling> siblings = BranchTable.listBranches(branch.getXid()).stream()
+                .filter(sibling -> sibling != branch && sibling.hasWrites())
+                .map(sibling -> new BranchContext.Sibling(findStoreId(sibling.getClient()), sibling.getXid()))
+                .toList();
+        return new BranchContext(adapter.runs.getCurrentRunId(), siblings).encodeContext();
+    }
+
+    private static String findStoreId(XalogClient client) {
+        String storeId = client.getKnownStoreId();
+        return storeId == null ? client.getStoreId() : storeId;
     }
 }

@@ -9,6 +9,7 @@ import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.ExecuteResponse;
 import io.xalog.v1.ForgetRequest;
 import io.xalog.v1.GetBranchRequest;
+import io.xalog.v1.GetBranchResponse;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
@@ -26,7 +27,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.function.BiPredicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The node's calls, each with its timeout and its retry policy. */
@@ -66,21 +68,32 @@ final class NodeApi {
                 .getResultsList();
     }
 
-    Supplier<BranchState> startPrepare(XalogXid xid, ByteString token) {
+    Supplier<BranchState> startPrepare(XalogXid xid, ByteString token, ByteString coordinatorContext) {
         PrepareRequest.Builder request = PrepareRequest.newBuilder()
                 .setXid(xid.message())
                 .setBranchToken(token)
-                .setCoordinatorContext(ManagerAdapter.getCoordinatorContext(xid));
+                .setCoordinatorContext(coordinatorContext);
         Supplier<MultiplexResponse> response =
                 connection.startCall(MultiplexRequest.newBuilder().setPrepare(request), requestTimeout);
         return () -> response.get().getPrepare().getState();
     }
 
     Supplier<CommitResponse> startCommit(XalogXid xid) {
-        CommitRequest.Builder request = CommitRequest.newBuilder().setXid(xid.message());
-        Supplier<MultiplexResponse> response =
-                startDecision(MultiplexRequest.newBuilder().setCommit(request), requestTimeout);
+        Supplier<MultiplexResponse> response = startDecision(buildCommit(xid), requestTimeout);
         return () -> response.get().getCommit();
+    }
+
+    /**
+     * For a manager's recovery, which replays its records on one thread. It waits for one attempt only, and for none
+     * while the node has not answered an earlier decision, so that a node that is down delays no other.
+     */
+    CommitResponse replayCommit(XalogXid xid) {
+        if (pendingDecisions.isEmpty()) {
+            return startDecision(buildCommit(xid), Duration.ZERO).get().getCommit();
+        }
+        resendInBackground(buildCommit(xid));
+        throw XalogException.createUnavailable(
+                "the commit of XID " + xid + " is queued behind decisions that the node has not answered", true, null);
     }
 
     RollbackResponse rollback(XalogXid xid) {
@@ -92,8 +105,8 @@ final class NodeApi {
         return startDecision(buildRollback(xid), Duration.ZERO)::get;
     }
 
-    /** The in-doubt and the heuristically decided branches whose XID and coordinator context pass the filter. */
-    List<XalogXid> recover(BiPredicate<XalogXid, ByteString> filter) {
+    /** The in-doubt and the heuristically decided branches, with their coordinator contexts. */
+    Map<XalogXid, ByteString> recover() {
         Map<XalogXid, ByteString> contexts = new LinkedHashMap<>();
         RecoverRequest.Builder request = RecoverRequest.newBuilder();
         do {
@@ -104,22 +117,26 @@ final class NodeApi {
                     .forEach(branch -> contexts.put(new XalogXid(branch.getXid()), branch.getCoordinatorContext()));
             request.setPageToken(page.getNextPageToken());
         } while (!request.getPageToken().isEmpty());
-        return contexts.keySet().stream().filter(xid -> filter.test(xid, contexts.get(xid))).toList();
+        return contexts;
     }
 
     void forget(XalogXid xid) {
         callOnce(MultiplexRequest.newBuilder().setForget(ForgetRequest.newBuilder().setXid(xid.message())));
     }
 
-    BranchState getBranchState(XalogXid xid) {
+    GetBranchResponse getBranch(XalogXid xid) {
         GetBranchRequest.Builder request = GetBranchRequest.newBuilder().setXid(xid.message());
-        return callOnce(MultiplexRequest.newBuilder().setGetBranch(request)).getGetBranch().getState();
+        return callOnce(MultiplexRequest.newBuilder().setGetBranch(request)).getGetBranch();
     }
 
     ByteString getStoreId() {
         MultiplexRequest.Builder request =
                 MultiplexRequest.newBuilder().setGetStoreInfo(GetStoreInfoRequest.getDefaultInstance());
         return callOnce(request).getGetStoreInfo().getPoint().getStoreId();
+    }
+
+    private static MultiplexRequest.Builder buildCommit(XalogXid xid) {
+        return MultiplexRequest.newBuilder().setCommit(CommitRequest.newBuilder().setXid(xid.message()));
     }
 
     private static MultiplexRequest.Builder buildRollback(XalogXid xid) {
@@ -149,13 +166,19 @@ final class NodeApi {
                 if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE || connection.isClosed()) {
                     throw exception;
                 }
-                if (System.nanoTime() - startNanos >= retryDuration.toNanos() || !trySleep(RETRY_INTERVAL_MILLIS)) {
-                    if (pendingDecisions.addDecision(request.clearRequestId().build())) {
-                        retryInBackground("xalog-decision-sender", this::sendPendingDecisions);
-                    }
+                if (System.nanoTime() - startNanos >= retryDuration.toNanos()) {
+                    resendInBackground(request);
                     throw exception;
                 }
+                // Unlike Thread.sleep, join ignores interruption.
+                new CompletableFuture<>().completeOnTimeout(null, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS).join();
             }
+        }
+    }
+
+    private void resendInBackground(MultiplexRequest.Builder request) {
+        if (pendingDecisions.addDecision(request.clearRequestId().build())) {
+            retryInBackground("xalog-decision-sender", this::sendPendingDecisions);
         }
     }
 

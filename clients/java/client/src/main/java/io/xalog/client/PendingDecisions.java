@@ -17,6 +17,10 @@ final class PendingDecisions {
         return needsSender;
     }
 
+    synchronized boolean isEmpty() {
+        return requests.isEmpty();
+    }
+
     /** Returns null if none is left, and the sending thread must then end. */
     synchronized MultiplexRequest findNextDecision() {
         hasSender = !requests.isEmpty();

@@ -6,12 +6,14 @@ import static io.xalog.client.XaErrors.createException;
 
 import com.google.protobuf.ByteString;
 import io.xalog.v1.BranchState;
+import io.xalog.v1.CommitResponse;
 import io.xalog.v1.RollbackResponse;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
@@ -170,7 +172,7 @@ final class XalogXaResource implements XAResource, Serializable {
 
     private void commitPrepared(XalogXid xid, Branch branch) throws XAException {
         try {
-            if ((branch == null ? getClient().getNode().startCommit(xid).get() : branch.commit()).getHeuristic()) {
+            if ((branch == null ? commitWithoutBranch(xid) : branch.commit()).getHeuristic()) {
                 throw createException(XAException.XA_HEURCOM, "an operator committed XID " + xid);
             }
             if (branch != null) {
@@ -179,6 +181,12 @@ final class XalogXaResource implements XAResource, Serializable {
         } catch (XalogException failure) {
             checkIsReadOnly(failure);
         }
+    }
+
+    private CommitResponse commitWithoutBranch(XalogXid xid) throws XAException {
+        NodeApi node = getClient().getNode();
+        boolean isRecovery = client == null || recoveryFilter != null;
+        return isRecovery ? node.replayCommit(xid) : node.startCommit(xid).get();
     }
 
     private static void commitOnePhase(Branch branch) throws XAException {
@@ -241,9 +249,10 @@ final class XalogXaResource implements XAResource, Serializable {
             return new Xid[0];
         }
         try {
-            return getClient().getNode()
-                    .recover(recoveryFilter == null ? (xid, context) -> true : recoveryFilter)
-                    .toArray(new Xid[0]);
+            return getClient().getNode().recover().entrySet().stream()
+                    .filter(branch -> recoveryFilter == null || recoveryFilter.test(branch.getKey(), branch.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toArray(Xid[]::new);
         } catch (XalogException failure) {
             throw createException(XAException.XAER_RMFAIL, failure);
         }
@@ -315,7 +324,7 @@ final class XalogXaResource implements XAResource, Serializable {
 
     private BranchState getRecordedState(XalogXid xid) throws XAException {
         try {
-            return getClient().getNode().getBranchState(xid);
+            return getClient().getNode().getBranch(xid).getState();
         } catch (XalogException failure) {
             throw convertDecisionFailure(failure);
         }

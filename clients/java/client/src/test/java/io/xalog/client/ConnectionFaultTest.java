@@ -45,7 +45,7 @@ class ConnectionFaultTest extends NodeFixture {
         XalogClient observer = createClient(node);
         return runInBackground(() -> {
             waitUntil("the branch is " + expectedState,
-                    () -> observer.getNode().getBranchState(branchXid) == expectedState);
+                    () -> observer.getNode().getBranch(branchXid).getState() == expectedState);
             proxy.closeConnections();
             return null;
         });

@@ -50,7 +50,7 @@ class WriteBufferingTest extends NodeFixture {
     void deferredOperationFailsThePrepare() throws Exception {
         useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
         runBranch(xid, branch -> branch.submit(Operations.put(KEY, VALUE), Operations.add(OTHER_KEY, -1, 0)));
-        assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranchState(xid));
+        assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranch(xid).getState());
         assertXaError(XAException.XA_RBINTEGRITY, () -> resource.prepare(xid));
         assertNull(client.get(KEY));
     }

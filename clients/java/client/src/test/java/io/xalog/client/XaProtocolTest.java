@@ -269,7 +269,8 @@ class XaProtocolTest extends NodeFixture {
         Future<XalogException> waiter =
                 runInBackground(() -> assertThrows(XalogException.class, () -> session.get(KEY)));
         waitUntil("the node has the waiting branch",
-                () -> client.getNode().getBranchState(XalogXid.copyOf(waiterXid)) == BranchState.BRANCH_STATE_ACTIVE);
+                () ->
+                client.getNode().getBranch(XalogXid.copyOf(waiterXid)).getState() == BranchState.BRANCH_STATE_ACTIVE);
         resource.rollback(waiterXid);
         assertEquals(BranchState.BRANCH_STATE_ROLLED_BACK, waiter.get().getError().getState());
         runBranch(createXid(), branch -> branch.put(OTHER_KEY, VALUE));

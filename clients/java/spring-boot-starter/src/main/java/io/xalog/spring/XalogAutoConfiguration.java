@@ -4,12 +4,14 @@ import com.arjuna.ats.arjuna.common.CoreEnvironmentBeanException;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionManagerImple;
 import com.arjuna.ats.jta.TransactionManager;
 import com.arjuna.ats.jta.UserTransaction;
+import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.springframework.aop.Advisor;
 import org.springframework.aop.support.DefaultPointcutAdvisor;
 import org.springframework.aop.support.annotation.AnnotationMatchingPointcut;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.beans.factory.config.BeanDefinition;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
@@ -57,6 +59,16 @@ public class XalogAutoConfiguration {
         Assert.isInstanceOf(TransactionManagerImple.class, manager.getTransactionManager(),
                 "the JtaTransactionManager must use Narayana");
         return new XalogNodes(properties.nodes(), manager);
+    }
+
+    /** Runs after xalogNodes is created, because the first transaction opens Narayana's store. */
+    @Bean("xalogDataSourceCheck")
+    @Lazy(false)
+    SmartInitializingSingleton createDataSourceCheck(
+            XalogProperties properties, ListableBeanFactory beans, JtaTransactionManager manager) {
+        return () -> Stream.of(beans.getBeanNamesForType(DataSource.class))
+                .filter(name -> !properties.nonTransactionalDataSources().contains(name))
+                .forEach(name -> DataSourceCheck.checkEnlistment(name, beans.getBean(name, DataSource.class), manager));
     }
 
     @Bean("xalogRetryAdvisor")

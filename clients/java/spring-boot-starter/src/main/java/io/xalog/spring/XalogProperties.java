@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.springframework.boot.context.properties.ConfigurationProperties;
 import org.springframework.boot.context.properties.bind.DefaultValue;
 import org.springframework.util.Assert;
@@ -12,7 +13,7 @@ import org.springframework.util.Assert;
 /** The properties under "xalog". Paths are strings, because Spring would resolve a Path as a resource. */
 @ConfigurationProperties("xalog")
 public record XalogProperties(@DefaultValue Map<String, Node> nodes, @DefaultValue Narayana narayana,
-        @DefaultValue("10s") Duration retryTimeout) {
+        @DefaultValue("10s") Duration retryTimeout, @DefaultValue Set<String> nonTransactionalDataSources) {
 
     /** Unused if the application has its own JtaTransactionManager. */
     public record Narayana(String nodeIdentifier, String logDirectory) {

@@ -2,6 +2,7 @@ package io.xalog.spring;
 
 import static io.xalog.spring.BookingApplication.NO_HOOK;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,15 +12,21 @@ import io.xalog.client.LocalTransaction;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
+import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,9 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.xa.PGXADataSource;
 import org.springframework.boot.SpringApplication;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.core.env.Environment;
 import org.springframework.transaction.NoTransactionException;
 import org.springframework.transaction.jta.JtaTransactionManager;
 
@@ -40,6 +49,29 @@ class XalogAutoConfigurationTest {
         @Bean
         JtaTransactionManager createOwnManager() {
             return new JtaTransactionManager(com.arjuna.ats.jta.TransactionManager.transactionManager());
+        }
+    }
+
+    /** With the property "enlists", a minimal XA pool. */
+    static class OwnDataSource extends OwnManager {
+        @Bean("database")
+        DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
+            PGXADataSource xaSource = new PGXADataSource();
+            xaSource.setUrl(environment.getProperty("url"));
+            return new PGSimpleDataSource() {
+                private static final long serialVersionUID = 1L;
+
+                @Override
+                public Connection getConnection() throws SQLException {
+                    XAConnection connection = xaSource.getXAConnection();
+                    XAResource resource = connection.getXAResource();
+                    if (environment.containsProperty("enlists")) {
+                        assertDoesNotThrow(
+                                () -> manager.getTransactionManager().getTransaction().enlistResource(resource));
+                    }
+                    return connection.getConnection();
+                }
+            };
         }
     }
 
@@ -79,8 +111,8 @@ class XalogAutoConfigurationTest {
         return merged.entrySet().stream().map(property -> "--" + property).toArray(String[]::new);
     }
 
-    private ConfigurableApplicationContext startContextWith(Class<?> beanClass) {
-        return SpringApplication.run(new Class<?>[] {BookingApplication.class, beanClass}, buildArguments(Map.of()));
+    private ConfigurableApplicationContext startContextWith(Class<?> beanClass, Map<String, String> overrides) {
+        return SpringApplication.run(new Class<?>[] {BookingApplication.class, beanClass}, buildArguments(overrides));
     }
 
     private void createSailing(String sailing, long slotCount) {
@@ -213,14 +245,28 @@ class XalogAutoConfigurationTest {
 
     @Test
     void dataSourceThatWouldNotBeEnlistedStopsTheStartup() {
-        Exception exception = assertThrows(RuntimeException.class, () -> startContextWith(PGSimpleDataSource.class));
+        Exception exception = assertThrows(RuntimeException.class,
+                () -> startContextWith(PGSimpleDataSource.class, Map.of()));
         assertTrue(exception.getMessage().contains("a DataSource would commit outside"), exception.getMessage());
+    }
+
+    @Test
+    void dataSourceBesideTheApplicationsOwnManagerMustEnlist(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            String url = postgres.getJdbcUrl();
+            String message = assertThrows(IllegalStateException.class,
+                    () -> startContextWith(OwnDataSource.class, Map.of("url", url))).getMessage();
+            assertTrue(message.contains("the DataSource database would commit outside"), message);
+            startContextWith(OwnDataSource.class, Map.of("url", url, "enlists", "true")).close();
+            startContextWith(OwnDataSource.class,
+                    Map.of("url", url, "xalog.non-transactional-data-sources", "database")).close();
+        }
     }
 
     @Test
     void applicationMayDefineItsOwnManager() throws Exception {
         createSailing("own-manager", 1);
-        try (ConfigurableApplicationContext other = startContextWith(OwnManager.class)) {
+        try (ConfigurableApplicationContext other = startContextWith(OwnManager.class, Map.of())) {
             assertEquals(List.of("createOwnManager"), List.of(other.getBeanNamesForType(JtaTransactionManager.class)));
             other.getBean(BookingApplication.class).bookSlot("own-manager", NO_HOOK, NO_HOOK);
         }

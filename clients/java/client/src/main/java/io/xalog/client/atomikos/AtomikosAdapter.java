@@ -2,11 +2,9 @@ package io.xalog.client.atomikos;
 
 import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.config.Configuration;
-import com.atomikos.recovery.LogReadException;
 import io.xalog.client.ManagerAdapter;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to the log of one run of Atomikos. */
@@ -17,35 +15,33 @@ final class AtomikosAdapter extends ManagerAdapter {
     /** The name, 13 digits of time and 5 of a counter. The length tells booking-1 from booking-10. */
     private final Pattern transactionIdPattern =
             Pattern.compile(Pattern.quote(Configuration.getConfigProperties().getTmUniqueName()) + "\\d{18}");
-    private volatile Set<String> earlierTransactionIds;
+    private final AtomikosLog log;
+    private final Set<String> earlierTransactionIds;
 
-    AtomikosAdapter() {
-        super(FORMAT_ID, AtomikosSettings.resolveFile(".id"));
+    AtomikosAdapter(AtomikosLog log) {
+        super(FORMAT_ID, log.getDecisionLog());
+        this.log = log;
+        earlierTransactionIds = log.listTransactionIds();
         installAdapter();
+    }
+
+    AtomikosLog getLog() {
+        return log;
     }
 
     void close() {
         uninstallAdapter();
-    }
-
-    /** Copies the log's IDs, because a shutdown makes the log itself appear empty. */
-    void loadEarlierTransactions() {
-        try {
-            earlierTransactionIds = Configuration.getRecoveryLog().getPendingTransactionRecords().stream()
-                    .map(record -> record.id)
-                    .collect(Collectors.toSet());
-        } catch (LogReadException exception) {
-            throw new IllegalStateException("cannot read Atomikos's log", exception);
-        }
+        log.close();
     }
 
     boolean wasLoggedEarlier(String transactionId) {
         return earlierTransactionIds.contains(transactionId);
     }
 
+    /** An imported log ID may be a copy of another manager's, so the name has to match too. */
     @Override
-    protected boolean isOrphan(Xid xid) {
-        return !wasLoggedEarlier(getTransactionId(xid));
+    protected boolean lacksRecord(Xid xid) {
+        return acceptsUnmarkedBranch(xid) && !wasLoggedEarlier(getTransactionId(xid));
     }
 
     @Override

@@ -2,10 +2,16 @@ package io.xalog.client.atomikos;
 
 import com.atomikos.icatch.TransactionServicePlugin;
 import com.atomikos.icatch.config.Configuration;
+import com.atomikos.recovery.OltpLog;
+import com.atomikos.recovery.OltpLogFactory;
+import java.nio.file.Files;
 import java.util.List;
 
-/** Checks the configuration before Atomikos opens its log, and then starts recovery. Atomikos loads it as a service. */
-public final class AtomikosPlugin implements TransactionServicePlugin {
+/**
+ * Checks the configuration, supplies Atomikos's log, and then starts recovery. Atomikos loads it as a service of both
+ * types. An application that has never registered an AtomikosResource keeps Atomikos's own log.
+ */
+public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFactory {
     /**
      * Guarded by the class lock of Configuration. Static, because Atomikos keeps the plugins of a failed init() and
      * adds new instances in the next.
@@ -16,17 +22,31 @@ public final class AtomikosPlugin implements TransactionServicePlugin {
     public void beforeInit() {
         List<AtomikosResource> resources = listResources();
         if (!resources.isEmpty()) {
+            AtomikosSettings.disableRetries();
             AtomikosSettings.checkProperties(Configuration.getResources().size() > resources.size());
         }
         AtomikosSettings.checkResourceNames(resources.stream().map(AtomikosResource::getName).toList());
         closeAdapter();
-        adapter = resources.isEmpty() ? null : new AtomikosAdapter();
+        if (!resources.isEmpty() || !Files.notExists(AtomikosLog.resolveLogFile())) {
+            AtomikosLog log = AtomikosLog.openLog();
+            try {
+                adapter = new AtomikosAdapter(log);
+            } catch (RuntimeException exception) {
+                log.close();
+                throw exception;
+            }
+        }
+    }
+
+    /** Null selects Atomikos's own log. */
+    @Override
+    public OltpLog createOltpLog() {
+        return adapter == null ? null : adapter.getLog();
     }
 
     @Override
     public void afterInit() {
         if (adapter != null) {
-            adapter.loadEarlierTransactions();
             listResources().forEach(resource -> resource.startRecovery(adapter));
         }
     }

@@ -35,7 +35,6 @@ public final class AtomikosResource extends XATransactionalResource {
         if (recovery == null) {
             recovery = new NodeRecovery(getName(), adapter, client);
             recovery.startScans();
-            adapter.startOrphanRollback(client);
         }
     }
 

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -21,9 +20,6 @@ import java.util.regex.Pattern;
 final class AtomikosSettings {
     /** The host's IP address and ".tm", or "tm". Atomikos does not record whether the name was set. */
     private static final Pattern DEFAULT_NAME = Pattern.compile("((\\d+\\.){4}|(\\p{XDigit}*:){7}.*\\.)?tm");
-    private static final long MIN_RETENTION_MILLIS = Duration.ofDays(3650).toMillis();
-    /** Atomikos adds the retention to a timestamp, and deletes every record if the sum overflows. */
-    private static final long MAX_RETENTION_MILLIS = Long.MAX_VALUE / 2;
 
     private AtomikosSettings() {
     }
@@ -32,6 +28,14 @@ final class AtomikosSettings {
     static Path resolveFile(String extension) {
         ConfigProperties settings = Configuration.getConfigProperties();
         return Path.of(settings.getLogBaseDir(), "xalog-" + settings.getLogBaseName() + extension).toAbsolutePath();
+    }
+
+    /**
+     * Atomikos sleeps before it repeats a failed commit or rollback. If that sleep is interrupted, it drops the message
+     * and waits for its reply for ever. The client resends decisions itself, and recovery those of other resources.
+     */
+    static void disableRetries() {
+        Configuration.getConfigProperties().setProperty(ConfigProperties.OLTP_MAX_RETRIES_PROPERTY_NAME, "0");
     }
 
     static void checkProperties(boolean hasOtherResources) {
@@ -53,17 +57,16 @@ final class AtomikosSettings {
                     + " xalog this JVM would roll back the branches of a JVM named " + name + "0; end every name with"
                     + " its only \"/\"");
         }
-        long retentionMillis = settings.getForgetOrphanedLogEntriesDelay();
-        if (retentionMillis < MIN_RETENTION_MILLIS || retentionMillis > MAX_RETENTION_MILLIS) {
-            problems.add(ConfigProperties.FORGET_ORPHANED_LOG_ENTRIES_DELAY_PROPERTY_NAME + " is " + retentionMillis
-                    + ", so an outage could delete undelivered decisions; set it to " + MIN_RETENTION_MILLIS);
+        if (settings.getOltpMaxRetries() != 0) {
+            problems.add(ConfigProperties.OLTP_MAX_RETRIES_PROPERTY_NAME + " is " + settings.getOltpMaxRetries()
+                    + ", so commit() could block for ever on an interrupted thread; remove the system property");
         }
         if (settings.getMaxTimeout() <= 0) {
             problems.add(ConfigProperties.MAX_TIMEOUT_PROPERTY_NAME + " is " + settings.getMaxTimeout()
                     + ", so recovery would roll back transactions in progress; set a positive value");
         }
-        if (ServiceLoader.load(OltpLogFactory.class, Configuration.class.getClassLoader()).iterator().hasNext()) {
-            problems.add("the class path has an OltpLogFactory; xalog supports only the default log, in log_base_dir");
+        if (ServiceLoader.load(OltpLogFactory.class, Configuration.class.getClassLoader()).stream().count() > 1) {
+            problems.add("the class path has another OltpLogFactory; xalog supports only its own log, in log_base_dir");
         }
         if (!problems.isEmpty()) {
             throw new IllegalStateException("unsafe Atomikos settings:\n" + String.join("\n", problems));

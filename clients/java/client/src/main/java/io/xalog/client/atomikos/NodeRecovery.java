@@ -29,8 +29,8 @@ final class NodeRecovery {
     private final XAResource resource;
     private final TransactionService service = Configuration.getTransactionService();
     private final RecoveryLog log = Configuration.getRecoveryLog();
-    /** The empty name prefix selects every branch: the resource lists only those of this log. */
-    private final XARecoveryManager manager = new XARecoveryManager("");
+    private final XARecoveryManager manager =
+            new XARecoveryManager(Configuration.getConfigProperties().getTmUniqueName());
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(task -> {
         Thread thread = new Thread(task, "xalog-atomikos-recovery");
         thread.setDaemon(true);
@@ -40,7 +40,7 @@ final class NodeRecovery {
     NodeRecovery(String resourceName, AtomikosAdapter adapter, XalogClient client) {
         this.resourceName = resourceName;
         this.adapter = adapter;
-        resource = adapter.createRecoveryResource(client);
+        resource = adapter.startRecovery(client);
     }
 
     void startScans() {
@@ -72,7 +72,7 @@ final class NodeRecovery {
                             record.id, TxState.IN_DOUBT, record.expires, record.recoveryDomainName));
                 }
             }
-            // Throws once Atomikos has begun to close the log, which then appears empty.
+            // Throws once Atomikos has begun to close the log, which a later run may then change.
             service.getCompositeCoordinator("");
             return manager.recover(resource, startMillis, committing, inDoubt, resourceName);
         } catch (XAException | LogReadException | RuntimeException exception) {

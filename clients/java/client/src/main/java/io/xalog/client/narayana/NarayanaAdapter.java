@@ -1,105 +1,64 @@
 package io.xalog.client.narayana;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
-import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.coordinator.ActionManager;
 import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
-import com.arjuna.ats.arjuna.coordinator.TxControl;
-import com.arjuna.ats.arjuna.objectstore.RecoveryStore;
-import com.arjuna.ats.arjuna.objectstore.StoreManager;
-import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
-import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqJournalEnvironmentBean;
-import com.arjuna.ats.internal.arjuna.objectstore.hornetq.HornetqObjectStoreAdaptor;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
+import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
-import com.arjuna.common.internal.util.propertyservice.BeanPopulator;
 import io.xalog.client.ManagerAdapter;
 import jakarta.transaction.Synchronization;
-import java.net.URLEncoder;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.Xid;
 
-/** Checks Narayana's settings, and gives the client access to its log and to each thread's transaction. */
+/** Gives the client access to Narayana's log and to each thread's transaction. */
 final class NarayanaAdapter extends ManagerAdapter {
-    private static final String DEFAULT_NODE_IDENTIFIER = "1";
-
     private static NarayanaAdapter instance;
 
-    private NarayanaAdapter() {
-        super(XATxConverter.FORMAT_ID, findIdentityFile());
+    private final XalogObjectStore store;
+    /** Narayana moves a record that it cannot load to a type that its own filters ignore. */
+    private final XAResourceOrphanFilter expiredRecordFilter = this::checkExpiredRecord;
+
+    private NarayanaAdapter(XalogObjectStore store) {
+        super(XATxConverter.FORMAT_ID, store.getLog());
+        this.store = store;
     }
 
     /** Narayana opens its object store once, so the adapter lasts as long as the JVM. */
     static synchronized NarayanaAdapter getInstance() {
         if (instance == null) {
-            checkSettings();
-            instance = new NarayanaAdapter();
+            instance = new NarayanaAdapter(NarayanaSettings.configureNarayana());
             instance.installAdapter();
         }
         return instance;
     }
 
-    private static void checkSettings() {
-        List<String> problems = new ArrayList<>();
-        String identifier = TxControl.getXANodeName();
-        if (identifier == null || identifier.equals(DEFAULT_NODE_IDENTIFIER)) {
-            problems.add("CoreEnvironmentBean.nodeIdentifier is the default, " + identifier + ", so JVMs would roll"
-                    + " back each other's branches; set a name that is unique to this JVM and survives its restarts");
-        }
-        List<String> recoveryNodes = jtaPropertyManager.getJTAEnvironmentBean().getXaRecoveryNodes();
-        if (recoveryNodes.size() != 1 || !recoveryNodes.get(0).equals(identifier)) {
-            problems.add("JTAEnvironmentBean.xaRecoveryNodes is " + recoveryNodes + ", so recovery would roll back"
-                    + " other JVMs' branches or omit its own; set it to the nodeIdentifier alone");
-        }
-        ObjectStoreEnvironmentBean store = arjPropertyManager.getObjectStoreEnvironmentBean();
-        String consequence = ", so a crash would lose decisions";
-        if (store.getObjectStoreType().endsWith("VolatileStore")) {
-            problems.add("ObjectStoreEnvironmentBean.objectStoreType is " + store.getObjectStoreType() + consequence);
-        } else if (store.getObjectStoreType().equals(HornetqObjectStoreAdaptor.class.getName())) {
-            if (!getJournalSettings().isSyncWrites()) {
-                problems.add("HornetqJournalEnvironmentBean.syncWrites is false" + consequence);
-            }
-        } else if (!store.isObjectStoreSync() || !store.isTransactionSync()) {
-            problems.add("ObjectStoreEnvironmentBean.objectStoreSync or transactionSync is false" + consequence);
-        }
-        if (!problems.isEmpty()) {
-            throw new IllegalStateException("unsafe Narayana settings:\n" + String.join("\n", problems));
-        }
+    XAResourceOrphanFilter getExpiredRecordFilter() {
+        return expiredRecordFilter;
     }
 
-    private static HornetqJournalEnvironmentBean getJournalSettings() {
-        return BeanPopulator.getDefaultInstance(HornetqJournalEnvironmentBean.class);
-    }
-
-    /** Null for a store without a directory, such as JDBC. JVMs may share a directory, so each has its own file. */
-    private static Path findIdentityFile() {
-        String name = "xalog-" + URLEncoder.encode(TxControl.getXANodeName(), UTF_8) + ".id";
-        RecoveryStore store = StoreManager.getRecoveryStore();
-        if (store instanceof HornetqObjectStoreAdaptor) {
-            return Path.of(getJournalSettings().getStoreDir(), name);
-        }
-        return store instanceof FileSystemStore files ? Path.of(files.storeDir(), name) : null;
+    private Vote checkExpiredRecord(Xid xid) {
+        boolean hasRecord = xid.getFormatId() == XATxConverter.FORMAT_ID
+                && store.hasExpiredRecord(new XidImple(xid).getTransactionUid());
+        return hasRecord ? Vote.LEAVE_ALONE : Vote.ABSTAIN;
     }
 
     /** The rule of XARecoveryModule, without its orphanSafetyInterval. */
     @Override
-    protected boolean isOrphan(Xid xid) {
+    protected boolean lacksRecord(Xid xid) {
         List<Vote> votes = jtaPropertyManager.getJTAEnvironmentBean().getXaResourceOrphanFilters().stream()
                 .map(filter -> filter.checkXid(xid))
                 .toList();
-        return votes.contains(Vote.ROLLBACK) && !votes.contains(Vote.LEAVE_ALONE);
+        // In this order, because Narayana writes the expired record before it removes the original.
+        return votes.contains(Vote.ROLLBACK) && !votes.contains(Vote.LEAVE_ALONE)
+                && checkExpiredRecord(xid) != Vote.LEAVE_ALONE;
     }
 
     /** Narayana compares the format and the whole node identifier itself. */
@@ -130,8 +89,7 @@ final class NarayanaAdapter extends ManagerAdapter {
     @Override
     protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
         TransactionImple transaction = findTransaction(xid);
-        return siblingGroup.equals(0) && transaction != null && transaction.getClass() == TransactionImple.class
-                && !TxControl.getAsyncPrepare();
+        return siblingGroup.equals(0) && transaction != null && transaction.getClass() == TransactionImple.class;
     }
 
     /** Narayana prepares a FirstResource first, even if it is enlisted last. */

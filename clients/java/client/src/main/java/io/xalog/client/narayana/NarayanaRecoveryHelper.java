@@ -24,14 +24,12 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
     private final XAResource resource;
 
     /**
-     * Also starts to roll back the branches that an earlier run of this JVM left undecided.
+     * Also starts to resolve the branches that an earlier run of this JVM left undecided.
      *
      * @throws IllegalStateException if Narayana has an unsafe setting, which the message names
      */
     public NarayanaRecoveryHelper(XalogClient client) {
-        NarayanaAdapter adapter = NarayanaAdapter.getInstance();
-        resource = adapter.createRecoveryResource(client);
-        adapter.startOrphanRollback(client);
+        resource = NarayanaAdapter.getInstance().startRecovery(client);
     }
 
     /**
@@ -48,6 +46,7 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         RecoveryManager manager = RecoveryManager.manager();
         try {
             XARecoveryModule module = findRecoveryModule(manager);
+            module.addXAResourceOrphanFilter(NarayanaAdapter.getInstance().getExpiredRecordFilter());
             helpers.forEach(module::addXAResourceRecoveryHelper);
         } finally {
             CountDownLatch scanEnd = new CountDownLatch(1);

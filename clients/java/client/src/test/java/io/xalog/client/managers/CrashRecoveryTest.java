@@ -1,17 +1,21 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
+import io.xalog.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -89,7 +93,10 @@ class CrashRecoveryTest extends NodeFixture {
         node.kill();
         clients = List.of(clients.get(1));
         startManager(manager);
-        waitUntil("no branch is in doubt on the second node and PostgreSQL", () -> countInDoubtBranches() == 0);
+        Booking blockedBooking = new Booking(Participant.NODE_0, Participant.NODE_1, Step.AFTER_PREPARE);
+        waitUntil("one branch is in doubt on the second node and PostgreSQL", () -> countInDoubtBranches() == 1);
+        // It has no record, and its sibling on the stopped node may have committed.
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> clients.get(0).get(encode(blockedBooking.getKey())));
 
         node.start();
         clients = nodes.stream().map(this::createClient).toList();
@@ -151,9 +158,12 @@ class CrashRecoveryTest extends NodeFixture {
         return value == null ? 0 : ByteBuffer.wrap(value).getLong();
     }
 
-    private long countNarayanaRecords() {
-        Path records = directory.resolve(
-                "log/ShadowNoFileLockStore/defaultStore/StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction");
-        return records.toFile().list().length;
+    /** Reads a copy, because the manager has locked its log. */
+    private long countNarayanaRecords() throws IOException {
+        Path copy = Files.copy(DecisionLog.resolveFile(directory.resolve("log"), "test"),
+                directory.resolve("log-copy"), REPLACE_EXISTING);
+        try (DecisionLog log = DecisionLog.openLog(copy)) {
+            return log.listRecords("object/").size();
+        }
     }
 }

@@ -1,13 +1,15 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.HookResource.CRASH;
+import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.objectstore.StoreManager;
 import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
-import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogSession;
 import io.xalog.client.atomikos.AtomikosResource;
@@ -43,7 +45,7 @@ final class DefaultSettingsProcess {
             try {
                 process.runCommand(input.next());
                 System.out.println("result ok");
-            } catch (Exception exception) {
+            } catch (Exception | AssertionError exception) {
                 System.out.println("result " + exception.toString().replace('\n', ' '));
             }
         }
@@ -53,13 +55,19 @@ final class DefaultSettingsProcess {
     private void runCommand(String command) throws Exception {
         switch (command) {
             case "register" -> registerClients();
-            case "register-hook" -> registerHook();
+            case "register-hook" -> registerResource("hook", new HookResource(null, null));
+            case "register-without-adapter" -> clients.forEach(client ->
+                    registerResource("node" + clients.indexOf(client), client.createSession().getXAResource()));
+            case "interrupt" -> Thread.currentThread().interrupt();
+            case "check-interrupt-status" -> assertTrue(Thread.interrupted());
+            case "wait-for-rollback-in-prepare" ->
+                    manager.getTransaction().enlistResource(new HookResource(this::waitForRollback, null));
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
             case "begin" -> manager.begin();
             case "write-first" -> writeKey(clients.get(0));
             case "write-second" -> writeKey(clients.get(1));
-            case "write-with-retries" -> Retries.runTransaction(Duration.ofMinutes(1), () -> writeKey(clients.get(0)));
+            case "open-store" -> StoreManager.getRecoveryStore();
             case "clear-async-prepare" -> arjPropertyManager.getCoordinatorEnvironmentBean().setAsyncPrepare(false);
             case "crash-in-prepare" -> manager.getTransaction().enlistResource(new HookResource(CRASH, null));
             case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
@@ -77,13 +85,19 @@ final class DefaultSettingsProcess {
         }
     }
 
-    private void registerHook() {
-        Configuration.addResource(new XATransactionalResource("hook") {
+    private static void registerResource(String name, XAResource resource) {
+        Configuration.addResource(new XATransactionalResource(name) {
             @Override
             protected XAResource refreshXAConnection() {
-                return new HookResource(null, null);
+                return resource;
             }
         });
+    }
+
+    private Void waitForRollback() throws Exception {
+        XAResource resource = clients.get(0).createSession().getXAResource();
+        waitUntil("recovery rolls back the first branch", () -> resource.recover(XAResource.TMSTARTRSCAN).length == 0);
+        return null;
     }
 
     private void initializeManager() throws Exception {

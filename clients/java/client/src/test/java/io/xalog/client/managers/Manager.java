@@ -52,8 +52,7 @@ enum Manager {
         @Override
         Map<String, String> getRequiredProperties(String name) {
             return Map.of("com.atomikos.icatch.tm_unique_name", name,
-                    "com.atomikos.icatch.throw_on_heuristic", "true",
-                    "com.atomikos.icatch.forget_orphaned_log_entries_delay", "315360000000");
+                    "com.atomikos.icatch.throw_on_heuristic", "true");
         }
 
         @Override
@@ -63,8 +62,7 @@ enum Manager {
             Map.of("log_base_dir", logDirectory.toString(),
                     "max_timeout", ATOMIKOS_TIMEOUT_MILLIS,
                     "default_jta_timeout", ATOMIKOS_TIMEOUT_MILLIS,
-                    "recovery_delay", "500",
-                    "oltp_max_retries", "0")
+                    "recovery_delay", "500")
                     .forEach((name, value) -> System.setProperty("com.atomikos.icatch." + name, value));
             for (int index = 0; index < clients.size(); index++) {
                 Configuration.addResource(new AtomikosResource("xalog" + index, clients.get(index)));

@@ -1,0 +1,162 @@
+package io.xalog.client.atomikos;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.provider.ConfigProperties;
+import com.atomikos.recovery.LogWriteException;
+import com.atomikos.recovery.OltpLog;
+import com.atomikos.recovery.PendingTransactionRecord;
+import com.atomikos.recovery.TxState;
+import com.atomikos.recovery.fs.InMemoryRepository;
+import com.atomikos.recovery.fs.OltpLogImp;
+import com.atomikos.recovery.fs.RecoveryLogImp;
+import com.atomikos.recovery.fs.Repository;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.RunHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Collectors;
+
+/** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
+final class AtomikosLog extends RecoveryLogImp implements OltpLog {
+    private static final String KEY_PREFIX = "transaction/";
+    /** A transaction's ID ends with the time of its creation and a counter. */
+    private static final int TIME_DIGIT_COUNT = 13;
+    private static final int COUNTER_DIGIT_COUNT = 5;
+
+    private final DecisionLog log;
+    private final OltpLogImp writer = new OltpLogImp();
+    private final long maxTimeoutMillis = Configuration.getConfigProperties().getMaxTimeout();
+    /** Writes share it. Recovery takes it exclusively, to see every decision that has passed its deadline's check. */
+    private final ReadWriteLock scanLock = new ReentrantReadWriteLock();
+
+    private AtomikosLog(DecisionLog log) {
+        this.log = log;
+        Repository repository = new LogRepository();
+        setRepository(repository);
+        writer.setRepository(repository);
+    }
+
+    static Path resolveLogFile() {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        return DecisionLog.resolveFile(Path.of(settings.getLogBaseDir()), settings.getTmUniqueName());
+    }
+
+    static AtomikosLog openLog() {
+        DecisionLog log = DecisionLog.openLog(resolveLogFile());
+        try {
+            RunHistory.importPreviousLog(
+                    log, AtomikosSettings.resolveFile(".id"), () -> encodeRecords(PreviousAtomikosLog.readRecords()));
+            return new AtomikosLog(log);
+        } catch (IOException exception) {
+            log.close();
+            throw new UncheckedIOException(
+                    "cannot import Atomikos's log into " + log.getPath() + ": " + exception, exception);
+        }
+    }
+
+    DecisionLog getDecisionLog() {
+        return log;
+    }
+
+    Set<String> listTransactionIds() {
+        return log.listRecords(KEY_PREFIX).keySet();
+    }
+
+    @Override
+    public void write(PendingTransactionRecord record) throws LogWriteException {
+        scanLock.readLock().lock();
+        try {
+            boolean isRootDecision = record.state == TxState.COMMITTING && record.superiorId == null;
+            writer.write(isRootDecision ? limitExpiry(record) : record);
+        } finally {
+            scanLock.readLock().unlock();
+        }
+    }
+
+    /**
+     * Recovery rolls back a branch of any resource that it has listed for max_timeout, unless an expired record commits
+     * it. Atomikos refuses to write an expired decision, but counts its expiry from the write, so that never happens.
+     * No branch is older than its transaction, so an expiry that counts from the transaction's creation is safe.
+     */
+    private PendingTransactionRecord limitExpiry(PendingTransactionRecord record) {
+        int timeEnd = record.id.length() - COUNTER_DIGIT_COUNT;
+        long creationMillis = Long.parseLong(record.id.substring(timeEnd - TIME_DIGIT_COUNT, timeEnd));
+        long expiryMillis = creationMillis + Math.min(record.expires - creationMillis, maxTimeoutMillis);
+        return new PendingTransactionRecord(record.id, record.state, expiryMillis, record.recoveryDomainName);
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+
+    private static Map<String, byte[]> encodeRecords(Collection<PendingTransactionRecord> records) {
+        return records.stream().collect(Collectors.toMap(
+                record -> KEY_PREFIX + record.id, record -> record.toRecord().strip().getBytes(UTF_8)));
+    }
+
+    private static PendingTransactionRecord decodeRecord(byte[] value) {
+        return PendingTransactionRecord.fromRecord(new String(value, UTF_8));
+    }
+
+    private final class LogRepository implements Repository {
+        @Override
+        public void put(String id, PendingTransactionRecord record) throws LogWriteException {
+            try {
+                if (record.state.isFinalState()) {
+                    log.removeRecord(KEY_PREFIX + id);
+                } else {
+                    log.writeRecords(encodeRecords(List.of(record)));
+                }
+            } catch (IOException exception) {
+                throw new LogWriteException(exception);
+            }
+        }
+
+        @Override
+        public PendingTransactionRecord get(String id) {
+            byte[] value = log.findRecord(KEY_PREFIX + id);
+            return value == null ? null : decodeRecord(value);
+        }
+
+        /** Includes the subtransactions of a committing transaction, by Atomikos's own rule. */
+        @Override
+        public Collection<PendingTransactionRecord> findAllCommittingCoordinatorLogEntries() {
+            InMemoryRepository snapshot = new InMemoryRepository();
+            snapshot.writeCheckpoint(getAllCoordinatorLogEntries());
+            return snapshot.findAllCommittingCoordinatorLogEntries();
+        }
+
+        @Override
+        public Collection<PendingTransactionRecord> getAllCoordinatorLogEntries() {
+            scanLock.writeLock().lock();
+            try {
+                return log.listRecords(KEY_PREFIX).values().stream().map(AtomikosLog::decodeRecord).toList();
+            } finally {
+                scanLock.writeLock().unlock();
+            }
+        }
+
+        @Override
+        public void writeCheckpoint(Collection<PendingTransactionRecord> records) {
+            throw new UnsupportedOperationException("the decision log writes its own checkpoints");
+        }
+
+        @Override
+        public void init() {
+        }
+
+        @Override
+        public void close() {
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.xalog.client.atomikos;
+
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.provider.ConfigProperties;
+import com.atomikos.persistence.imp.LogFileLock;
+import com.atomikos.recovery.LogException;
+import com.atomikos.recovery.PendingTransactionRecord;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Reads Atomikos's own log files. Its reader takes a failed open for an empty log, and stops at a damaged line. */
+final class PreviousAtomikosLog {
+    private PreviousAtomikosLog() {
+    }
+
+    /** The records of the unfinished transactions. */
+    static Collection<PendingTransactionRecord> readRecords() throws IOException {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        LogFileLock lock = new LogFileLock(settings.getLogBaseDir(), settings.getLogBaseName());
+        try {
+            lock.acquireLock();
+        } catch (LogException exception) {
+            throw new IOException(exception.getMessage(), exception);
+        }
+        Pattern namePattern = Pattern.compile(Pattern.quote(settings.getLogBaseName()) + "\\d+\\.log");
+        try (Stream<Path> files = Files.list(Path.of(settings.getLogBaseDir()))) {
+            // A crash during a checkpoint leaves two versions, of which the later may be incomplete.
+            List<Path> versions = files.filter(file -> namePattern.matcher(file.getFileName().toString()).matches())
+                    .sorted(Comparator.<Path>comparingInt(file -> file.toString().length()).thenComparing(file -> file))
+                    .toList();
+            Map<String, PendingTransactionRecord> records = new HashMap<>();
+            for (Path version : versions) {
+                readFile(version, records);
+            }
+            return records.values().stream().filter(record -> !record.state.isFinalState()).toList();
+        } finally {
+            lock.releaseLock();
+        }
+    }
+
+    private static void readFile(Path file, Map<String, PendingTransactionRecord> records) throws IOException {
+        String[] lines = new String(Files.readAllBytes(file), Charset.defaultCharset()).split("\r?\n", -1);
+        // The text after the last line separator is empty, or a write that never finished.
+        for (int index = 0; index < lines.length - 1; index++) {
+            try {
+                PendingTransactionRecord record = PendingTransactionRecord.fromRecord(lines[index]);
+                records.put(record.id, record);
+            } catch (IllegalArgumentException exception) {
+                throw new IOException("line " + (index + 1) + " of " + file + " is damaged", exception);
+            }
+        }
+    }
+}

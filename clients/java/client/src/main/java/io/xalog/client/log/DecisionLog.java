@@ -1,0 +1,243 @@
+package io.xalog.client.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+
+/**
+ * The durable map in which a transaction manager keeps its records. It is not for applications.
+ *
+ * <p>A manager rolls back when it finds no record, and also when it cannot write one. So a record whose write returned
+ * survives every crash, one whose write threw never appears, and a write that can guarantee neither keeps waiting.
+ * The managers' own logs break both rules; see journal/java-decision-log.md.
+ */
+public final class DecisionLog implements AutoCloseable {
+    private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
+    private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A null value removes its key. */
+    private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
+    }
+
+    private final LogFile file;
+    private final FileChannel lockedFile;
+    /** Has a record only once it is durable. Reads do no I/O, so no error can make a record appear absent. */
+    private final Map<String, byte[]> records = new ConcurrentHashMap<>();
+    private final BlockingQueue<Update> updates = new LinkedBlockingQueue<>();
+    /** Does all writes, because the interruption of a caller would close the channel in the middle of one. */
+    private final ExecutorService writer = Executors.newSingleThreadExecutor(task -> {
+        Thread thread = new Thread(task, "xalog-decision-log");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    DecisionLog(LogFile file) throws IOException {
+        this.file = file;
+        createDirectory(file.getPath().getParent());
+        lockedFile = lockFile(file.getPath().resolveSibling(file.getPath().getFileName() + ".lock"));
+        try {
+            for (byte[] payload : file.readBatches()) {
+                decodeChanges(payload);
+            }
+        } catch (IOException exception) {
+            lockedFile.close();
+            throw exception;
+        }
+    }
+
+    /** Each manager's name has a file of its own, so JVMs may share a directory, or start from a copy of one. */
+    public static Path resolveFile(Path directory, String managerName) {
+        return directory.resolve("xalog-" + URLEncoder.encode(managerName, UTF_8) + ".decisions").toAbsolutePath();
+    }
+
+    /** The first write creates the file. The log stays locked against other JVMs until it is closed. */
+    public static DecisionLog openLog(Path path) {
+        try {
+            return new DecisionLog(new LogFile(path));
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot open the decision log " + path + ": " + exception, exception);
+        }
+    }
+
+    /** Closing the result releases the lock. */
+    static FileChannel lockFile(Path path) throws IOException {
+        FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IOException("another JVM has locked it; give each JVM its own name and log directory");
+        }
+        return channel;
+    }
+
+    private static void createDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            createDirectory(directory.getParent());
+            Files.createDirectories(directory);
+            LogFile.syncDirectory(directory.getParent());
+        }
+    }
+
+    public Path getPath() {
+        return file.getPath();
+    }
+
+    /** Returns null if the key has no record. */
+    public byte[] findRecord(String key) {
+        return records.get(key);
+    }
+
+    /** The records whose keys start with keyPrefix, by the rest of the key. */
+    public Map<String, byte[]> listRecords(String keyPrefix) {
+        return records.entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(keyPrefix))
+                .collect(Collectors.toMap(entry -> entry.getKey().substring(keyPrefix.length()), Map.Entry::getValue,
+                        (earlier, later) -> later));
+    }
+
+    /** Writes all of the records durably, or throws and never writes any. Ignores interruption. */
+    public void writeRecords(Map<String, byte[]> newRecords) throws IOException {
+        try {
+            submitUpdate(newRecords).join();
+        } catch (CompletionException exception) {
+            throw new IOException("cannot write to the decision log " + getPath() + ": " + exception.getCause(),
+                    exception.getCause());
+        }
+    }
+
+    /** Does not wait for the sync, so the record may reappear after a crash. Recovery then repeats its decision. */
+    public void removeRecord(String key) {
+        if (records.remove(key) != null) {
+            submitUpdate(Collections.singletonMap(key, null));
+        }
+    }
+
+    /** Completes when every earlier update has been written or has failed. */
+    public CompletableFuture<Void> flushUpdates() {
+        return submitUpdate(Map.of()).exceptionally(failure -> null);
+    }
+
+    private synchronized CompletableFuture<Void> submitUpdate(Map<String, byte[]> changes) {
+        if (writer.isShutdown()) {
+            return CompletableFuture.failedFuture(new IOException("it is closed"));
+        }
+        Update update = new Update(changes, new CompletableFuture<>());
+        updates.add(update);
+        writer.execute(this::writeQueuedUpdates);
+        return update.completion();
+    }
+
+    /** All updates that arrived during the previous sync share the next. */
+    private void writeQueuedUpdates() {
+        List<Update> batch = new ArrayList<>();
+        updates.drainTo(batch);
+        try {
+            Map<String, byte[]> changes = new HashMap<>();
+            batch.forEach(update -> changes.putAll(update.changes()));
+            if (!changes.isEmpty()) {
+                writeChanges(changes);
+            }
+            batch.forEach(update -> update.completion().complete(null));
+        } catch (IOException exception) {
+            LOGGER.log(Level.WARNING, "cannot write to the decision log " + getPath() + ": " + exception);
+            batch.forEach(update -> update.completion().completeExceptionally(exception));
+        }
+    }
+
+    private void writeChanges(Map<String, byte[]> changes) throws IOException {
+        if (file.needsRewrite()) {
+            file.rewriteFile(encodeChanges(records));
+        }
+        try {
+            file.appendBatch(encodeChanges(changes));
+        } catch (IOException exception) {
+            discardFailedBatch();
+            throw exception;
+        }
+        changes.forEach(this::applyChange);
+    }
+
+    /** The batch may be on the disk, so its callers must not roll back until this returns. */
+    private void discardFailedBatch() {
+        for (boolean isFirstAttempt = true;; isFirstAttempt = false) {
+            try {
+                if (isFirstAttempt) {
+                    file.discardFailedBatch();
+                } else {
+                    file.rewriteFile(encodeChanges(records));
+                }
+                return;
+            } catch (IOException exception) {
+                LOGGER.log(Level.ERROR, "commits wait until the decision log " + getPath()
+                        + " can discard a failed write: " + exception);
+                LockSupport.parkNanos(REPAIR_INTERVAL_NANOS);
+            }
+        }
+    }
+
+    private void applyChange(String key, byte[] value) {
+        records.compute(key, (sameKey, oldValue) -> value);
+    }
+
+    private static byte[] encodeChanges(Map<String, byte[]> changes) throws IOException {
+        ByteArrayOutputStream payload = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(payload);
+        for (Map.Entry<String, byte[]> change : changes.entrySet()) {
+            output.writeStringNoTag(change.getKey());
+            output.writeBoolNoTag(change.getValue() != null);
+            if (change.getValue() != null) {
+                output.writeByteArrayNoTag(change.getValue());
+            }
+        }
+        output.flush();
+        return payload.toByteArray();
+    }
+
+    private void decodeChanges(byte[] payload) throws IOException {
+        for (CodedInputStream input = CodedInputStream.newInstance(payload); !input.isAtEnd();) {
+            applyChange(input.readString(), input.readBool() ? input.readByteArray() : null);
+        }
+    }
+
+    /** Finishes the queued updates. Later writes fail, and the records stay readable. */
+    @Override
+    public void close() {
+        CompletableFuture<Void> lastUpdate;
+        synchronized (this) {
+            lastUpdate = flushUpdates();
+            writer.shutdown();
+        }
+        lastUpdate.join();
+        try (lockedFile) {
+            file.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

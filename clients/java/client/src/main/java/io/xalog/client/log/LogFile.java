@@ -1,0 +1,160 @@
+package io.xalog.client.log;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A file of checksummed batches, each of which is synced before the next is written. The first is a snapshot, and is
+ * synced before the file gets its name. Only the last of the others can therefore be torn; any other invalid batch is
+ * damage. A batch starts at a block boundary, so a torn write cannot reach an earlier one.
+ *
+ * <p>A batch is a CRC-32C, the format marker, its own file offset, the payload's length and the payload.
+ */
+class LogFile {
+    static final int BLOCK_SIZE = 4096;
+    /** "XDL1" in ASCII. */
+    private static final int FORMAT_MARKER = 0x58444c31;
+    private static final int HEADER_SIZE = 4 * Integer.BYTES;
+    private static final int REWRITE_INTERVAL_BYTES = 16 << 20;
+
+    private final Path path;
+    /** Null until this process has durably replaced the file. */
+    private FileChannel channel;
+    private int syncedLength;
+    private int snapshotLength;
+
+    LogFile(Path path) {
+        this.path = path.toAbsolutePath();
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    /** Returns the payloads in order, or none if the file does not exist. */
+    List<byte[]> readBatches() throws IOException {
+        byte[] content;
+        try {
+            content = Files.readAllBytes(path);
+        } catch (NoSuchFileException absence) {
+            return List.of();
+        }
+        List<byte[]> payloads = new ArrayList<>();
+        int validLength = 0;
+        byte[] payload;
+        while ((payload = decodeBatch(content, validLength)) != null) {
+            payloads.add(payload);
+            validLength += getBatchSize(payload);
+        }
+        boolean isDamaged = payloads.isEmpty();
+        for (int offset = validLength; offset < content.length; offset += BLOCK_SIZE) {
+            isDamaged |= decodeBatch(content, offset) != null;
+        }
+        if (isDamaged) {
+            throw new IOException("it is damaged at offset " + validLength + ", and may lack a decision");
+        }
+        return payloads;
+    }
+
+    /** Returns null unless a valid batch starts at offset. */
+    private static byte[] decodeBatch(byte[] content, int offset) {
+        if (content.length - offset < HEADER_SIZE) {
+            return null;
+        }
+        ByteBuffer input = ByteBuffer.wrap(content).position(offset);
+        int checksum = input.getInt();
+        boolean hasHeader = input.getInt() == FORMAT_MARKER && input.getInt() == offset;
+        int length = input.getInt();
+        if (!hasHeader || length < 0 || length > input.remaining()
+                || checksum != computeChecksum(content, offset, length)) {
+            return null;
+        }
+        byte[] payload = new byte[length];
+        input.get(payload);
+        return payload;
+    }
+
+    private static int computeChecksum(byte[] content, int offset, int payloadLength) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(content, offset + Integer.BYTES, HEADER_SIZE - Integer.BYTES + payloadLength);
+        return (int) checksum.getValue();
+    }
+
+    private static int getBatchSize(byte[] payload) {
+        return (HEADER_SIZE + payload.length + BLOCK_SIZE - 1) / BLOCK_SIZE * BLOCK_SIZE;
+    }
+
+    /** Whether {@link #rewriteFile} must succeed before the next {@link #appendBatch}. */
+    boolean needsRewrite() {
+        return channel == null || syncedLength - snapshotLength > REWRITE_INTERVAL_BYTES;
+    }
+
+    /** Replaces the file atomically. After a failure, either the old or the new content survives a crash. */
+    void rewriteFile(byte[] snapshot) throws IOException {
+        close();
+        Path newPath = path.resolveSibling(path.getFileName() + ".new");
+        try (FileChannel newChannel = FileChannel.open(newPath, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            writeBatch(newChannel, 0, snapshot);
+        }
+        Files.move(newPath, path, ATOMIC_MOVE);
+        syncDirectory(path.getParent());
+        channel = FileChannel.open(path, WRITE);
+        snapshotLength = getBatchSize(snapshot);
+        syncedLength = snapshotLength;
+    }
+
+    /** After a failure, the batch may survive a crash until it is discarded or the file is rewritten. */
+    void appendBatch(byte[] payload) throws IOException {
+        writeBatch(channel, syncedLength, payload);
+        syncedLength += getBatchSize(payload);
+    }
+
+    /** Needs no free space. After a failure only {@link #rewriteFile} helps, since a repeated sync proves nothing. */
+    void discardFailedBatch() throws IOException {
+        syncChannel(channel.truncate(syncedLength));
+    }
+
+    private void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
+        ByteBuffer batch = ByteBuffer.allocate(getBatchSize(payload));
+        batch.putInt(0).putInt(FORMAT_MARKER).putInt(offset).putInt(payload.length).put(payload);
+        batch.putInt(0, computeChecksum(batch.array(), 0, payload.length)).clear();
+        while (batch.hasRemaining()) {
+            target.write(batch, offset + batch.position());
+        }
+        syncChannel(target);
+    }
+
+    /** Includes the file's length. Tests override it to inject failures. */
+    void syncChannel(FileChannel target) throws IOException {
+        target.force(false);
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        // Windows cannot open a directory, and needs no sync of it.
+        if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+            try (FileChannel directoryChannel = FileChannel.open(directory)) {
+                directoryChannel.force(true);
+            }
+        }
+    }
+
+    void close() throws IOException {
+        FileChannel openChannel = channel;
+        channel = null;
+        if (openChannel != null) {
+            openChannel.close();
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.xalog.client.narayana;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
+import com.arjuna.ats.arjuna.common.Uid;
+import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
+import com.arjuna.ats.arjuna.objectstore.ObjectStoreAPI;
+import com.arjuna.ats.arjuna.state.InputObjectState;
+import com.arjuna.ats.internal.arjuna.common.UidHelper;
+import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
+import com.arjuna.ats.internal.arjuna.objectstore.ShadowNoFileLockStore;
+import com.arjuna.common.internal.util.ClassloadingUtility;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.client.log.RunHistory;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Imports the records of the object store that an application used before {@link XalogObjectStore}. */
+final class PreviousObjectStore {
+    /** The class of that store, unless it is Narayana's default. */
+    static final String TYPE_PROPERTY = "xalog.previousObjectStoreType";
+
+    private PreviousObjectStore() {
+    }
+
+    static void importRecords(DecisionLog log, String nodeIdentifier) throws IOException {
+        ObjectStoreEnvironmentBean settings = arjPropertyManager.getObjectStoreEnvironmentBean();
+        String idFileName = "xalog-" + URLEncoder.encode(nodeIdentifier, UTF_8) + ".id";
+        String type = System.getProperty(TYPE_PROPERTY);
+        if (type == null) {
+            Path root = Path.of(settings.getObjectStoreDir(),
+                    ShadowNoFileLockStore.class.getSimpleName(), settings.getLocalOSRoot());
+            RunHistory.importPreviousLog(log, root.resolve(idFileName), () -> readFiles(root));
+            return;
+        }
+        ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
+        if (store == null) {
+            throw new IOException(TYPE_PROPERTY + " is " + type + ", which Narayana cannot instantiate");
+        }
+        // Release 0.2 kept the ID of a journal in the journal's directory, which is now that of the log.
+        Path idDirectory =
+                store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
+        RunHistory.importPreviousLog(log, idDirectory.resolve(idFileName), () -> readStore(store));
+    }
+
+    /**
+     * Bypasses the store, which takes an empty file or a failed listing for no record. An empty file may be a decision
+     * that a crash erased. Narayana cannot load it and marks it as expired, which keeps its branches in doubt.
+     */
+    private static Map<String, byte[]> readFiles(Path root) throws IOException {
+        Map<String, byte[]> records = new HashMap<>();
+        if (Files.notExists(root)) {
+            return records;
+        }
+        try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (file, status) -> !status.isDirectory())) {
+            for (Path file : files.filter(candidate -> !candidate.getParent().equals(root)).toList()) {
+                Uid uid = new Uid(file.getFileName().toString(), true);
+                String type = "/" + root.relativize(file.getParent()).toString().replace('\\', '/');
+                if (uid.valid()) {
+                    addRecord(records, uid, type, Files.readAllBytes(file));
+                }
+            }
+        }
+        return records;
+    }
+
+    private static Map<String, byte[]> readStore(ObjectStoreAPI store) throws IOException {
+        Map<String, byte[]> records = new HashMap<>();
+        store.start();
+        try {
+            InputObjectState types = new InputObjectState();
+            checkSuccess(store.allTypes(types), "list the types");
+            for (String type; types.notempty() && !(type = types.unpackString()).isEmpty();) {
+                readType(store, type.startsWith("/") ? type : "/" + type, records);
+            }
+            return records;
+        } catch (ObjectStoreException exception) {
+            throw new IOException(exception);
+        } finally {
+            store.stop();
+        }
+    }
+
+    private static void readType(ObjectStoreAPI store, String type, Map<String, byte[]> records)
+            throws IOException, ObjectStoreException {
+        InputObjectState uids = new InputObjectState();
+        checkSuccess(store.allObjUids(type, uids), "list the records of type " + type);
+        for (Uid uid; (uid = UidHelper.unpackFrom(uids)).notEquals(Uid.nullUid());) {
+            InputObjectState state = store.read_committed(uid, type);
+            checkSuccess(state != null, "read the record " + uid);
+            addRecord(records, uid, type, state.buffer());
+        }
+    }
+
+    /** Narayana expires an intact record after one failed read, so the imported one is replayed again. */
+    private static void addRecord(Map<String, byte[]> records, Uid uid, String type, byte[] value) {
+        String newType = type.equals(XalogObjectStore.EXPIRED_TYPE) ? XalogObjectStore.TRANSACTION_TYPE : type;
+        records.merge(XalogObjectStore.buildKey(uid, newType), value,
+                (first, second) -> first.length < second.length ? second : first);
+    }
+
+    private static void checkSuccess(boolean isSuccess, String action) throws IOException {
+        if (!isSuccess) {
+            throw new IOException("the previous object store failed to " + action);
+        }
+    }
+}

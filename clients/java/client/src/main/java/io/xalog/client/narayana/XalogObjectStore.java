@@ -1,0 +1,202 @@
+package io.xalog.client.narayana;
+
+import com.arjuna.ats.arjuna.common.ObjectStoreEnvironmentBean;
+import com.arjuna.ats.arjuna.common.Uid;
+import com.arjuna.ats.arjuna.common.arjPropertyManager;
+import com.arjuna.ats.arjuna.exceptions.ObjectStoreException;
+import com.arjuna.ats.arjuna.objectstore.ObjectStoreAPI;
+import com.arjuna.ats.arjuna.objectstore.StateStatus;
+import com.arjuna.ats.arjuna.state.InputObjectState;
+import com.arjuna.ats.arjuna.state.OutputObjectState;
+import com.arjuna.ats.internal.arjuna.common.UidHelper;
+import io.xalog.client.log.DecisionLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Narayana's object store, kept in a {@link DecisionLog} in ObjectStoreEnvironmentBean.objectStoreDir.
+ * {@link NarayanaRecoveryHelper} selects it. An application that opens Narayana's store earlier sets
+ * ObjectStoreEnvironmentBean.objectStoreType to this class. Like Narayana's journal, it has only committed states.
+ */
+public final class XalogObjectStore implements ObjectStoreAPI {
+    static final String TRANSACTION_TYPE = "/StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction";
+    static final String EXPIRED_TYPE = TRANSACTION_TYPE + "/Expired";
+    private static final String KEY_PREFIX = "object/";
+    private static final int EXIT_FLUSH_TIMEOUT_SECONDS = 5;
+
+    /** Narayana creates up to three stores with the same settings. They share the log, which stays open. */
+    private static DecisionLog sharedLog;
+
+    private final DecisionLog log = openSharedLog();
+
+    /** Narayana requires this signature. The settings of its action store apply to all three. */
+    public XalogObjectStore(ObjectStoreEnvironmentBean ignoredSettings) {
+    }
+
+    static synchronized DecisionLog openSharedLog() {
+        if (sharedLog == null) {
+            Path directory = Path.of(arjPropertyManager.getObjectStoreEnvironmentBean().getObjectStoreDir());
+            String name = arjPropertyManager.getCoreEnvironmentBean().getNodeIdentifier();
+            DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
+            try {
+                PreviousObjectStore.importRecords(log, name);
+            } catch (IOException exception) {
+                log.close();
+                throw new UncheckedIOException(
+                        "cannot import Narayana's object store into " + log.getPath() + ": " + exception, exception);
+            }
+            // Narayana can never finish a record that reappears after one of its branches in a database has committed.
+            Runtime.getRuntime().addShutdownHook(new Thread(() ->
+                    log.flushUpdates().completeOnTimeout(null, EXIT_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()));
+            sharedLog = log;
+        }
+        return sharedLog;
+    }
+
+    DecisionLog getLog() {
+        return log;
+    }
+
+    boolean hasExpiredRecord(Uid uid) {
+        return currentState(uid, EXPIRED_TYPE) != StateStatus.OS_UNKNOWN;
+    }
+
+    static String buildKey(Uid uid, String type) {
+        return buildTypePrefix(type) + uid.stringForm();
+    }
+
+    /** Narayana spells a type both with and without its leading slash. */
+    private static String buildTypePrefix(String type) {
+        return KEY_PREFIX + (type.startsWith("/") ? type.substring(1) : type) + " ";
+    }
+
+    @Override
+    public boolean write_committed(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
+        try {
+            log.writeRecords(Map.of(buildKey(uid, type), state.buffer()));
+            return true;
+        } catch (IOException exception) {
+            throw new ObjectStoreException(exception);
+        }
+    }
+
+    @Override
+    public InputObjectState read_committed(Uid uid, String type) {
+        byte[] value = log.findRecord(buildKey(uid, type));
+        return value == null ? null : new InputObjectState(uid, type, value);
+    }
+
+    @Override
+    public boolean remove_committed(Uid uid, String type) {
+        log.removeRecord(buildKey(uid, type));
+        return true;
+    }
+
+    @Override
+    public int currentState(Uid uid, String type) {
+        return log.findRecord(buildKey(uid, type)) == null ? StateStatus.OS_UNKNOWN : StateStatus.OS_COMMITTED;
+    }
+
+    @Override
+    public boolean isType(Uid uid, String type, int status) {
+        return currentState(uid, type) == status;
+    }
+
+    @Override
+    public boolean allObjUids(String type, InputObjectState result) throws ObjectStoreException {
+        return allObjUids(type, result, StateStatus.OS_UNKNOWN);
+    }
+
+    /** The status OS_UNKNOWN selects every record. */
+    @Override
+    public boolean allObjUids(String type, InputObjectState result, int status) throws ObjectStoreException {
+        OutputObjectState uids = new OutputObjectState();
+        try {
+            if (status == StateStatus.OS_UNKNOWN || status == StateStatus.OS_COMMITTED) {
+                for (String uid : log.listRecords(buildTypePrefix(type)).keySet()) {
+                    UidHelper.packInto(new Uid(uid), uids);
+                }
+            }
+            UidHelper.packInto(Uid.nullUid(), uids);
+        } catch (IOException exception) {
+            throw new ObjectStoreException(exception);
+        }
+        result.setBuffer(uids.buffer());
+        return true;
+    }
+
+    @Override
+    public boolean allTypes(InputObjectState result) throws ObjectStoreException {
+        OutputObjectState types = new OutputObjectState();
+        try {
+            for (String type : log.listRecords(KEY_PREFIX).keySet().stream()
+                    .map(key -> key.substring(0, key.lastIndexOf(' '))).distinct().toList()) {
+                types.packString(type);
+            }
+            types.packString("");
+        } catch (IOException exception) {
+            throw new ObjectStoreException(exception);
+        }
+        result.setBuffer(types.buffer());
+        return true;
+    }
+
+    @Override
+    public String getStoreName() {
+        return log.getPath().toString();
+    }
+
+    @Override
+    public boolean fullCommitNeeded() {
+        return false;
+    }
+
+    @Override
+    public void start() {
+    }
+
+    @Override
+    public void stop() {
+    }
+
+    @Override
+    public void sync() {
+    }
+
+    @Override
+    public boolean commit_state(Uid uid, String type) throws ObjectStoreException {
+        throw createUnsupported("commit_state");
+    }
+
+    @Override
+    public InputObjectState read_uncommitted(Uid uid, String type) throws ObjectStoreException {
+        throw createUnsupported("read_uncommitted");
+    }
+
+    @Override
+    public boolean write_uncommitted(Uid uid, String type, OutputObjectState state) throws ObjectStoreException {
+        throw createUnsupported("write_uncommitted");
+    }
+
+    @Override
+    public boolean remove_uncommitted(Uid uid, String type) throws ObjectStoreException {
+        throw createUnsupported("remove_uncommitted");
+    }
+
+    @Override
+    public boolean hide_state(Uid uid, String type) throws ObjectStoreException {
+        throw createUnsupported("hide_state");
+    }
+
+    @Override
+    public boolean reveal_state(Uid uid, String type) throws ObjectStoreException {
+        throw createUnsupported("reveal_state");
+    }
+
+    private static ObjectStoreException createUnsupported(String methodName) {
+        return new ObjectStoreException("XalogObjectStore has only committed states, and no " + methodName);
+    }
+}

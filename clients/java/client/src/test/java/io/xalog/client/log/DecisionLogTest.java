@@ -1,0 +1,175 @@
+package io.xalog.client.log;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DecisionLogTest {
+    private static final byte[] VALUE = {1, 2, 3};
+
+    /** The number of coming syncs that fail, after their data has reached the file. */
+    private final AtomicInteger syncFailureCount = new AtomicInteger();
+    private Path path;
+
+    @BeforeEach
+    void resolvePath(@TempDir Path directory) {
+        path = DecisionLog.resolveFile(directory.resolve("new/directory"), "booking/");
+    }
+
+    private DecisionLog openLog() throws IOException {
+        return new DecisionLog(new LogFile(path) {
+            @Override
+            void syncChannel(FileChannel target) throws IOException {
+                if (syncFailureCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+                    throw new IOException("injected failure");
+                }
+                super.syncChannel(target);
+            }
+        });
+    }
+
+    /** Writes one batch for each key, after the snapshot. */
+    private void writeKeys(String... keys) throws IOException {
+        try (DecisionLog log = openLog()) {
+            for (String key : keys) {
+                log.writeRecords(Map.of(key, VALUE));
+            }
+        }
+    }
+
+    /** The keys that a restart would find if the process died now. */
+    private Set<String> readKeysFromCopy() throws IOException {
+        Path copyPath = Files.copy(path, path.resolveSibling("copy"), REPLACE_EXISTING);
+        try (DecisionLog copy = DecisionLog.openLog(copyPath)) {
+            return copy.listRecords("").keySet();
+        }
+    }
+
+    @Test
+    void recordsAndRemovalsSurviveRewritesAndRestarts() throws IOException {
+        writeKeys("kept", "removed");
+        byte[] largeValue = new byte[4 << 20];
+        try (DecisionLog log = openLog()) {
+            for (byte index = 1; index <= 12; index++) {
+                largeValue[largeValue.length - 1] = index;
+                log.writeRecords(Map.of("updated", largeValue.clone()));
+            }
+            log.removeRecord("removed");
+        }
+        assertTrue(Files.size(path) < 8L * largeValue.length);
+        try (DecisionLog log = openLog()) {
+            assertEquals(Set.of("kept", "updated"), log.listRecords("").keySet());
+            assertArrayEquals(largeValue, log.findRecord("updated"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 17, 20})
+    void tornLastBatchIsDiscarded(int writtenByteCount) throws IOException {
+        writeKeys("first", "torn");
+        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 2 * LogFile.BLOCK_SIZE + writtenByteCount));
+        writeKeys("last");
+        assertEquals(Set.of("first", "last"), readKeysFromCopy());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12, LogFile.BLOCK_SIZE + 4, LogFile.BLOCK_SIZE + 13, LogFile.BLOCK_SIZE + 18})
+    void damageBeforeTheLastBatchIsRefused(int offset) throws IOException {
+        writeKeys("first", "second");
+        byte[] content = Files.readAllBytes(path);
+        content[offset] ^= 1;
+        Files.write(path, content);
+        String message = assertThrows(UncheckedIOException.class, () -> DecisionLog.openLog(path)).getMessage();
+        assertTrue(message.contains(path.toString()) && message.contains("damaged at offset"), message);
+    }
+
+    @Test
+    void emptiedFileIsNotANewLog() throws IOException {
+        writeKeys("first");
+        Files.write(path, new byte[0]);
+        assertThrows(IOException.class, this::openLog);
+    }
+
+    /** The second failure is that of the truncation. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recordOfAFailedWriteNeverAppears(int failureCount) throws IOException {
+        try (DecisionLog log = openLog()) {
+            log.writeRecords(Map.of("updated", VALUE));
+            syncFailureCount.set(failureCount);
+            assertThrows(IOException.class, () -> log.writeRecords(Map.of("failed", VALUE, "updated", new byte[1])));
+            assertEquals(Set.of("updated"), readKeysFromCopy());
+            assertArrayEquals(VALUE, log.findRecord("updated"));
+            log.writeRecords(Map.of("later", VALUE));
+            assertEquals(Set.of("updated", "later"), readKeysFromCopy());
+        }
+    }
+
+    @Test
+    void failedWriteIsNotReportedWhileItMayBeOnTheDisk() throws Exception {
+        try (DecisionLog log = openLog()) {
+            log.writeRecords(Map.of("first", VALUE));
+            syncFailureCount.set(Integer.MAX_VALUE);
+            FutureTask<Void> write = new FutureTask<>(() -> {
+                log.writeRecords(Map.of("failed", VALUE));
+                return null;
+            });
+            new Thread(write).start();
+            waitUntil("a repair has failed", () -> write.isDone() || syncFailureCount.get() < Integer.MAX_VALUE - 2);
+            assertFalse(write.isDone());
+            syncFailureCount.set(0);
+            assertInstanceOf(IOException.class, assertThrows(ExecutionException.class, write::get).getCause());
+            assertEquals(Set.of("first"), readKeysFromCopy());
+        }
+    }
+
+    @Test
+    void failedRewriteKeepsTheRecords() throws IOException {
+        writeKeys("first");
+        syncFailureCount.set(1);
+        assertThrows(IOException.class, () -> writeKeys("failed"));
+        assertEquals(Set.of("first"), readKeysFromCopy());
+    }
+
+    @Test
+    void interruptedThreadWritesAndKeepsItsStatus() throws IOException {
+        try (DecisionLog log = openLog()) {
+            Thread.currentThread().interrupt();
+            log.writeRecords(Map.of("first", VALUE));
+            assertTrue(Thread.interrupted());
+        }
+        assertEquals(Set.of("first"), readKeysFromCopy());
+    }
+
+    /** A manager's recovery may still be reading during its shutdown. */
+    @Test
+    void closedLogRefusesWritesAndDoesNotAppearEmpty() throws IOException {
+        DecisionLog log = openLog();
+        log.writeRecords(Map.of("first", VALUE));
+        log.close();
+        assertThrows(IOException.class, () -> log.writeRecords(Map.of("late", VALUE)));
+        assertEquals(Set.of("first"), log.listRecords("").keySet());
+    }
+}

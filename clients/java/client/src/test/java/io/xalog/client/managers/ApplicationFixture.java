@@ -1,0 +1,133 @@
+package io.xalog.client.managers;
+
+import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.xalog.client.NodeFixture;
+import io.xalog.client.Operations;
+import io.xalog.client.XalogClient;
+import io.xalog.client.XalogXid;
+import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
+import io.xalog.v1.Completion;
+import io.xalog.v1.ExecuteRequest;
+import io.xalog.v1.ResourceManagerGrpc;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Runs {@link DefaultSettingsProcess} against the nodes of one test. */
+abstract class ApplicationFixture extends NodeFixture {
+    static final String STORE_PACKAGE = "com.arjuna.ats.internal.arjuna.objectstore.";
+
+    final List<XalogNode> nodes = new ArrayList<>();
+    private byte orphanCount;
+
+    @BeforeEach
+    void addFirstNode() {
+        nodes.add(node);
+    }
+
+    ChildProcess startJvm(Manager manager, String directoryName, Map<String, String> properties)
+            throws IOException {
+        List<String> options = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
+        properties.forEach((name, value) -> options.add("-D" + name + "=" + value));
+        List<String> arguments = new ArrayList<>(List.of(manager.name()));
+        nodes.forEach(target -> arguments.add(target.getEndpoint()));
+        List<String> command = ChildProcess.buildJavaCommand(options, DefaultSettingsProcess.class, arguments);
+        return closeAfterTest(new ChildProcess(command, directory.resolve(directoryName).resolve("stderr")));
+    }
+
+    ChildProcess startApplication(Manager manager, String directoryName, String name) throws IOException {
+        ChildProcess jvm = startJvm(manager, directoryName, manager.getRequiredProperties(name));
+        assertEquals("ok", runCommands(jvm, "register init"));
+        return jvm;
+    }
+
+    /** Returns the first result other than "ok", or "ok". */
+    static String runCommands(ChildProcess jvm, String commands) throws IOException {
+        for (String command : commands.split(" ")) {
+            jvm.writeLine(command);
+            String result = jvm.readUntil("result ");
+            if (!result.equals("ok")) {
+                return result;
+            }
+        }
+        return "ok";
+    }
+
+    /** Crashes a JVM that logs in the directory "jvm", between its two commits or after its two prepares. */
+    void crashInBooking(Manager manager, String name, boolean isDecided) throws Exception {
+        nodes.add(startNode("second"));
+        crashInBooking(startApplication(manager, "jvm", name), isDecided);
+    }
+
+    /** Requires two nodes. */
+    void crashInBooking(ChildProcess jvm, boolean isDecided) throws Exception {
+        String steps = isDecided ? "crash-in-commit write-second" : "write-second crash-in-prepare";
+        assertEquals("crashed", runCommands(jvm, "register-hook connect begin write-first " + steps + " commit"));
+        jvm.close();
+        useClient(configureClient(nodes.get(1).getEndpoint()));
+        assertEquals(1, recoverXids(resource).size());
+    }
+
+    void waitForOutcome(byte[] expectedValue) throws Exception {
+        for (XalogNode target : nodes) {
+            XalogClient observer = createClient(target);
+            waitUntil("no branch is in doubt", () -> recoverXids(observer.createSession().getXAResource()).isEmpty());
+            assertArrayEquals(expectedValue, observer.get(KEY));
+        }
+    }
+
+    /** Returns when a new JVM's manager has scanned the second node, which must have one branch in doubt. */
+    ChildProcess runRecoveryScan(Manager manager, String directoryName, String name) throws Exception {
+        // The rollback of this branch shows the scan. It names no log, as in release 0.1.
+        Xid orphanXid = prepareOrphan(manager, name, "");
+        Map<String, String> properties = new HashMap<>(manager.getRequiredProperties(name));
+        properties.putAll(Map.of("com.atomikos.icatch.max_timeout", "200",
+                "com.atomikos.icatch.recovery_delay", "100",
+                "RecoveryEnvironmentBean.periodicRecoveryPeriod", "1",
+                "RecoveryEnvironmentBean.recoveryBackoffPeriod", "1",
+                "JTAEnvironmentBean.orphanSafetyInterval", "200"));
+        ChildProcess jvm = startJvm(manager, directoryName, properties);
+        assertEquals("ok", runCommands(jvm, "register init"));
+        waitUntil("the JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
+        return jvm;
+    }
+
+    /**
+     * Prepares a branch of a transaction that was never decided, beside the second node's one branch in doubt.
+     * XalogClient would send the context of a manager that another test runs here.
+     */
+    Xid prepareOrphan(Manager manager, String name, String context) throws Exception {
+        Xid template = recoverXids(resource).get(0);
+        byte[] globalId = template.getGlobalTransactionId();
+        // Narayana's ID starts with the host's address.
+        globalId[0] = ++orphanCount;
+        XalogXid orphanXid = manager == Manager.NARAYANA
+                ? new XalogXid(template.getFormatId(), globalId, template.getBranchQualifier())
+                : new XalogXid(template.getFormatId(), encode(name + "1".repeat(18)), encode(name + "99"));
+        ManagedChannel channel = ManagedChannelBuilder.forTarget(nodes.get(1).getEndpoint()).usePlaintext().build();
+        closeAfterTest(channel::shutdownNow);
+        ResourceManagerGrpc.newBlockingStub(channel).execute(ExecuteRequest.newBuilder()
+                .setXid(orphanXid.message())
+                .addOperations(Operations.put(OTHER_KEY, VALUE))
+                .setCompletion(Completion.COMPLETION_PREPARE)
+                .setCoordinatorContext(ByteString.copyFromUtf8(context))
+                .build());
+        return orphanXid;
+    }
+
+    static void assertContains(String expectedText, String result) {
+        assertTrue(result.contains(expectedText), result);
+    }
+}

@@ -1,0 +1,111 @@
+package io.xalog.client.managers;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.xalog.testing.ChildProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first start on a directory in which a manager's own log has an undelivered commit, as after an upgrade. */
+class LogImportTest extends ApplicationFixture {
+    private static final String LOG_ID = "0123456789abcdef";
+    private static final String STORE_TYPE_PROPERTY = "ObjectStoreEnvironmentBean.objectStoreType";
+    private static final String FILE_STORE = "PutObjectStoreDirHere/ShadowNoFileLockStore/defaultStore/";
+
+    /** Without the adapter, a manager writes the log that it wrote under releases 0.1 and 0.2. */
+    private void crashWithOwnLog(Manager manager, Map<String, String> properties) throws Exception {
+        nodes.add(startNode("second"));
+        ChildProcess jvm = startJvm(manager, "jvm", properties);
+        assertEquals("ok", runCommands(jvm, "register-without-adapter init"));
+        crashInBooking(jvm, true);
+    }
+
+    private void crashWithOwnLog(Manager manager) throws Exception {
+        crashWithOwnLog(manager, manager.getRequiredProperties("booking"));
+    }
+
+    private Path findFile(String pathPattern) throws IOException {
+        try (Stream<Path> files = Files.walk(directory.resolve("jvm"))) {
+            return files.filter(file -> file.toString().matches(pathPattern)).findFirst().orElseThrow();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA," + FILE_STORE + "xalog-booking.id", "ATOMIKOS,xalog-tmlog.id"})
+    void loggedCommitIsDeliveredAndBranchOfTheLogIdIsRolledBack(Manager manager, String idFile) throws Exception {
+        crashWithOwnLog(manager);
+        Files.writeString(directory.resolve("jvm").resolve(idFile), LOG_ID + "\n");
+        prepareOrphan(manager, "booking", LOG_ID + "/fedcba9876543210");
+        // The import has to outlast a run that delivers nothing.
+        nodes.get(1).kill();
+        startApplication(manager, "jvm", "booking").close();
+        nodes.get(1).start();
+
+        startApplication(manager, "jvm", "booking");
+        waitForOutcome(VALUE);
+        assertNull(createClient(nodes.get(1)).get(OTHER_KEY));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void logWithoutAnIdFileIsImported(Manager manager) throws Exception {
+        crashWithOwnLog(manager);
+        startApplication(manager, "jvm", "booking");
+        waitForOutcome(VALUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hornetq.HornetqObjectStoreAdaptor," + STORE_TYPE_PROPERTY,
+        "HashedStore,xalog.previousObjectStoreType"})
+    void otherObjectStoreIsImported(String className, String importProperty) throws Exception {
+        String type = STORE_PACKAGE + className;
+        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
+        properties.put("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
+        properties.put(STORE_TYPE_PROPERTY, type);
+        crashWithOwnLog(Manager.NARAYANA, properties);
+
+        properties.remove(STORE_TYPE_PROPERTY);
+        properties.put(importProperty, type);
+        assertEquals("ok", runCommands(startJvm(Manager.NARAYANA, "jvm", properties), "register init"));
+        waitForOutcome(VALUE);
+    }
+
+    @Test
+    void recordThatNarayanaExpiredAfterAFailedReadIsReplayed() throws Exception {
+        crashWithOwnLog(Manager.NARAYANA);
+        Path record = findFile(".*/AtomicAction/0_.*");
+        Files.move(record, Files.createDirectory(record.resolveSibling("Expired")).resolve(record.getFileName()));
+        startApplication(Manager.NARAYANA, "jvm", "booking");
+        waitForOutcome(VALUE);
+    }
+
+    /** A crash or a power loss while Narayana rewrites a record leaves it empty or zeroed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void erasedRecordLeavesTheBranchInDoubt(int zeroByteCount) throws Exception {
+        crashWithOwnLog(Manager.NARAYANA);
+        Files.write(findFile(".*/AtomicAction/0_.*"), new byte[zeroByteCount]);
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking").close();
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
+        assertEquals(1, recoverXids(resource).size());
+    }
+
+    @Test
+    void damagedAtomikosLogIsRefused() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Path log = findFile(".*/tmlog\\d+\\.log");
+        Files.writeString(log, Files.readString(log).replace("COMMITTING", "COMMITTINF"));
+        ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", Manager.ATOMIKOS.getRequiredProperties("booking"));
+        assertContains(log.getFileName() + " is damaged", runCommands(jvm, "register init"));
+    }
+}

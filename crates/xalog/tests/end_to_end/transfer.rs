@@ -1,6 +1,7 @@
 //! `xalog import` and `xalog export` against real nodes.
 
 mod formats;
+mod resumption;
 
 use std::{
     collections::BTreeMap,

@@ -22,7 +22,7 @@ use xalog_proto::ReadRequest;
 
 use super::{
     Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
-    get_parent_directory, print_summary, read_progress, save_progress,
+    get_parent_directory, print_summary, progress_file::ProgressFile,
 };
 use crate::{exit_status::ExitStatus, output::insert_json_bytes};
 
@@ -99,18 +99,18 @@ async fn read_page(client: &Client, start: &[u8], end: &[u8], retry_timeout: Dur
     Ok(Page { lines, row_count: result.rows.len() as u64, resume_key: result.resume_key })
 }
 
-struct Export<'a> {
+struct Export {
     clients: Vec<Client>,
     output: File,
     progress: Progress,
-    progress_path: &'a Path,
+    progress_file: ProgressFile,
 }
 
-impl Export<'_> {
+impl Export {
     fn save_progress(&mut self) -> Result<()> {
         self.output.sync_data()?;
         self.progress.point.advance(&self.clients);
-        save_progress(self.progress_path, &self.progress)
+        self.progress_file.save(&self.progress)
     }
 
     async fn copy_ranges(&mut self, retry_timeout: Duration) -> Result<()> {
@@ -183,7 +183,8 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     if metadata.nlink() > 1 {
         return refuse(format!("{partial_path:?} has another hard link; replace it by a copy, or delete it"));
     }
-    let progress = match read_progress::<Progress>(&progress_path)? {
+    let (progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path)?;
+    let progress = match saved_progress {
         None if metadata.len() > 0 => {
             return refuse(format!(
                 "{partial_path:?} exists without {progress_path:?}; delete it or choose another name"
@@ -204,8 +205,12 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     output.set_len(progress.totals.byte_count)?;
 
     let resumed = progress.totals;
-    let clients = transfer.create_clients(transfer.connection.build_client_options()?, &progress.point)?;
-    let mut export = Export { clients, output, progress, progress_path: &progress_path };
+    let clients = transfer.create_clients(
+        transfer.connection.build_client_options()?,
+        &progress.point,
+        transfer.connections.into(),
+    )?;
+    let mut export = Export { clients, output, progress, progress_file };
     export.save_progress()?;
     let result = export.copy_ranges(transfer.retry_timeout).await;
     result.and(export.save_progress()).map_err(|error| {
@@ -216,7 +221,7 @@ pub async fn run(Arguments { file: path, transfer }: Arguments) -> Result<()> {
     fs::rename(&partial_path, &path).with_context(|| format!("cannot rename {partial_path:?}"))?;
     OsFileSystem.sync_directory(&get_parent_directory(&path)?)?;
     // Progress that a crash leaves here is ignored, because its partial file is gone.
-    fs::remove_file(&progress_path)?;
+    export.progress_file.delete()?;
     print_summary("exported", resumed, export.progress.totals, start_time, transfer.json)
 }
 

@@ -1,34 +1,37 @@
-//! The file is cut into chunks, and each chunk is divided among the connections by key. So the
-//! rows of one key are written in order, and repeating a chunk after a crash is harmless.
+//! The file is cut into chunks, and each chunk is divided into one batch for each connection, by key. So the
+//! rows of one key are written in order. Every run forms the same batches, and skips the committed ones:
+//! writing one again would overwrite what applications have written since.
+
+mod batches;
 
 use std::{
     fs,
-    hash::{BuildHasher, RandomState},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use xalog_client::{Branch, Client, ClientError, ClientOptions, HandshakeHook, operation};
-use xalog_proto::{BranchState, GetStoreInfoRequest, Operation, ReleaseOutcomesRequest, Session, Xid};
+use xalog_client::{Client, ClientOptions, HandshakeHook, operation};
+use xalog_proto::{GetStoreInfoRequest, Operation, Session};
+use xxhash_rust::xxh3::xxh3_64;
 
+use self::batches::BatchWriter;
 use super::{
-    Retries, SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
+    SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
     input::{ContentHash, InputArguments},
-    print_summary, read_progress, save_progress,
+    print_summary,
+    progress_file::ProgressFile,
 };
 use crate::{
     exit_status::{ExitStatus, find_exit_status},
     output::create_byte_progress_bar,
 };
 
-/// "ximp" in ASCII.
-const FORMAT_ID: i32 = 0x7869_6d70;
 /// The average size of one commit. Even if all 64 connections' rows fall to one, they fit in a branch.
 const BATCH_ROW_COUNT: u64 = 1000;
 const BATCH_BYTES: u64 = 512 << 10;
@@ -40,7 +43,7 @@ const MAX_REPORTED_ROW_COUNT: usize = 20;
 /// A row is {"key":"...","value":"..."}, or a CSV record under the header key,value. Binary data goes
 /// under key_hex or value_hex. Every row is checked before any is written. Existing keys are
 /// overwritten, and the last row of a key wins.
-/// The import is not atomic; repeating an interrupted command resumes it.
+/// The import is not atomic; repeating an interrupted command resumes it, and writes no row twice.
 #[derive(Args)]
 pub struct Arguments {
     file: PathBuf,
@@ -70,8 +73,26 @@ struct Progress {
     /// Of the whole input. Its length and modification time may equal those of another file.
     content_hash: ContentHash,
     point: SavedPoint,
-    /// Every row up to here is committed.
+    /// The run that has written last.
+    writing_epoch: u64,
+    connections: Vec<ConnectionProgress>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct ConnectionProgress {
+    /// Each of its rows up to here is committed.
     position: FilePosition,
+    /// Its committed batches. A chunk without rows for it has none.
+    batch_count: u64,
+    /// Set if later batches may have committed, all of them after this time.
+    unsettled_since: Option<SystemTime>,
+}
+
+impl Progress {
+    /// Every row up to here is committed.
+    fn get_position(&self) -> FilePosition {
+        self.connections.iter().map(|connection| connection.position).min().unwrap_or_default()
+    }
 }
 
 #[derive(Debug)]
@@ -123,20 +144,13 @@ fn check_rows(input: &InputArguments, path: &Path, file_length: u64) -> Result<C
 struct ChunkBuilder {
     queues: Vec<mpsc::Sender<Batch>>,
     batches: Vec<Vec<Operation>>,
-    hasher: RandomState,
     row_count: u64,
     byte_count: u64,
 }
 
 impl ChunkBuilder {
     fn new(queues: Vec<mpsc::Sender<Batch>>) -> Self {
-        Self {
-            batches: vec![Vec::new(); queues.len()],
-            queues,
-            hasher: RandomState::new(),
-            row_count: 0,
-            byte_count: 0,
-        }
+        Self { batches: vec![Vec::new(); queues.len()], queues, row_count: 0, byte_count: 0 }
     }
 
     /// Sends the chunk if the row, which ends at `position`, fills it.
@@ -144,7 +158,7 @@ impl ChunkBuilder {
         let queue_count = self.queues.len() as u64;
         self.row_count += 1;
         self.byte_count += (key.len() + value.len()) as u64;
-        self.batches[(self.hasher.hash_one(&key) % queue_count) as usize].push(operation::put(key, value));
+        self.batches[(xxh3_64(&key) % queue_count) as usize].push(operation::put(key, value));
         if self.row_count >= BATCH_ROW_COUNT * queue_count || self.byte_count >= BATCH_BYTES * queue_count {
             self.send_chunk(position)?;
         }
@@ -160,11 +174,10 @@ impl ChunkBuilder {
     }
 }
 
-/// Sends every row after the first `skipped_row_count`.
+/// Sends every batch of the file.
 fn distribute_rows(
     input: &InputArguments,
     path: &Path,
-    skipped_row_count: u64,
     expected_hash: ContentHash,
     queues: Vec<mpsc::Sender<Batch>>,
 ) -> Result<()> {
@@ -172,10 +185,7 @@ fn distribute_rows(
     let result = input.read_rows(path, |row, offset| {
         let row = row.map_err(|_| InputChanged)?;
         row_count += 1;
-        if row_count > skipped_row_count {
-            chunk.add_row(row.key, row.value, FilePosition { row_count, offset })?;
-        }
-        Ok(())
+        chunk.add_row(row.key, row.value, FilePosition { row_count, offset })
     });
     let result = result.and_then(|hash| {
         anyhow::ensure!(hash == expected_hash, InputChanged);
@@ -192,90 +202,153 @@ fn distribute_rows(
     }
 }
 
-async fn commit_batch(
-    client: &Client,
-    import_id: [u8; 16],
-    operations: Vec<Operation>,
-    retry_timeout: Duration,
-) -> Result<(), ClientError> {
-    let mut retries = Retries::new(retry_timeout);
-    loop {
-        let global_transaction_id = [import_id, rand::random()].concat();
-        let xid = Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
-        let mut branch = Branch::new(client, xid);
-        let Err(error) = branch.execute_and_commit(operations.clone()).await else { return Ok(()) };
-        let is_outcome_unknown = error.is_outcome_unknown();
-        retries.wait_after(error).await?;
-        // Unless it is rolled back, the request could still overwrite a later row of the same key.
-        while is_outcome_unknown && let Err(error) = branch.rollback().await {
-            if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) {
-                return Ok(());
-            }
-            retries.wait_after(error).await?;
-        }
-    }
-}
-
-/// Writes everything after `progress.position`, and saves the progress as it goes.
-async fn write_rows(
-    arguments: &Arguments,
-    clients: &[Client],
-    progress: &mut Progress,
-    progress_path: &Path,
+/// Commits the batches of one connection that `progress` lacks.
+async fn write_batches(
+    writer: BatchWriter,
+    mut batches: mpsc::Receiver<Batch>,
+    progress: watch::Sender<ConnectionProgress>,
 ) -> Result<()> {
-    let (import_id, retry_timeout) = (progress.import_id, arguments.transfer.retry_timeout);
-    let (mut queues, mut positions, mut writers) = (Vec::new(), Vec::new(), Vec::new());
-    for client in clients {
-        let client = client.clone();
-        let (queue, mut batches) = mpsc::channel::<Batch>(QUEUED_BATCH_COUNT);
-        let (position_sender, position) = watch::channel(progress.position);
-        queues.push(queue);
-        positions.push(position);
-        let writer = tokio::spawn(async move {
-            while let Some((operations, end)) = batches.recv().await {
-                if !operations.is_empty() {
-                    commit_batch(&client, import_id, operations, retry_timeout).await?;
+    let (mut batch_count, mut result) = (0, Ok(()));
+    while let Some((operations, end)) = batches.recv().await {
+        let batch_index = batch_count;
+        batch_count += u64::from(!operations.is_empty());
+        if batch_count > progress.borrow().batch_count {
+            match writer.commit_batch(batch_index, operations).await {
+                Ok(()) => {}
+                Err(failure) if failure.may_have_committed => return Err(failure.error.into()),
+                Err(failure) => {
+                    result = Err(failure.error.into());
+                    break;
                 }
-                position_sender.send_replace(end);
             }
-            anyhow::Ok(())
+        }
+        progress.send_modify(|progress| {
+            progress.position = progress.position.max(end);
+            progress.batch_count = progress.batch_count.max(batch_count);
+            progress.unsettled_since = Some(SystemTime::now());
         });
-        writers.push(writer);
     }
-    let (input, path) = (arguments.input.clone(), arguments.file.clone());
-    let (start, expected_hash) = (progress.position, progress.content_hash);
-    let bar = create_byte_progress_bar(fs::metadata(&path)?.len()).with_position(start.offset);
-    writers.push(tokio::task::spawn_blocking(move || {
-        distribute_rows(&input, &path, start.row_count, expected_hash, queues)
-    }));
-
-    let mut writers = try_join_all(writers.into_iter().map(async |writer| writer.await?));
-    loop {
-        let result = tokio::time::timeout(SAVE_INTERVAL, &mut writers).await;
-        progress.position =
-            positions.iter().map(|position| *position.borrow()).min().expect("there are connections");
-        if matches!(&result, Ok(Err(error)) if error.is::<InputChanged>()) {
-            progress.position = FilePosition::default();
-        }
-        // Read after the positions, so that it covers their commits.
-        progress.point.advance(clients);
-        save_progress(progress_path, progress)?;
-        bar.set_position(progress.position.offset);
-        if let Ok(result) = result {
-            return result.map(drop);
-        }
-    }
+    progress.send_modify(|progress| progress.unsettled_since = None);
+    result
 }
 
-/// Frees the outcomes of the import's commits, and refuses any request of it that is still in flight.
-async fn release_outcomes(client: &Client, import_id: [u8; 16], retry_timeout: Duration) -> Result<()> {
-    let end_id = [&import_id[..], &[u8::MAX; 17]].concat();
-    let request = ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id: import_id.into(), end_id };
-    let mut retries = Retries::new(retry_timeout);
-    while let Err(error) = client.release_outcomes(request.clone()).await {
-        retries.wait_after(error).await?;
+struct Import<'a> {
+    arguments: &'a Arguments,
+    /// One for each of `progress.connections`.
+    clients: Vec<Client>,
+    progress: Progress,
+    progress_file: ProgressFile,
+}
+
+impl Import<'_> {
+    fn create_writer(&self, connection_index: usize) -> BatchWriter {
+        BatchWriter {
+            client: self.clients[connection_index].clone(),
+            import_id: self.progress.import_id,
+            epoch: self.progress.writing_epoch,
+            connection_index: connection_index as u8,
+            retry_timeout: self.arguments.transfer.retry_timeout,
+        }
     }
-    Ok(())
+
+    /// Call it after the connections' progress is read, so that the point covers their commits.
+    fn save_progress(&mut self) -> Result<()> {
+        self.progress.point.advance(&self.clients);
+        self.progress_file.save(&self.progress)
+    }
+
+    /// Adds the batches that the last run committed after it saved its progress. Returns false if the store may
+    /// have discarded their outcomes.
+    async fn settle_last_run(&mut self) -> Result<bool> {
+        let connections = &self.progress.connections;
+        let Some(start_time) = connections.iter().filter_map(|connection| connection.unsettled_since).min()
+        else {
+            return Ok(true);
+        };
+        let count_batches = async |(index, connection): (usize, &ConnectionProgress)| {
+            self.create_writer(index).count_committed_batches(connection.batch_count).await
+        };
+        let batch_counts = try_join_all(connections.iter().enumerate().map(count_batches)).await?;
+        let retained_age = self.create_writer(0).fetch_retained_age().await?;
+        if retained_age
+            .is_some_and(|retained_age| start_time.elapsed().unwrap_or(Duration::MAX) >= retained_age)
+        {
+            return Ok(false);
+        }
+        for (connection, batch_count) in self.progress.connections.iter_mut().zip(batch_counts) {
+            connection.batch_count = batch_count;
+        }
+        Ok(true)
+    }
+
+    /// Writes every batch that is not committed, and saves the progress as it goes. The outer error says that
+    /// the progress could not be saved.
+    async fn write_rows(&mut self) -> Result<Result<()>> {
+        self.progress.writing_epoch = self.progress.epoch;
+        self.progress
+            .connections
+            .iter_mut()
+            .for_each(|connection| connection.unsettled_since = Some(SystemTime::now()));
+        self.save_progress()?;
+        let (mut queues, mut receivers, mut tasks) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, connection) in self.progress.connections.iter().enumerate() {
+            let (queue, batches) = mpsc::channel::<Batch>(QUEUED_BATCH_COUNT);
+            let (sender, receiver) = watch::channel(*connection);
+            queues.push(queue);
+            receivers.push(receiver);
+            tasks.push(tokio::spawn(write_batches(self.create_writer(index), batches, sender)));
+        }
+        let (input, path) = (self.arguments.input.clone(), self.arguments.file.clone());
+        let bar = create_byte_progress_bar(fs::metadata(&path)?.len())
+            .with_position(self.progress.get_position().offset);
+        let expected_hash = self.progress.content_hash;
+        tasks.insert(
+            0,
+            tokio::task::spawn_blocking(move || distribute_rows(&input, &path, expected_hash, queues)),
+        );
+
+        // After a failure the other connections finish their queues, so that the saved progress is exact.
+        let mut tasks = join_all(tasks.into_iter().map(async |task| task.await?));
+        loop {
+            let results = tokio::time::timeout(SAVE_INTERVAL, &mut tasks).await;
+            self.progress.connections = receivers.iter().map(|receiver| *receiver.borrow()).collect();
+            self.save_progress()?;
+            bar.set_position(self.progress.get_position().offset);
+            if let Ok(results) = results {
+                return Ok(results.into_iter().collect());
+            }
+        }
+    }
+
+    fn describe_failure(&self, error: anyhow::Error) -> anyhow::Error {
+        let row_count = self.progress.get_position().row_count;
+        let next_step = describe_next_step(&error, &self.progress_file.path);
+        error.context(format!(
+            "the import stopped after {row_count} rows, with some later ones written, and {next_step}"
+        ))
+    }
+
+    async fn import_rows(&mut self) -> Result<()> {
+        if !self.settle_last_run().await.map_err(|error| self.describe_failure(error))? {
+            return Err(ExitStatus::Refused.with_message(format!(
+                "the outcomes of the last run's commits may have expired, so it is unknown which of the rows after the \
+                 first {} it wrote; delete {:?} to write every row again",
+                self.progress.get_position().row_count,
+                self.progress_file.path
+            )));
+        }
+        let result = match self.write_rows().await? {
+            Err(error) if !error.is::<InputChanged>() => return Err(self.describe_failure(error)),
+            result => result.context("repeating the command writes every row again"),
+        };
+        let release_result = self.create_writer(0).release_outcomes().await;
+        // The progress of a changed input describes no file, so it must go in any case.
+        if result.is_ok() {
+            release_result.map_err(|error| self.describe_failure(error.into()))?;
+        }
+        self.progress_file.delete()?;
+        result
+    }
 }
 
 #[tokio::main]
@@ -289,7 +362,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let point = transfer.fetch_point().await?;
     let default_path = || append_suffix(path, &format!(".{}.progress", hex::encode(&point.store_id)));
     let progress_path = arguments.progress_file.clone().unwrap_or_else(default_path);
-    let saved_progress = read_progress::<Progress>(&progress_path)?;
+    let (mut progress_file, saved_progress) = ProgressFile::open::<Progress>(&progress_path)?;
     let content_hash = check_rows(&arguments.input, path, metadata.len())?;
     let mut progress = match saved_progress {
         Some(progress) if progress.content_hash != content_hash => {
@@ -301,7 +374,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Some(progress) => {
             eprintln!(
                 "note: resuming after {} rows; delete {progress_path:?} to start from the first",
-                progress.position.row_count
+                progress.get_position().row_count
             );
             progress
         }
@@ -310,31 +383,25 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             epoch: 0,
             content_hash,
             point,
-            position: FilePosition::default(),
+            writing_epoch: 0,
+            connections: vec![ConnectionProgress::default(); transfer.connections.into()],
         },
     };
     progress.epoch += 1;
-    save_progress(&progress_path, &progress)
-        .context("--progress-file chooses another path for the progress")?;
+    progress_file
+        .save(&progress)
+        .context("cannot record the progress, whose path --progress-file chooses")?;
 
     let session = Session { owner_id: progress.import_id.into(), epoch: progress.epoch };
     let options = ClientOptions {
         handshake_hook: Some(Arc::new(SessionHook(session))),
         ..transfer.connection.build_client_options()?
     };
-    let clients = transfer.create_clients(options, &progress.point)?;
+    let clients = transfer.create_clients(options, &progress.point, progress.connections.len())?;
     let to_totals =
         |position: FilePosition| Totals { row_count: position.row_count, byte_count: position.offset };
-    let resumed = to_totals(progress.position);
-    let result = async {
-        write_rows(&arguments, &clients, &mut progress, &progress_path).await?;
-        release_outcomes(&clients[0], progress.import_id, transfer.retry_timeout).await
-    };
-    result.await.map_err(|error| {
-        let (row_count, next_step) =
-            (progress.position.row_count, describe_next_step(&error, &progress_path));
-        error.context(format!("the import stopped after {row_count} rows, and {next_step}"))
-    })?;
-    fs::remove_file(&progress_path).with_context(|| format!("cannot delete {progress_path:?}"))?;
-    print_summary("imported", resumed, to_totals(progress.position), start_time, transfer.json)
+    let resumed = to_totals(progress.get_position());
+    let mut import = Import { arguments: &arguments, clients, progress, progress_file };
+    import.import_rows().await?;
+    print_summary("imported", resumed, to_totals(import.progress.get_position()), start_time, transfer.json)
 }

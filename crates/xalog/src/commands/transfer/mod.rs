@@ -3,29 +3,26 @@
 pub mod export;
 pub mod import;
 mod input;
+mod progress_file;
 
 use std::{
     ffi::OsString,
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     sync::Mutex,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tempfile::NamedTempFile;
 use xalog_client::{Client, ClientError, ClientOptions};
-use xalog_log::metadata_file;
-use xalog_platform::file_system::{FileSystem, OsFileSystem};
 use xalog_proto::{ErrorCode, GetStoreInfoRequest, HistoryPoint};
 
 use crate::{
     arguments::{ConnectionArguments, parse_duration},
-    exit_status::ExitStatus,
     output::print_line,
 };
 
@@ -57,13 +54,18 @@ impl TransferArguments {
         Ok(response.point.unwrap_or_default().into())
     }
 
-    fn create_clients(&self, options: ClientOptions, point: &SavedPoint) -> Result<Vec<Client>> {
+    fn create_clients(
+        &self,
+        options: ClientOptions,
+        point: &SavedPoint,
+        count: usize,
+    ) -> Result<Vec<Client>> {
         let SavedPoint { store_id, incarnation, synced_position } = point.clone();
         let options = ClientOptions {
             known_point: Some(HistoryPoint { store_id, incarnation, synced_position }),
             ..options
         };
-        (0..self.connections).map(|_| Ok(Client::new(&self.connection.endpoint, options.clone())?)).collect()
+        (0..count).map(|_| Ok(Client::new(&self.connection.endpoint, options.clone())?)).collect()
     }
 }
 
@@ -122,28 +124,21 @@ impl Retries {
     }
 }
 
+async fn retry_request<T, F: Future<Output = Result<T, ClientError>>>(
+    timeout: Duration,
+    send_request: impl Fn() -> F,
+) -> Result<T, ClientError> {
+    let mut retries = Retries::new(timeout);
+    loop {
+        match send_request().await {
+            Ok(response) => return Ok(response),
+            Err(error) => retries.wait_after(error).await?,
+        }
+    }
+}
+
 fn append_suffix(path: &Path, suffix: &str) -> PathBuf {
     OsString::from_iter([path.as_os_str(), suffix.as_ref()]).into()
-}
-
-fn read_progress<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    metadata_file::read(&OsFileSystem, path).map_err(|error| {
-        ExitStatus::InvalidArgument
-            .with_message(format!("{path:?} is not a progress file of this command and release: {error}; move it away to start from the beginning"))
-    })
-}
-
-fn save_progress(path: &Path, progress: &impl Serialize) -> Result<()> {
-    let replace_file = || {
-        // The directory is the user's, where any fixed temporary name may be in use.
-        let directory = get_parent_directory(path)?;
-        let mut file = NamedTempFile::with_prefix_in(".xalog-progress-", &directory)?;
-        file.write_all(&metadata_file::encode(progress))?;
-        file.as_file().sync_data()?;
-        file.persist(path)?;
-        OsFileSystem.sync_directory(&directory)
-    };
-    replace_file().with_context(|| format!("cannot write {path:?}"))
 }
 
 fn get_parent_directory(path: &Path) -> io::Result<PathBuf> {
@@ -156,6 +151,9 @@ fn describe_next_step(error: &anyhow::Error, state_path: &Path) -> String {
         Some(ErrorCode::StaleStore) => format!(
             "it resumes only on a store that has its earlier work; delete {state_path:?} to start again"
         ),
+        Some(ErrorCode::OutcomeReleased) => {
+            format!("an earlier run has completed it; delete {state_path:?} to start again")
+        }
         _ => "repeating the command resumes it".into(),
     }
 }

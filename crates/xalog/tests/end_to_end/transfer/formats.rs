@@ -82,6 +82,21 @@ fn malformed_or_ambiguous_files_are_refused_and_nothing_is_written() {
         (b"key,value,\x1b\na,b,c\n", "row 2: column 3, \"\\u{1b}\", would not be stored"),
         (b"key,value\na,\"b\nc,d\n", "row 2: a quote is never closed"),
         (b"key,value\na,b\nkey,value\n", "row 3: it repeats the header"),
+        (b"key,value\na,b\nValue,KEY\nd,c\n", "row 3: it repeats the header"),
+        (
+            b"\xef\xbb\xbfkey,value\na,b\n\xef\xbb\xbfkey,value\n",
+            "row 3: \"\\u{feff}key\" has a byte order mark",
+        ),
+        (b"key,value\na,b\n\xef\xbb\xbf\"c\",d\n", "has a byte order mark"),
+        (b"key,value\na,\"b, Ltd\nc,d\ne,\"f\"\n", "row 2: text follows the closing quote of field 2"),
+        (b"key\tvalue\na\t\"Aurora\" class\n", "row 2: text follows the closing quote"),
+        (b"key,value\na,\"{\\\"slots\\\":2}\"\n", "row 2: text follows the closing quote"),
+        (b"key,value\n\"a\" ,b\n", "row 2: text follows the closing quote of field 1"),
+        (b"key,value\na,\"b\"\"", "row 2: a quote is never closed"),
+        (b"key\tvalue\na\ttwo\\nlines\n", "an escape of PostgreSQL's text format"),
+        (b"key,value\na,\\N\n", "row 2: the value \\N may be SQL's NULL"),
+        (b"key,value\na,\nb,\"\"\n", "row 2: the value is SQL's NULL"),
+        (b"key,value\na,b\nTotal,\n,\n", "row 3: the last row looks like a spreadsheet's total"),
         (b"key,value\n,total\n", "row 2: the key is empty"),
         (b"key,value\na,\\x00ff\n", "--value-type hex"),
         (b"key,value\n\\x00ff,b\n", "name its column key_hex"),
@@ -97,7 +112,21 @@ fn malformed_or_ambiguous_files_are_refused_and_nothing_is_written() {
         import_file(&node, format!("key,value\na,1\nb,{number}\n"), &["--value-type=counter"])
             .assert_failure(2, "is not a counter");
     }
+    for number in ["1200.0", "12000.00", "1.23457E+15", "9223372036854775808", "\"1,200\"", "\"-1 200,5\""] {
+        import_file(&node, format!("key,value\na,{number}\n"), &[]).assert_failure(2, "is a number");
+    }
     assert_eq!(scan_rows(&node), [""; 0]);
+}
+
+#[test]
+fn quotes_and_flags_resolve_an_ambiguous_field() {
+    let node = TestNode::start();
+    let content = "key\tvalue\na\tC:\\new\nb\t\nc\t\"\"\ntotal\t\\N\n\"\u{feff}d\"\t\"\"\"\"\n\"Sum\"\t1.5";
+    import_file(&node, content, &["--format=csv", "--value-type=text"]).assert_success();
+    let rows =
+        [("a", "C:\\new"), ("b", ""), ("c", ""), ("total", "\\N"), ("\u{feff}d", "\""), ("Sum", "1.5")];
+    let lines = rows.map(|(key, value)| json!({ "key": key, "value": value }).to_string());
+    assert_eq!(scan_rows(&node), sort_lines(&lines.join("\n")));
 }
 
 #[test]

@@ -3,21 +3,19 @@
 use std::io::Read;
 
 use anyhow::Result;
-use csv::{ByteRecord, Reader, ReaderBuilder};
+use csv::ByteRecord;
 
 use super::{
-    InputArguments, Row, RowResult, RowVisitor, create_syntax_error,
+    BYTE_ORDER_MARK, InputArguments, Row, RowResult, RowVisitor, create_syntax_error,
+    csv_records::{Record, RecordReader, create_reader},
     fields::{Field, ValueType, decode_utf8, describe_ambiguous_number, quote_text},
 };
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
-/// Appended to the input as its last record. The parser accepts a quote that is never closed, and
-/// then includes this in the field. It is not UTF-8, so no valid input contains it.
-const END_MARKER: &[u8] = b"\n\xffend of input";
-
-fn create_reader<R: Read>(text: R, delimiter: u8) -> Reader<R> {
-    ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
-}
+/// What spreadsheets put in the first cell of a last row that sums the others.
+const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+/// How PostgreSQL's text format and MySQL write `NULL`.
+const ESCAPED_NULL: &str = "\\N";
 
 fn count_filled_fields(record: &ByteRecord) -> usize {
     record.iter().filter(|field| !field.trim_ascii().is_empty()).count()
@@ -31,6 +29,19 @@ fn is_bytea(text: &str) -> bool {
     text.strip_prefix("\\x").is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
 }
 
+/// Also with a fraction, an exponent or separators, in which case it could never be a counter.
+fn is_number(text: &str) -> bool {
+    let text = text.trim();
+    text.ends_with(|character: char| character.is_ascii_digit() || character == '.')
+        && text.replace([',', ' ', '\'', '\u{a0}', '\u{202f}'], "").parse::<f64>().is_ok()
+}
+
+/// Whether `text` has an escape of the tab-separated formats of PostgreSQL and MySQL.
+fn has_backslash_escape(text: &str) -> bool {
+    text == ESCAPED_NULL
+        || ["\\\\", "\\b", "\\f", "\\n", "\\r", "\\t", "\\v"].iter().any(|escape| text.contains(escape))
+}
+
 #[derive(Clone, Copy)]
 struct Column {
     index: usize,
@@ -40,11 +51,22 @@ struct Column {
 /// The columns named `chosen_name`, or without it, `default_name` or its hexadecimal form.
 fn find_columns(names: &ByteRecord, chosen_name: Option<&str>, default_name: &str) -> Vec<Column> {
     let match_column = |(index, name): (usize, &[u8])| {
-        let is_named = |expected: &str| name.trim_ascii().eq_ignore_ascii_case(expected.as_bytes());
-        let is_hex = is_named(&format!("{default_name}_hex"));
+        let name = name.trim_ascii();
+        let is_named = |expected: &str| name.eq_ignore_ascii_case(expected.as_bytes());
+        let is_hex = name.split_at_checked(default_name.len()).is_some_and(|(stem, suffix)| {
+            stem.eq_ignore_ascii_case(default_name.as_bytes()) && suffix.eq_ignore_ascii_case(b"_hex")
+        });
         chosen_name.map_or(is_hex || is_named(default_name), is_named).then_some(Column { index, is_hex })
     };
     names.iter().enumerate().filter_map(match_column).collect()
+}
+
+/// The key columns and the value columns that `names` would have as a header.
+fn find_key_and_value_columns(names: &ByteRecord, arguments: &InputArguments) -> [Vec<Column>; 2] {
+    [
+        find_columns(names, arguments.key_column.as_deref(), "key"),
+        find_columns(names, arguments.value_column.as_deref(), "value"),
+    ]
 }
 
 struct Header {
@@ -66,7 +88,8 @@ fn find_header(sample: &[u8], arguments: &InputArguments) -> Result<Header, Stri
         else {
             continue;
         };
-        match (&find_columns(&names, key_name, "key")[..], &find_columns(&names, value_name, "value")[..]) {
+        let [key_columns, value_columns] = find_key_and_value_columns(&names, arguments);
+        match (&key_columns[..], &value_columns[..]) {
             ([], _) | (_, []) => {}
             (&[key], &[value]) => return Ok(Header { delimiter, row_number, names, key, value }),
             _ => {
@@ -86,7 +109,7 @@ fn find_header(sample: &[u8], arguments: &InputArguments) -> Result<Header, Stri
 }
 
 impl Header {
-    fn check_shape(&self, record: &ByteRecord, ignores_other_columns: bool) -> Result<(), String> {
+    fn check_shape(&self, record: &ByteRecord, arguments: &InputArguments) -> Result<(), String> {
         if record.len() < self.names.len()
             || record.iter().skip(self.names.len()).any(|field| !field.is_empty())
         {
@@ -97,7 +120,8 @@ impl Header {
                 char::from(self.delimiter)
             ));
         }
-        if *record == self.names {
+        // The header of a concatenated file may differ in its letter case and its order.
+        if find_key_and_value_columns(record, arguments).iter().all(|columns| !columns.is_empty()) {
             return Err("it repeats the header".into());
         }
         // Under a padded name, spaces may be padding or data.
@@ -114,7 +138,7 @@ impl Header {
             ![self.key.index, self.value.index].contains(&index) && !field.is_empty()
         };
         match record.iter().enumerate().position(is_dropped) {
-            Some(index) if !ignores_other_columns => Err(format!(
+            Some(index) if arguments.value_column.is_none() => Err(format!(
                 "column {}, {}, would not be stored; pass --value-column to ignore the other columns",
                 index + 1,
                 quote_bytes(&self.names[index])
@@ -123,9 +147,37 @@ impl Header {
         }
     }
 
-    fn parse_row(&self, record: &ByteRecord, arguments: &InputArguments) -> RowResult {
-        self.check_shape(record, arguments.value_column.is_some())?;
-        let (key, value) = (decode_utf8(&record[self.key.index])?, decode_utf8(&record[self.value.index])?);
+    /// Quotes show that a field is meant as it is written.
+    fn decode_field<'a>(
+        &self,
+        record: &'a Record,
+        column: Column,
+        arguments: &InputArguments,
+    ) -> Result<&'a str, String> {
+        let text = decode_utf8(&record.fields[column.index])?;
+        if record.is_quoted[column.index] {
+            Ok(text)
+        } else if text.contains(BYTE_ORDER_MARK) {
+            Err(format!(
+                "{} has a byte order mark, as in concatenated files; import each file by itself",
+                quote_text(text)
+            ))
+        } else if self.delimiter == b'\t' && arguments.format.is_none() && has_backslash_escape(text) {
+            Err(format!(
+                "{} may have an escape of PostgreSQL's text format; export CSV instead, or pass --format csv to store backslashes as written",
+                quote_text(text)
+            ))
+        } else {
+            Ok(text)
+        }
+    }
+
+    fn parse_row(&self, record: &Record, arguments: &InputArguments) -> RowResult {
+        self.check_shape(&record.fields, arguments)?;
+        let (key, value) = (
+            self.decode_field(record, self.key, arguments)?,
+            self.decode_field(record, self.value, arguments)?,
+        );
         let key_type = match key {
             "" => return Err("the key is empty; write an empty key as \\x under key_hex".into()),
             _ if self.key.is_hex => ValueType::Hex,
@@ -137,7 +189,12 @@ impl Header {
         let value_type = match arguments.value_type {
             _ if self.value.is_hex => ValueType::Hex,
             Some(value_type) => value_type,
-            None if value.trim().parse::<i64>().is_ok() => return Err(describe_ambiguous_number(value)),
+            None if is_number(value) => return Err(describe_ambiguous_number(value)),
+            None if value == ESCAPED_NULL && !record.is_quoted[self.value.index] => {
+                return Err(
+                    "the value \\N may be SQL's NULL: leave the row out, or pass --value-type text".into()
+                );
+            }
             None if is_bytea(value) => {
                 return Err(format!(
                     "the value {} is a bytea: pass --value-type hex or --value-type text",
@@ -161,17 +218,36 @@ pub fn read_rows(
     visit_row: &mut RowVisitor,
 ) -> Result<()> {
     let header = find_header(sample, arguments).map_err(create_syntax_error)?;
-    let mut reader = create_reader(text.chain(END_MARKER), header.delimiter);
-    let (mut record, mut row_number) = (ByteRecord::new(), 0);
-    while reader.read_byte_record(&mut record)? {
+    let (mut reader, mut record, mut row_number) =
+        (RecordReader::new(text, header.delimiter), Record::default(), 0);
+    // The number of the first row with an empty value, without quotes and with them.
+    let mut empty_value_rows = [None; 2];
+    let mut total_row = None;
+    while let Some(quoting) = reader.read_record(&mut record)? {
         row_number += 1;
-        let row = match record.as_slice() {
-            bytes if bytes.ends_with(END_MARKER) => Err("a quote is never closed".into()),
-            bytes if bytes == END_MARKER.trim_ascii() => continue,
-            _ if row_number <= header.row_number || count_filled_fields(&record) == 0 => continue,
-            _ => header.parse_row(&record, arguments),
-        };
+        if quoting.is_ok() && (row_number <= header.row_number || count_filled_fields(&record.fields) == 0) {
+            continue;
+        }
+        let row = quoting.and_then(|()| header.parse_row(&record, arguments));
+        total_row = None;
+        if let Ok(Row { key, value, .. }) = &row {
+            if value.is_empty() && !header.value.is_hex && arguments.value_type.is_none() {
+                empty_value_rows[usize::from(record.is_quoted[header.value.index])].get_or_insert(row_number);
+            }
+            let is_label = |label: &&str| key.trim_ascii().eq_ignore_ascii_case(label.as_bytes());
+            if !record.is_quoted[header.key.index] && TOTAL_LABELS.iter().any(is_label) {
+                total_row = Some(row_number);
+            }
+        }
         visit_row(("row", row_number), row)?;
     }
-    Ok(())
+    if let [Some(null_row), Some(empty_row)] = empty_value_rows {
+        let reason = format!(
+            "the value is SQL's NULL, since row {empty_row} writes an empty one as \"\": leave such rows out, or pass \
+             --value-type text to store them as empty"
+        );
+        visit_row(("row", null_row), Err(reason))?;
+    }
+    let reason = "the last row looks like a spreadsheet's total: delete it, or quote its key to store it";
+    total_row.map_or(Ok(()), |row_number| visit_row(("row", row_number), Err(reason.into())))
 }

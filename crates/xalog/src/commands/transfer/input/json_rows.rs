@@ -14,12 +14,10 @@ use serde::{
 use serde_json::{Deserializer, value::RawValue};
 
 use super::{
-    Row, RowResult, RowVisitor, create_syntax_error,
+    BYTE_ORDER_MARK, Row, RowResult, RowVisitor, create_syntax_error,
     fields::{Field, ValueType, decode_utf8, describe_ambiguous_number, quote_text},
 };
 use crate::output::escape_bytes;
-
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// Raw values keep the digits of a number such as 1.10 or 2^70.
 #[derive(Deserialize)]
@@ -79,8 +77,7 @@ fn read_lines(
     let (mut buffer, mut line_number) = (Vec::new(), 0);
     while text.read_until(line_end, &mut buffer)? > 0 {
         line_number += 1;
-        // Concatenated files have a byte order mark on later lines too.
-        let line = buffer.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&buffer).trim_ascii_end();
+        let line = buffer.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(&buffer).trim_ascii_end();
         if !line.is_empty() {
             visit_row(("line", line_number), decode_utf8(line).and_then(|line| parse_row(line, value_type)))?;
         }

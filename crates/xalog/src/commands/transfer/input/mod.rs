@@ -1,5 +1,6 @@
 //! Reads the rows of an input file: decodes its text, and selects the parser for its format.
 
+mod csv_records;
 mod csv_rows;
 mod fields;
 mod json_rows;
@@ -21,6 +22,8 @@ pub use self::fields::Row;
 use self::fields::ValueType;
 use crate::exit_status::ExitStatus;
 
+/// Concatenated files have one on later lines too.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// Holds the largest value with every byte escaped as `\u0000`, in UTF-16.
 const MAX_ROW_BYTES: u64 = 128 << 20;
 const BUFFER_SIZE: usize = 64 << 10;

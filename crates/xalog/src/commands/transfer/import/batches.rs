@@ -1,0 +1,107 @@
+//! Commits each batch exactly once, across retries and runs.
+//!
+//! An XID names its run, connection, batch and attempt. An attempt starts only after the one before it is
+//! durably rolled back, and a batch only after the one before it has committed. So a later run can follow the
+//! outcomes from any batch that is known to be committed.
+
+use std::time::Duration;
+
+use xalog_client::{Branch, Client, ClientError};
+use xalog_proto::{BranchState, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest, Xid};
+
+use crate::commands::transfer::{Retries, retry_request};
+
+/// "ximp" in ASCII.
+const FORMAT_ID: i32 = 0x7869_6d70;
+
+/// One connection of one run.
+pub struct BatchWriter {
+    pub client: Client,
+    pub import_id: [u8; 16],
+    pub epoch: u64,
+    pub connection_index: u8,
+    pub retry_timeout: Duration,
+}
+
+/// Why a batch is not known to be committed.
+pub struct BatchFailure {
+    pub error: ClientError,
+    pub may_have_committed: bool,
+}
+
+impl BatchWriter {
+    fn create_xid(&self, batch_index: u64, attempt_index: u64) -> Xid {
+        let fields =
+            [self.epoch, self.connection_index.into(), batch_index, attempt_index].map(u64::to_be_bytes);
+        let global_transaction_id = [&self.import_id[..], fields.as_flattened()].concat();
+        Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() }
+    }
+
+    /// Rolls an attempt back unless it has committed, and returns whether it has. It cannot commit afterwards.
+    async fn settle_attempt(&self, xid: Xid, retries: &mut Retries) -> Result<bool, ClientError> {
+        let request = RollbackRequest { xid: Some(xid), ..Default::default() };
+        while let Err(error) = self.client.rollback(request.clone()).await {
+            if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) {
+                return Ok(true);
+            }
+            retries.wait_after(error).await?;
+        }
+        Ok(false)
+    }
+
+    pub async fn commit_batch(
+        &self,
+        batch_index: u64,
+        operations: Vec<Operation>,
+    ) -> Result<(), BatchFailure> {
+        let (mut retries, mut attempt_index) = (Retries::new(self.retry_timeout), 0);
+        loop {
+            let xid = self.create_xid(batch_index, attempt_index);
+            let mut branch = Branch::new(&self.client, xid.clone());
+            let Err(error) = branch.execute_and_commit(operations.clone()).await else { return Ok(()) };
+            let may_have_committed = error.is_outcome_unknown();
+            let create_failure = |error| BatchFailure { error, may_have_committed };
+            retries.wait_after(error).await.map_err(create_failure)?;
+            if self.settle_attempt(xid, &mut retries).await.map_err(create_failure)? {
+                return Ok(());
+            }
+            attempt_index += 1;
+        }
+    }
+
+    /// Returns how many batches this writer has committed, given that it has at least `batch_count`. Its
+    /// session must be fenced.
+    pub async fn count_committed_batches(&self, mut batch_count: u64) -> Result<u64, ClientError> {
+        let mut attempt_index = 0;
+        loop {
+            let xid = self.create_xid(batch_count, attempt_index);
+            let request = GetBranchRequest { xid: Some(xid.clone()) };
+            let branch =
+                retry_request(self.retry_timeout, || self.client.get_branch(request.clone())).await?;
+            if branch.state() == BranchState::Unspecified && !branch.has_unproven_rollback {
+                return Ok(batch_count);
+            }
+            (batch_count, attempt_index) =
+                match self.settle_attempt(xid, &mut Retries::new(self.retry_timeout)).await? {
+                    true => (batch_count + 1, 0),
+                    false => (batch_count, attempt_index + 1),
+                };
+        }
+    }
+
+    /// The age up to which the store has every outcome, or `None` if none expire.
+    pub async fn fetch_retained_age(&self) -> Result<Option<Duration>, ClientError> {
+        // Only the rollback of an unknown XID reports it.
+        let request = RollbackRequest { xid: Some(self.create_xid(u64::MAX, 0)), ..Default::default() };
+        let response = retry_request(self.retry_timeout, || self.client.rollback(request.clone())).await?;
+        Ok(response.retained_age_ms.map(Duration::from_millis))
+    }
+
+    /// Frees the outcomes of every run and connection, and refuses any request that is still in flight.
+    pub async fn release_outcomes(&self) -> Result<(), ClientError> {
+        let end_id = [&self.import_id[..], &[u8::MAX]].concat();
+        let request =
+            ReleaseOutcomesRequest { format_id: FORMAT_ID, start_id: self.import_id.into(), end_id };
+        retry_request(self.retry_timeout, || self.client.release_outcomes(request.clone())).await.map(drop)
+    }
+}

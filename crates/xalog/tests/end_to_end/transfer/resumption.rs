@@ -1,0 +1,127 @@
+//! A resumed import writes no row twice, and only the latest run of an import goes on.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::*;
+
+const ROW_COUNT: usize = 20_000;
+const LOCKED_KEY: &str = "row/005000";
+
+/// Returns a file whose import stops at [`LOCKED_KEY`] until the branch `blocker` is decided.
+async fn create_blocked_input(node: &TestNode) -> String {
+    prepare_branch(&node.create_client(), "blocker", vec![operation::put(LOCKED_KEY, "locked")]).await;
+    let lines: String = (0..ROW_COUNT).map(|index| format!("row/{index:06},imported\n")).collect();
+    write_input(node, format!("key,value\n{lines}"))
+}
+
+async fn release_locked_key(node: &TestNode) {
+    create_branch(&node.create_client(), "blocker").rollback().await.unwrap();
+}
+
+/// Overwrites every row, as an application might, and returns their number.
+async fn update_rows(node: &TestNode) -> usize {
+    let rows = node.run_command(&["scan"]).assert_success();
+    let operations: Vec<_> =
+        rows.lines().map(|line| operation::put(line.split_once('\t').unwrap().0, "updated")).collect();
+    create_branch(&node.create_client(), "update").execute_and_commit(operations).await.unwrap().len()
+}
+
+#[track_caller]
+fn assert_updates_kept(node: &TestNode, updated_count: usize) {
+    let rows = node.run_command(&["scan"]).assert_success();
+    assert_eq!((rows.matches("updated").count(), rows.lines().count()), (updated_count, ROW_COUNT));
+}
+
+fn find_progress_path(input: &str, node: &TestNode) -> String {
+    format!("{input}.{}.progress", node.process.read_store_id().unwrap())
+}
+
+/// Returns the progress file as a run leaves it that is killed before it has saved any of its later commits.
+async fn run_import_to_end(node: &TestNode, input: &str) -> Vec<u8> {
+    // With the last key locked, the run never releases its outcomes.
+    let last_key = format!("row/{:06}", ROW_COUNT - 1);
+    prepare_branch(&node.create_client(), "last", vec![operation::put(last_key, "locked")]).await;
+    let mut child = spawn_command(node, &["import", input, "--connections=2"]);
+    wait_for_retry(&mut child);
+    let old_progress = fs::read(find_progress_path(input, node)).unwrap();
+    release_locked_key(node).await;
+    // Each connection commits in order, and only the last chunk has the locked key.
+    let client = node.create_client();
+    wait_until("all chunks but the last are committed", async || {
+        let keys = (17_950..18_000).map(|index| format!("row/{index:06}"));
+        let values = futures::future::join_all(keys.map(async |key| try_get(&client, &key).await)).await;
+        values.iter().all(|value| matches!(value, Ok(Some(_))))
+    })
+    .await;
+    child.kill().unwrap();
+    child.wait().unwrap();
+    old_progress
+}
+
+#[tokio::test]
+async fn a_resumed_import_keeps_the_updates_of_rows_that_a_failed_run_wrote() {
+    let node = TestNode::start_with(&["--outcome-retention=1s"]);
+    let input = create_blocked_input(&node).await;
+    node.run_command(&["import", &input, "--connections=2", "--retry-timeout=0s"])
+        .assert_failure(5, "stopped after 4000 rows");
+    release_locked_key(&node).await;
+    let updated_count = update_rows(&node).await;
+    assert!(updated_count > 4000);
+    node.run_command(&["import", &input, "--connections=3"]).assert_success();
+    assert_updates_kept(&node, updated_count);
+}
+
+#[tokio::test]
+async fn a_resumed_import_keeps_the_updates_of_rows_that_a_killed_run_wrote_after_its_last_save() {
+    let mut node = TestNode::start();
+    let input = create_blocked_input(&node).await;
+    let old_progress = run_import_to_end(&node, &input).await;
+    fs::write(find_progress_path(&input, &node), old_progress).unwrap();
+    create_branch(&node.crash_and_restart(), "last").rollback().await.unwrap();
+    let updated_count = update_rows(&node).await;
+    node.run_command(&["import", &input]).assert_success();
+    assert_updates_kept(&node, updated_count);
+}
+
+#[tokio::test]
+async fn an_import_does_not_resume_if_the_outcomes_of_a_killed_run_may_have_expired() {
+    let node = TestNode::start_with(&["--outcome-retention=1s"]);
+    let input = create_blocked_input(&node).await;
+    let mut child = spawn_command(&node, &["import", &input]);
+    wait_for_retry(&mut child);
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let kill_time = std::time::Instant::now();
+    wait_until("the store's retained age is less than the run's", async || {
+        let xid = Some(create_xid("unknown"));
+        let response =
+            node.create_client().rollback(xalog_proto::RollbackRequest { xid, ..Default::default() }).await;
+        u128::from(response.unwrap().retained_age_ms.unwrap()) < kill_time.elapsed().as_millis()
+    })
+    .await;
+    node.run_command(&["import", &input]).assert_failure(4, "may have expired");
+}
+
+#[tokio::test]
+async fn a_suspended_import_that_another_run_has_completed_leaves_no_progress_file() {
+    let node = TestNode::start();
+    let input = create_blocked_input(&node).await;
+    let mut child = spawn_command(&node, &["import", &input]);
+    wait_for_retry(&mut child);
+    let send_signal = |signal| kill_process(Pid::from_child(&child), signal).unwrap();
+    let progress_path = find_progress_path(&input, &node);
+    // A run that is suspended within the rename of its progress file excludes others.
+    wait_until("the run is suspended outside a save", async || {
+        send_signal(Signal::CONT);
+        send_signal(Signal::STOP);
+        let result = node.run_command(&["import", &input, "--retry-timeout=0s"]);
+        result.exit_code == Some(5)
+    })
+    .await;
+    release_locked_key(&node).await;
+    node.run_command(&["import", &input]).assert_success();
+    send_signal(Signal::CONT);
+    CommandResult::from(child.wait_with_output().unwrap()).assert_failure(4, "has taken over");
+    assert!(!Path::new(&progress_path).exists());
+    node.run_command(&["import", &input]).assert_success();
+}

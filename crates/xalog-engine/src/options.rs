@@ -64,6 +64,9 @@ pub struct EngineOptions {
     /// Discards outcomes after this running time, which limits the idempotence of decisions to it. It
     /// bounds disk use under a transaction manager that never calls `ReleaseOutcomes`.
     pub outcome_retention: Option<Duration>,
+    /// A longer gap between two ticks of the monitor does not count towards `outcome_retention`, because the
+    /// process was suspended. Only a test that skips simulated time needs another value.
+    pub max_uptime_step: Duration,
     pub limits: Limits,
     /// Log bytes between checkpoints, and so the most that a restart normally replays. At most
     /// four segments' worth is used.
@@ -102,6 +105,7 @@ impl Default for EngineOptions {
             cache_size: 256 << 20,
             has_fixed_cache_shares: false,
             outcome_retention: None,
+            max_uptime_step: Duration::from_secs(1),
             limits: Limits::default(),
             checkpoint_log_bytes: 48 << 20,
             checkpoint_memtable_bytes: 24 << 20,

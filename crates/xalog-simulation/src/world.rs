@@ -45,6 +45,7 @@ fn choose_options(random: &mut SmallRng, outcome_retention: Option<Duration>) ->
         choose_one(random, &[(false, 0), (false, 0), (true, 0), (true, 2)]);
     let options = EngineOptions {
         outcome_retention,
+        max_uptime_step: Duration::MAX,
         limits: Limits { scan_response_bytes: SCAN_RESPONSE_BYTES, ..Limits::default() },
         syncs_inline,
         sync_interval: Duration::from_millis(sync_interval_ms),

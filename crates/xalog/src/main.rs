@@ -6,6 +6,7 @@ mod commands;
 mod exit_status;
 mod file_system_check;
 mod fleet;
+mod linked_directories;
 mod narayana;
 mod output;
 mod transaction_xid;

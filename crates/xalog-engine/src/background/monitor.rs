@@ -44,8 +44,14 @@ async fn run_monitor(node: &Arc<Node>) {
             }
             node.roll_back_expired_branches();
             node.persist_stale_mark().await;
+            let is_connected = node
+                .log
+                .get_replicator()
+                .map_or(!node.options.has_mirrors, |replicator| replicator.is_connected());
             node.retention_clock
-                .advance_clock(&node.log.get_manifest(), |name, value| node.save_property(name, value))
+                .advance_clock(&node.log, is_connected && node.stale_reason.get().is_none(), |name, value| {
+                    node.save_property(name, value)
+                })
                 .await;
         }
         if let Err(error) = update_space(node, needs) {

@@ -6,15 +6,15 @@
 use std::collections::{BTreeMap, btree_map};
 
 use serde::{Deserialize, Serialize};
-use xalog_index::{Index, Key, Value};
-use xalog_log::{Location, LogDirectory, LogError};
+use xalog_index::{Entry, Index, Key, Value};
+use xalog_log::{Location, LogDirectory, LogError, SegmentId};
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
     error::StoreError,
     format::{
         keys::describe_key,
-        records::{Access, LockedKey, PrepareRecord, ReplacedValue, list_writes},
+        records::{Access, LockedKey, LogRecord, PrepareRecord, ReplacedValue, decode_record, list_writes},
     },
     locks::escrow::CommittedValue,
     state::{
@@ -32,6 +32,29 @@ struct HeldCounter {
 /// The counters of the prepared branches, at one position in the log.
 #[derive(Default, Serialize, Deserialize)]
 pub struct HeldCounters(BTreeMap<Key, HeldCounter>);
+
+/// Returns the copy of a counter's value in the metadata of its commit, if `entry` still points into that record.
+fn read_logged_value(directory: &LogDirectory, key: &Key, entry: Entry) -> Result<Option<i64>, LogError> {
+    let Value::Location { segment, offset, .. } = entry.value else { return Ok(None) };
+    let mut reader = directory.open_reader(SegmentId(segment))?;
+    while let Some(batch) = reader.read_next_batch()? {
+        if batch.location.offset as usize + batch.bytes.len() <= offset as usize {
+            continue;
+        }
+        for record in batch.parse_records() {
+            let record = record?;
+            if record.sequence == entry.version
+                && let LogRecord::Update { writes, .. } = decode_record(&record)?
+                && let Some(LockedKey { access: Access::Counter { value, .. }, .. }) =
+                    writes.iter().rfind(|write| write.key == *key)
+            {
+                return Ok(Some(*value));
+            }
+        }
+        break;
+    }
+    Ok(None)
+}
 
 impl HeldCounters {
     /// Every branch shard must be locked.
@@ -62,6 +85,13 @@ impl HeldCounters {
             };
             if entry.version != committed.version {
                 let stored = read_stored_value(directory, key, entry.value, ReadMode::Blocking);
+                if let Err(ReadFailure::DamagedValue(LogError::Corrupted { .. })) = &stored
+                    && let Some(value) = read_logged_value(directory, key, entry)?
+                {
+                    let location = ReplacedValue::from_value(entry.value);
+                    *committed = CommittedValue { value, version: entry.version, location };
+                    continue;
+                }
                 // A holder's commit makes the damage permanent. So with mirrors the start fails, and is
                 // repeated with a mirror's copy.
                 if let Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) = &stored

@@ -242,8 +242,7 @@ fn assemble_node(
         released: state.read_released().clone(),
         index_pin,
     };
-    let retention_clock =
-        RetentionClock::new(&log.get_manifest(), options.outcome_retention, environment.scheduler.clone());
+    let retention_clock = RetentionClock::new(&log.get_manifest(), options, environment.scheduler.clone());
     Ok(Node {
         environment: environment.clone(),
         options: options.clone(),

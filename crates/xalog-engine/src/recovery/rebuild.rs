@@ -7,20 +7,20 @@ use std::{
 };
 
 use foldhash::fast::FixedState;
-use xalog_index::{Index, Value};
+use xalog_index::{Entry, Index, Value};
 use xalog_log::{IoAction, IoContext, LogError, RecoveringLog, ReplayCursor, SegmentId, SegmentScanner};
-use xalog_platform::{Environment, parallel::run_jobs};
+use xalog_platform::{Environment, file_system::ReadMode, parallel::run_jobs};
 
 use crate::{
     checkpoint::remove_checkpoint,
     error::StoreError,
-    format::records::get_row_size,
+    format::records::{Access, LockedKey, get_row_size},
     options::EngineOptions,
     recovery::counter_recovery::HeldCounters,
     recovery::log_sort::{LogSort, LogSortOptions, RecordCollector},
     recovery::{RecoveredState, RecoveryProgress},
     state::State,
-    state::branches::BranchTable,
+    state::branches::{BranchTable, PreparedBranch},
     state::released::OutcomeFilter,
     state::retention::RetentionClock,
     tuning::MAX_REBUILD_THREAD_COUNT,
@@ -51,6 +51,22 @@ fn collect_records(
         }
         _ => Ok(()),
     }
+}
+
+/// The prepare record names the segments that the values had at that time, and a rebuild does not know where
+/// the cleaner has moved them. The branch's locks keep the index at those values.
+fn locate_replaced_values(branch: &mut PreparedBranch, index: &Index) -> Result<(), StoreError> {
+    let vote = Arc::get_mut(&mut branch.vote).expect("the record was just decoded");
+    for LockedKey { key, access } in &mut vote.keys {
+        if let Access::Put { replaced: Some(replaced), .. } | Access::Delete { replaced: Some(replaced) } =
+            access
+            && let Some(Entry { value: Value::Location { segment, .. }, .. }) =
+                index.get(key, ReadMode::Blocking)?
+        {
+            replaced.segment = SegmentId(segment);
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn rebuild_state(
@@ -88,9 +104,9 @@ pub(crate) fn rebuild_state(
     )?;
     let mut collectors = sort.create_collectors();
     collect_records(log, &mut collectors, progress)?;
-    let prepared = sort.pair_records(collectors, &directory, || Ok(()))?;
+    let mut prepared = sort.pair_records(collectors, &directory, || Ok(()))?;
 
-    let clock = RetentionClock::new(&manifest, options.outcome_retention, environment.scheduler.clone());
+    let clock = RetentionClock::new(&manifest, options, environment.scheduler.clone());
     let released = Arc::new(sort.released.into_inner());
     let filter = OutcomeFilter { released, expiry_unix_s: clock.get_expiry_timestamp() };
     let mut live_bytes = vec![HashMap::<SegmentId, i64, FixedState>::default(); thread_count];
@@ -112,6 +128,7 @@ pub(crate) fn rebuild_state(
         segments.add_live_bytes(branch.location.segment, branch.record_length.into());
     }
     let index = Index::open(file_system.clone(), index_directory, options.to_index_options(), index_state)?;
+    prepared.iter_mut().try_for_each(|branch| locate_replaced_values(branch, &index))?;
     progress.completed_bytes.store(total_bytes, Ordering::Relaxed);
     Ok(RecoveredState {
         counters: HeldCounters::from_rebuilt_index(&prepared, &index, &directory, options.has_mirrors)?,

@@ -1,7 +1,7 @@
 //! When outcomes expire. Only a node's running time counts, so no step of the wall clock shortens
 //! `outcome_retention`. See `journal/outcome-retention.md`.
 //!
-//! The *uptime* is the monotonic time for which the store has been served, over all its starts. A
+//! The *uptime* is the monotonic time for which the store could answer, over all its starts. A
 //! decision's timestamp is the wall clock, but at least `uptime + timestamp_offset`. It expires once it
 //! is below `uptime + expiry_offset - retention`. `expiry_offset` takes the value of `timestamp_offset`
 //! only after that has applied for a whole retention period. So an expired outcome either was decided
@@ -17,8 +17,10 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_log::Manifest;
+use xalog_log::{Log, Manifest};
 use xalog_platform::scheduler::Scheduler;
+
+use crate::options::EngineOptions;
 
 /// The manifest property with a [`ClockState`]. Mirrors and backups get it with the manifest. An old or
 /// missing value only delays expiry.
@@ -55,12 +57,24 @@ impl ClockState {
     }
 }
 
+/// The node's progress at one tick of the monitor.
+#[derive(Clone, Copy)]
+struct Sample {
+    time: Instant,
+    end_sequence: u64,
+    durable_sequence: u64,
+}
+
 /// It also runs without a retention period, so that one which is set later applies at once.
 pub(crate) struct RetentionClock {
     scheduler: Arc<dyn Scheduler>,
     retention_ms: u64,
     start_time: Instant,
     start_uptime_ms: u64,
+    max_uptime_step: Duration,
+    last_sample: Mutex<Sample>,
+    /// The part of the time from `start_time` to `last_sample` in which the store could not answer.
+    outage_us: AtomicU64,
     /// Its `uptime_ms` is that of the last save.
     state: Mutex<ClockState>,
     /// A copy that requests read without the lock.
@@ -69,7 +83,8 @@ pub(crate) struct RetentionClock {
 }
 
 impl RetentionClock {
-    pub fn new(manifest: &Manifest, retention: Option<Duration>, scheduler: Arc<dyn Scheduler>) -> Self {
+    pub fn new(manifest: &Manifest, options: &EngineOptions, scheduler: Arc<dyn Scheduler>) -> Self {
+        let (retention, start_time) = (options.outcome_retention, Instant::now());
         let saved_state = manifest.properties.get(CLOCK_PROPERTY);
         let state = saved_state.and_then(|text| ClockState::parse_property(text)).unwrap_or(ClockState {
             uptime_ms: 0,
@@ -80,7 +95,10 @@ impl RetentionClock {
         let clock = Self {
             scheduler,
             retention_ms: retention.and_then(|period| period.as_millis().try_into().ok()).unwrap_or(u64::MAX),
-            start_time: Instant::now(),
+            start_time,
+            max_uptime_step: options.max_uptime_step,
+            last_sample: Mutex::new(Sample { time: start_time, end_sequence: 0, durable_sequence: 0 }),
+            outage_us: 0.into(),
             start_uptime_ms: state.uptime_ms,
             state: Mutex::new(state),
             timestamp_offset_ms: state.timestamp_offset_ms.into(),
@@ -90,13 +108,33 @@ impl RetentionClock {
         clock
     }
 
-    fn get_uptime_ms(&self) -> u64 {
-        self.start_uptime_ms + self.start_time.elapsed().as_millis() as u64
+    /// Exact at the last sample. After it an upper bound, which can only delay an outcome's expiry.
+    fn get_uptime_ms(&self, time: Instant) -> u64 {
+        let outage = Duration::from_micros(self.outage_us.load(Ordering::Relaxed));
+        self.start_uptime_ms + (time - self.start_time).saturating_sub(outage).as_millis() as u64
+    }
+
+    /// Counts the time since the last sample if a client could have learnt an outcome in it. Returns the uptime.
+    fn take_sample(&self, log: &Log, is_serving: bool) -> u64 {
+        let sample = Sample {
+            time: Instant::now(),
+            end_sequence: log.get_end_position().sequence,
+            durable_sequence: log.get_durable_sequence(),
+        };
+        let previous = std::mem::replace(&mut *self.last_sample.lock(), sample);
+        let is_stalled = sample.durable_sequence == previous.durable_sequence
+            && sample.durable_sequence < previous.end_sequence;
+        let interval = sample.time - previous.time;
+        if !is_serving || is_stalled || interval > self.max_uptime_step {
+            self.outage_us.fetch_add(interval.as_micros() as u64, Ordering::Relaxed);
+        }
+        self.get_uptime_ms(sample.time)
     }
 
     /// For a decision that is made now, in Unix seconds.
     pub fn get_timestamp(&self) -> u32 {
-        let minimum_ms = self.get_uptime_ms() + self.timestamp_offset_ms.load(Ordering::Relaxed);
+        let minimum_ms =
+            self.get_uptime_ms(Instant::now()) + self.timestamp_offset_ms.load(Ordering::Relaxed);
         to_timestamp(get_wall_time_ms(&*self.scheduler).max(minimum_ms))
     }
 
@@ -127,26 +165,28 @@ impl RetentionClock {
         self.expiry_timestamp.store(to_timestamp(expiry_ms), Ordering::Relaxed);
     }
 
-    /// `save_property` stores a name and a value in `manifest`'s file.
+    /// `save_property` stores a name and a value in the manifest of `log`.
     pub async fn advance_clock<F: Future<Output = ()>>(
         &self,
-        manifest: &Manifest,
+        log: &Log,
+        is_serving: bool,
         save_property: impl Fn(&'static str, String) -> F,
     ) {
+        let uptime_ms = self.take_sample(log, is_serving);
         let horizon = self.get_outcome_horizon();
-        let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(manifest))) * 1000;
+        let lag_ms = u64::from(horizon.saturating_sub(read_outcome_horizon(&log.get_manifest()))) * 1000;
         if lag_ms >= self.get_save_interval_ms() {
             save_property(HORIZON_PROPERTY, horizon.to_string()).await;
         }
-        if let Some(state) = self.advance_state() {
+        if let Some(state) = self.advance_state(uptime_ms) {
             save_property(CLOCK_PROPERTY, state.format_property()).await;
         }
     }
 
     /// Returns the state if a save is due.
-    fn advance_state(&self) -> Option<ClockState> {
+    fn advance_state(&self, uptime_ms: u64) -> Option<ClockState> {
         let mut saved_state = self.state.lock();
-        let mut state = ClockState { uptime_ms: self.get_uptime_ms(), ..*saved_state };
+        let mut state = ClockState { uptime_ms, ..*saved_state };
         let is_period_over = state.uptime_ms - state.period_start_ms >= self.retention_ms;
         if is_period_over {
             let wall_offset_ms = get_wall_time_ms(&*self.scheduler).saturating_sub(state.uptime_ms);

@@ -4,6 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use tokio::time::{Instant, sleep};
 use xalog_engine::EngineOptions;
+use xalog_log::SegmentId;
 use xalog_proto::{
     Completion::{Commit, Prepare, Unspecified},
     ErrorCode::{ConditionFailed, DataCorrupted, InvalidArgument, LockConflict},
@@ -95,23 +96,44 @@ async fn counter_that_a_branch_increments_and_then_deletes_stays_deleted() {
     assert_eq!(node.rebuild().await.read_value("sailing").await, None);
 }
 
+fn find_counter_value(node: &TestNode, value: i64) -> (PathBuf, u64) {
+    let find_value = |path: PathBuf| {
+        let bytes = node.disk.read_file(&path);
+        Some((path, bytes.windows(8).position(|window| window == value.to_be_bytes())? as u64))
+    };
+    node.disk.list_files("/data/log").into_iter().find_map(find_value).unwrap()
+}
+
+/// Afterwards no metadata repeats the values.
+async fn move_values_out_of_their_commits(node: TestNode) -> TestNode {
+    node.overwrite_other_keys(9, 400_000).await;
+    assert_eq!(node.engine.clean_segments(vec![SegmentId::from_head_number(0)]).await.unwrap(), []);
+    node.lose_power().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_takes_the_damaged_value_of_a_held_counter_from_the_metadata_of_its_commit() {
+    let slot_count = 0x0123_4567_89ab_cdef;
+    let node = create_sailing(slot_count + 1).await;
+    node.start("in doubt", sell_slots(5), Prepare).await.unwrap();
+    node.start("sale", sell_slots(1), Commit).await.unwrap();
+    node.engine.close().await;
+    let (path, offset) = find_counter_value(&node, slot_count);
+    node.disk.flip_bit(&path, offset, 0);
+    let node = node.rebuild().await;
+    node.commit("in doubt").await.unwrap();
+    assert_eq!(node.rebuild().await.read_counter("sailing").await, slot_count - 5);
+}
+
 #[tokio::test(start_paused = true)]
 async fn damaged_value_of_a_held_counter_does_not_prevent_a_rebuild() {
     let slot_count = 0x0123_4567_89ab_cdef;
     let node = create_sailing(slot_count + 1).await;
     node.start("in doubt", sell_slots(5), Prepare).await.unwrap();
     node.start("sale", sell_slots(1), Commit).await.unwrap();
-    node.engine.write_checkpoint().await.unwrap();
-    let node = node.lose_power().await;
-    for path in node
-        .disk
-        .list_files(DATA_DIRECTORY)
-        .iter()
-        .filter(|path| path.extension() == Some("segment".as_ref()))
-    {
-        let offset = node.disk.read_file(path).windows(8).position(|bytes| bytes == slot_count.to_be_bytes());
-        offset.into_iter().for_each(|offset| node.disk.flip_bit(path, offset as u64, 0));
-    }
+    let node = move_values_out_of_their_commits(node).await;
+    let (path, offset) = find_counter_value(&node, slot_count);
+    node.disk.flip_bit(&path, offset, 0);
     node.overwrite_other_keys(0, 400_000).await;
     node.engine.clean_log().await.unwrap();
     let node = node.rebuild().await;
@@ -134,13 +156,8 @@ async fn restored_segment_does_not_revert_the_commits_on_a_damaged_counter() {
             node.start(name, sell_slots(5), Prepare).await.unwrap();
         }
         node.start("sale", sell_slots(1), Commit).await.unwrap();
-        // Damage to the last batch would count as a torn write.
-        node.start("later", vec![put("other", "")], Commit).await.unwrap();
-        let find_value = |path: PathBuf| {
-            let bytes = node.disk.read_file(&path);
-            Some((path, bytes.windows(8).position(|window| window == slot_count.to_be_bytes())? as u64))
-        };
-        let (path, offset) = node.disk.list_files(DATA_DIRECTORY).into_iter().find_map(find_value).unwrap();
+        let node = move_values_out_of_their_commits(node).await;
+        let (path, offset) = find_counter_value(&node, slot_count);
         node.disk.flip_bit(&path, offset, 0);
         let mut node = node.rebuild().await;
         node.engine.write_checkpoint().await.unwrap();

@@ -56,6 +56,7 @@ pub fn get_small_options() -> EngineOptions {
         index_table_size: 32 << 10,
         cache_size: 1 << 20,
         rebuild_memory_bytes: 256 << 10,
+        max_uptime_step: std::time::Duration::MAX,
         ..EngineOptions::default()
     }
 }

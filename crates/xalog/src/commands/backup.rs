@@ -27,6 +27,7 @@ use super::{
 use crate::{
     arguments::parse_duration,
     fleet::FleetArguments,
+    linked_directories::claim_linked_directories,
     output::{create_byte_progress_bar, print_line},
 };
 
@@ -190,6 +191,7 @@ pub struct AcceptArguments {
 
 pub async fn run_accept(AcceptArguments { data_directory }: AcceptArguments) -> Result<()> {
     let environment = Environment::from_os();
+    claim_linked_directories(&data_directory)?;
     let (store_id, sequence) = accept_data_loss(&environment, &data_directory)?;
     detach_from_cut(&environment, &data_directory)?;
     Ok(print_line(format_args!("store {store_id} may serve; everything after record {sequence} is lost"))?)

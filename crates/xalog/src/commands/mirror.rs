@@ -23,6 +23,7 @@ use crate::{
     arguments::ConnectionArguments,
     exit_status::ExitStatus,
     file_system_check::warn_of_unsupported_file_systems,
+    linked_directories::claim_linked_directories,
     output::{escape_bytes, print_line, print_table},
 };
 
@@ -54,6 +55,7 @@ pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()
     daemon.run(async |announce, shutdown| {
         let ListenOptions { listen_address, metrics_address, tls } = daemon.build_listen_options(&listen)?;
         warn_of_unsupported_file_systems(&data_directory);
+        claim_linked_directories(&data_directory)?;
         let options = MirrorOptions { data_directory, listen_address, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)
     })
@@ -84,6 +86,7 @@ pub struct PromoteArguments {
 
 pub async fn run_promote(arguments: PromoteArguments) -> Result<()> {
     let PromoteArguments { data_directory, drop_mirror, accept_split_brain_risk } = arguments;
+    claim_linked_directories(&data_directory)?;
     let (store_id, tip, remaining) =
         promote_mirror(&Environment::from_os(), &data_directory, &drop_mirror, accept_split_brain_risk)?;
     let (sequence, remaining) = (tip.sequence, describe_remaining(&remaining));

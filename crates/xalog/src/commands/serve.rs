@@ -20,6 +20,7 @@ use crate::{
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size, parse_store_id},
     exit_status::ExitStatus,
     file_system_check::warn_of_unsupported_file_systems,
+    linked_directories::claim_linked_directories,
 };
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
@@ -179,6 +180,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let mut options = options?;
         configure_heap(&mut options.engine);
         warn_of_unsupported_file_systems(&options.data_directory);
+        claim_linked_directories(&options.data_directory)?;
         Ok(run_server(options, announce, shutdown).await?)
     })
 }

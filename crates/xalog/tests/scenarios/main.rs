@@ -7,6 +7,7 @@ mod fixture;
 mod full_volume;
 mod io_faults;
 mod limits;
+mod linked_directories;
 mod memory;
 mod mirror_volume;
 mod overload;

@@ -1,0 +1,42 @@
+//! A copy of a data directory must not use the target of the original's `log/` or `index/` link.
+
+use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
+
+use crate::support::*;
+
+fn copy_directory(flags: &str, source: &Path, destination: &Path) {
+    assert!(Command::new("cp").arg(flags).arg(source).arg(destination).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_copy_that_shares_the_target_of_a_link_is_refused_but_a_moved_directory_is_not() {
+    for name in ["log", "index"] {
+        let mut node = TestNode::start();
+        try_put(&node.create_client(), "key", "value").await.unwrap();
+        node.process.kill().unwrap();
+        let original = node.process.data_directory.clone();
+        let [target, copy, target_copy, moved] =
+            ["target", "copy", "target-copy", "moved"].map(|extension| original.with_extension(extension));
+        fs::rename(original.join(name), &target).unwrap();
+        symlink(&target, original.join(name)).unwrap();
+        let assert_served = async |node: &mut TestNode, directory: &Path| {
+            node.process.data_directory = directory.into();
+            node.process.start().unwrap();
+            assert_eq!(try_get(&node.create_client(), "key").await.unwrap().as_deref(), Some("value"));
+            node.process.kill().unwrap();
+        };
+        assert_served(&mut node, &original).await;
+
+        copy_directory("-al", &original, &copy);
+        node.process.data_directory = copy.clone();
+        assert!(node.process.start().is_err(), "the copy serves the original's {name}/");
+        assert!(fs::read_to_string(&node.process.log_path).unwrap().contains("its target belongs to"));
+
+        copy_directory("-a", &target, &target_copy);
+        fs::remove_file(copy.join(name)).unwrap();
+        symlink(&target_copy, copy.join(name)).unwrap();
+        assert_served(&mut node, &copy).await;
+        fs::rename(&original, &moved).unwrap();
+        assert_served(&mut node, &moved).await;
+    }
+}

@@ -1,5 +1,6 @@
 """Signal handlers, finalizers, forks and exit handlers."""
 
+import gc
 import itertools
 import signal
 import subprocess
@@ -39,11 +40,14 @@ def interrupt_at(call_index, handler):
             interruptions.append(frame.f_code.co_name)
             handler()
 
+    # Python would discard an exception in an unrelated finalizer.
+    gc.disable()
     sys.settrace(trace_call)
     try:
         yield interruptions
     finally:
         sys.settrace(None)
+        gc.enable()
 
 
 def run_script(script, node):
@@ -198,3 +202,17 @@ assert values == [None]
 
 def test_fork_waits_for_a_connection_attempt(node):
     run_script(FORK_DURING_CONNECTION, node)
+
+
+GRPC_AFTER_CLOSE = """
+import os, sys, time, xalog
+with xalog.Client(sys.argv[1]) as client:
+    client.get(b"a")
+time.sleep(2)
+assert len(os.listdir("/proc/self/task")) > 1
+"""
+
+
+def test_grpc_does_not_shut_down_in_the_background(node):
+    """A fork during that shutdown hangs a later fork, or its child, about once in 500 times."""
+    run_script(GRPC_AFTER_CLOSE, node)

@@ -7,7 +7,7 @@ import re
 import time
 import weakref
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -59,7 +59,18 @@ def _load_credentials(tls: TlsFiles) -> grpc.ChannelCredentials:
     )
 
 
+@cache
+def _keep_grpc_initialized(process_id: int) -> grpc.Channel:
+    """Returns a channel that never connects and is never closed.
+
+    gRPC shuts down in the background when its last channel closes, as it does before a fork. If the two
+    overlap, it loses track of a thread, for which a later fork waits for ever.
+    """
+    return grpc.insecure_channel("dns:///localhost")
+
+
 def _open_channel(credentials: grpc.ChannelCredentials | None, address: str) -> grpc.Channel:
+    _keep_grpc_initialized(os.getpid())
     # With the scheme, an address that a member reports can only be a host and a port.
     target = f"dns:///{address}"
     if credentials:

@@ -92,7 +92,6 @@ pub struct FollowerLog {
     group_file: Option<Arc<dyn File>>,
     /// A failed write may have left bytes after the tip.
     may_have_torn_tail: bool,
-    torn_tail_length: u32,
 }
 
 impl FollowerLog {
@@ -113,10 +112,6 @@ impl FollowerLog {
         let from = checkpoint.filter(|position| !is_outdated(position));
         let end = log.replay(from, |_| Ok::<(), LogError>(()))?;
         directory.synced_sequence.store(end.position.sequence, Ordering::Release);
-        let torn_tail_length = match end.torn_tail {
-            Some(tail) => tail.length,
-            None => directory.measure_saved_tail(end.next_batch)?,
-        };
         let allocator = Allocator {
             directory,
             lock: Mutex::default(),
@@ -132,7 +127,6 @@ impl FollowerLog {
             head: None,
             group_file: None,
             may_have_torn_tail: false,
-            torn_tail_length,
         })
     }
 
@@ -143,12 +137,6 @@ impl FollowerLog {
     /// `None` if no node has started on the log yet.
     pub fn get_tip(&self) -> Option<LogTip> {
         self.tip
-    }
-
-    /// How many bytes after the tip were written once but are not intact, also if they have been cut off.
-    /// Only their sender knows whether they were confirmed, and so damaged instead of torn.
-    pub fn get_torn_tail_length(&self) -> u32 {
-        self.torn_tail_length
     }
 
     /// Verifies, writes and syncs batches of one segment that follow `self.get_tip()`. New segments
@@ -182,7 +170,6 @@ impl FollowerLog {
         }
         directory.synced_sequence.store(last.sequence, Ordering::Release);
         (self.tip, self.may_have_torn_tail) = (Some(last), had_torn_tail);
-        self.torn_tail_length = 0;
         Ok(self.tip)
     }
 

@@ -291,20 +291,6 @@ impl RecoveringLog {
 }
 
 impl LogDirectory {
-    /// Returns the length of the longest tail that [`Self::cut_torn_tail`] has saved from `location`, or 0.
-    pub(crate) fn measure_saved_tail(&self, location: Location) -> Result<u32, LogError> {
-        let (file_system, directory) = (&*self.environment.file_system, self.get_path());
-        let prefix = Path::new(&location.segment.to_string()).with_extension(format!("{}-", location.offset));
-        let names = file_system.list_directory(directory).with_path(IoAction::List, directory)?;
-        let is_saved_tail =
-            |name: &&String| name.starts_with(&*prefix.to_string_lossy()) && name.ends_with(".torn");
-        names.iter().filter(is_saved_tail).try_fold(0, |max_length: u32, name| {
-            let path = directory.join(name);
-            let length = file_system.open_for_reading(&path).and_then(|file| file.get_length());
-            Ok(max_length.max(length.with_path(IoAction::Open, &path)?.try_into().unwrap_or(u32::MAX)))
-        })
-    }
-
     /// The bytes are saved because media damage to the very last batch looks the same.
     pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
         let file_system = &*self.environment.file_system;

@@ -238,11 +238,6 @@ impl LogDirectory {
         }
     }
 
-    /// [`Self::verify_prefix`], with an error as false.
-    pub fn can_extend(&self, tip: LogTip, own_tip: LogTip) -> bool {
-        self.verify_prefix(tip, own_tip).unwrap_or(false)
-    }
-
     /// Whether the log that ends at `tip` is a prefix of this one, which ends at `own_tip`, and no
     /// batch in between has been cleaned.
     pub fn verify_prefix(&self, tip: LogTip, own_tip: LogTip) -> Result<bool, LogError> {
@@ -317,10 +312,5 @@ impl crate::reader::SegmentReader {
     pub fn read_headers(&mut self) -> impl DoubleEndedIterator<Item = Result<BatchHeader, LogError>> {
         let offsets = (0..self.get_file_length()).step_by(BLOCK_SIZE);
         offsets.filter_map(|offset| self.read_header(offset as u32).transpose())
-    }
-
-    /// [`Self::read_headers`] without the errors, so the absence of a header proves nothing.
-    pub fn scan_headers(&mut self) -> impl DoubleEndedIterator<Item = BatchHeader> {
-        self.read_headers().flatten()
     }
 }

@@ -6,12 +6,48 @@ use xalog_log::{LogTip, MIN_SEGMENT_SIZE};
 
 use crate::{
     error::{MirrorError, Result, fail},
+    history::CONFLICT_ADVICE,
     node::MirroredNode,
     protocol::{Link, Request},
     replica::Replica,
-    startup::Statuses,
+    startup::{Statuses, find_salt},
     transfer::{Pace, Transfer},
 };
+
+/// A snapshot replaces the whole of a damaged copy. Batches that only this copy has are probably unconfirmed, but
+/// the mirror that confirmed them may have lost them. Keeping them is right in both cases, so this appends them to
+/// the latest log, which has promised `epoch`.
+pub async fn save_intact_tail(
+    node: &MirroredNode,
+    replica: &Replica,
+    epoch: u64,
+    statuses: &mut Statuses,
+) -> Result<()> {
+    let scanner = replica.create_scanner(find_salt(statuses));
+    let latest = statuses.iter_mut().max_by_key(|(_, status)| status.tip);
+    let Some((damage, (address, status))) = replica.get_damage().zip(latest) else { return Ok(()) };
+    let (Some(mut tip), Some(own_tip)) = (status.tip, scanner.find_last_intact_tip()?) else { return Ok(()) };
+    loop {
+        let batches = scanner.read_batches_after(tip)?;
+        if batches.is_empty() {
+            break;
+        }
+        let result = node.connect(address, epoch)?.append_batches(tip, MIN_SEGMENT_SIZE, batches).await;
+        tip = result.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))?;
+        (status.tip, status.reached_tip) = (Some(tip), Some(tip));
+    }
+    if own_tip > tip && own_tip.sequence > tip.sequence {
+        fail!(
+            Incomplete,
+            "{damage}; {:?} has records that may have been acknowledged, up to record {}, and the mirrors lack \
+             those after record {}; {CONFLICT_ADVICE}",
+            replica.files.data_directory,
+            own_tip.sequence,
+            tip.sequence
+        );
+    }
+    Ok(())
+}
 
 /// Copies from the mirror with the most recent log, or from an equal one if that fails.
 /// `destination` writes to `replica`, and has the epoch that the mirrors have promised.

@@ -175,7 +175,7 @@ impl<'a> StoreBackup<'a> {
         let (replica, mut snapshot) =
             (&self.replica, self.snapshot.clone().expect("open_snapshot has succeeded"));
         check_history(replica, &snapshot)?;
-        let accept_missing_index = || match replica.files.read_checkpoint() {
+        let accept_missing_index = || match replica.files.read_checkpoint()? {
             None => Ok(()),
             Some(_) => fail!(
                 Refused,

@@ -71,9 +71,12 @@ mod tests {
             (false, EXHAUSTION_TIMEOUT, false)
         );
         for (effect, is_damage) in [(FaultEffect::Exhaustion, false), (FaultEffect::Error, true)] {
-            disk.schedule_fault(Fault { effect, ..Fault::fail_next(IoKind::Read, "/log/") });
+            (0..2).for_each(|_| {
+                disk.schedule_fault(Fault { effect, ..Fault::fail_next(IoKind::Read, "/log/") })
+            });
             let error = replica.files.read_chunk(&segment.to_string(), 0, 100).unwrap_err();
             assert_eq!(matches!(error, MirrorError::DamagedFile(_)), is_damage, "{error}");
+            disk.cancel_faults();
         }
         assert_eq!(check_with_faults(FaultEffect::Error, 4).await, (true, Duration::ZERO, true));
     }

@@ -1,15 +1,18 @@
 //! Tells a dropped mirror that it is no longer a member. Until it knows, it looks like a complete
 //! copy to `promote`, to an empty directory and to an old disk of the node.
 
-use tokio::time::sleep;
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 use xalog_engine::Engine;
+use xalog_log::LogTip;
 
 use crate::{
-    error::{MirrorError, Result},
+    error::{MirrorError, Result, fail},
+    history::History,
     node::MirroredNode,
     protocol::{Link, Request},
-    state::{Member, Membership},
-    tuning::REMOVAL_RETRY_DELAY,
+    state::{Member, Membership, ReplicaState},
+    tuning::{FORMER_MEMBER_TIMEOUT, REMOVAL_RETRY_DELAY},
 };
 
 /// Keeps trying for as long as `engine` runs. `membership` does not list `member`.
@@ -17,9 +20,13 @@ pub fn spawn_removal_notifier(node: &MirroredNode, engine: &Engine, member: Memb
     let Ok(link) = node.connect(&member.address, engine.get_log().get_incarnation()) else { return };
     let task_engine = engine.clone();
     node.spawn_task(engine, async move {
-        while let Err(MirrorError::Unreachable(_)) =
-            notify_removal(&link, &task_engine, &member, &membership).await
-        {
+        let mut last_message = None;
+        while let Err(error) = notify_removal(&link, &task_engine, &member, &membership).await {
+            let message = Some(error.to_string());
+            if !matches!(error, MirrorError::Unreachable(_)) && message != last_message {
+                tracing::warn!(address = member.address, %error, "cannot tell a mirror that it was dropped");
+                last_message = message;
+            }
             sleep(REMOVAL_RETRY_DELAY).await;
         }
     });
@@ -45,7 +52,30 @@ async fn notify_removal(
         return Ok(());
     }
     let (store_id, membership) = (engine.get_store_id(), membership.clone());
-    let request =
-        Request::Promise { store_id, base_version: membership.version, membership, required_tip: None };
-    link.call(request).await.map(drop)
+    let (base_version, previous_epoch) = (membership.version, status.promised_epoch);
+    link.call(Request::Promise { store_id, base_version, membership, required_tip: None, previous_epoch })
+        .await
+        .map(drop)
+}
+
+/// Precedes a start without mirrors, of a log that ends at `own_tip`. Fails if a former mirror answers, has been added
+/// again since this disk's `state`, and continues its log.
+pub async fn check_former_members(node: &MirroredNode, state: &ReplicaState, own_tip: LogTip) -> Result<()> {
+    let check_member = async |Member { address, .. }: &Member| {
+        let link = node.connect(address, 0)?;
+        if let Ok(Ok(status)) = timeout(FORMER_MEMBER_TIMEOUT, link.call_for_status(Request::GetStatus)).await
+            && status.has_joined()
+            && status.membership.version > state.membership.version
+            && History::from_tip(&status.incarnations, status.tip)
+                .is_some_and(|later| later.contains_tip(own_tip))
+        {
+            fail!(
+                Incomplete,
+                "{:?} is older than the store's mirror {address}; pass --mirror {address} to catch up from it",
+                node.data_directory
+            );
+        }
+        Ok(())
+    };
+    join_all(state.former_members.iter().map(check_member)).await.into_iter().collect()
 }

@@ -8,7 +8,7 @@ use crate::{
     history::History,
     mirror_set::MirrorSet,
     protocol::{Link, ReplicaStatus, Request},
-    set_state::MirrorState,
+    set_state::{MirrorState, SetState},
     split_brain::NO_WITNESS_REASON,
 };
 
@@ -26,17 +26,12 @@ impl Expectation {
     }
 
     fn has_kept_data(self, status: &ReplicaStatus) -> bool {
-        (status.id, status.promised_epoch) == (self.id, self.epoch) && status.tip >= self.tip
+        self.has_kept_promises(status) && status.tip >= self.tip
     }
 
-    /// Damage to the log leaves the promise intact, but a shorter log may be a disk that was rolled back.
-    /// A disk that has remains of the last confirmed batch is not older than that batch.
+    /// Damage to the log leaves the promise intact, but only the last confirmed batch tells it from a rollback.
     fn has_kept_promises(self, status: &ReplicaStatus) -> bool {
-        let is_damaged = status.tip.zip(self.tip).is_none_or(|(tip, expected_tip)| {
-            (tip.next_batch..tip.next_batch.advance_by(status.torn_tail_length))
-                .contains(&expected_tip.last_batch)
-        });
-        Self { tip: self.tip.filter(|_| !is_damaged), ..self }.has_kept_data(status)
+        (status.id, status.promised_epoch) == (self.id, self.epoch) && status.reached_tip >= self.tip
     }
 }
 
@@ -52,7 +47,7 @@ enum Witness {
 impl MirrorSet {
     /// Returns the status of the mirror after its promise. This node's log may then overwrite its copy.
     pub async fn obtain_promise(&self, address: &str, link: &Link) -> Result<ReplicaStatus> {
-        let status = link.call_for_status(Request::GetStatus).await?;
+        let status = self.inspect_copy(link).await?;
         self.check_promise(&status, link.epoch)?;
         let expectation = self
             .state
@@ -92,7 +87,8 @@ impl MirrorSet {
                 (status.id, is_listed, is_listed && status.has_joined());
             Some(status.is_admitted)
         });
-        let (request, version) = self.create_promise_request(address, keeps_admission == Some(true)).await;
+        let (request, version) =
+            self.create_promise_request(address, status.promised_epoch, keeps_admission == Some(true)).await;
         let promised = link.call_for_status(request).await?;
         if promised.id != status.id || promised.tip < status.tip {
             fail!(Unreachable, "it was replaced during the handshake");
@@ -106,6 +102,15 @@ impl MirrorSet {
             (mirror.process_id, mirror.has_joined) = (promised.process_id, promised.has_joined());
         });
         Ok(promised)
+    }
+
+    async fn inspect_copy(&self, link: &Link) -> Result<ReplicaStatus> {
+        // A group's member shows its admission instead.
+        let request = match self.state.lock().membership.has_elections {
+            true => Request::GetStatus,
+            false => Request::InspectCopy { salt: Some(self.engine.get_log().get_identity().salt) },
+        };
+        link.call_for_status(request).await
     }
 
     fn check_promise(&self, status: &ReplicaStatus, epoch: u64) -> Result<()> {
@@ -124,11 +129,14 @@ impl MirrorSet {
     }
 
     fn check_address(&self, address: &str, status: &ReplicaStatus) -> Result<()> {
-        let membership = &self.state.lock().membership;
-        if membership.has_elections
-            && membership.contains_id(status.id)
-            && membership.find_id(address) != Some(status.id)
-        {
+        let SetState { membership, mirrors, .. } = &*self.state.lock();
+        let is_duplicate = match membership.has_elections {
+            true => membership.contains_id(status.id) && membership.find_id(address) != Some(status.id),
+            false => {
+                mirrors.iter().any(|(other_address, other)| other_address != address && other.id == status.id)
+            }
+        };
+        if is_duplicate {
             fail!(Refused, "it has another member's directory, or a copy of it; start it on an empty one");
         }
         Ok(())
@@ -173,7 +181,7 @@ impl MirrorSet {
         };
         let mut best_witness = Witness::Absent;
         for (address, expectation, witness) in others {
-            let status = match self.connect(&address)?.call_for_status(Request::GetStatus).await {
+            let status = match self.inspect_copy(&self.connect(&address)?).await {
                 Ok(status) => status,
                 Err(error) => {
                     fail!(

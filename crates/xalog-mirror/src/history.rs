@@ -10,13 +10,13 @@ use xalog_log::{Incarnation, Log, LogTip, batch::BatchHeader};
 use crate::{
     error::{Result, fail},
     protocol::ReplicaStatus,
-    replica::Replica,
+    replica::{LogScanner, Replica},
     snapshot::Snapshot,
-    startup::Statuses,
+    startup::{Statuses, find_salt},
     state::Membership,
 };
 
-const CONFLICT_ADVICE: &str = "neither copy was changed; move the directory whose records are to be \
+pub const CONFLICT_ADVICE: &str = "neither copy was changed; move the directory whose records are to be \
     discarded aside, as \"Two histories of one store\" in docs/runbook.md describes";
 
 /// The log as `incarnation` had written it up to record `sequence`.
@@ -38,7 +38,7 @@ impl History {
         Self { incarnations, last_sequence: log.get_end_position().sequence }
     }
 
-    fn from_tip(incarnations: &[Incarnation], tip: Option<LogTip>) -> Option<Self> {
+    pub fn from_tip(incarnations: &[Incarnation], tip: Option<LogTip>) -> Option<Self> {
         Some(Self { incarnations: incarnations.to_vec(), last_sequence: tip?.sequence })
     }
 
@@ -55,6 +55,11 @@ impl History {
 
     fn contains_point(&self, point: Point) -> bool {
         self.find_end_sequence(point.incarnation).is_some_and(|end_sequence| point.sequence <= end_sequence)
+    }
+
+    /// Whether the log that ends at `tip` is a prefix of this history.
+    pub fn contains_tip(&self, tip: LogTip) -> bool {
+        self.contains_point(Point { incarnation: tip.incarnation, sequence: tip.sequence })
     }
 
     fn find_last_record(&self) -> Option<Point> {
@@ -92,9 +97,13 @@ impl History {
 }
 
 /// Returns a point that `latest` lacks, although a header of this copy shows that it was confirmed.
-fn find_lost_confirmed_point(replica: &Replica, latest: &History) -> Option<Point> {
-    let BatchHeader { incarnation, first_sequence, .. } = replica.find_last_settled_header()?;
-    Some(Point { incarnation, sequence: first_sequence - 1 }).filter(|point| !latest.contains_point(*point))
+fn find_lost_confirmed_point(scanner: &LogScanner<'_>, latest: &History) -> Result<Option<Point>> {
+    let point =
+        scanner.find_last_settled_header()?.map(|BatchHeader { incarnation, first_sequence, .. }| Point {
+            incarnation,
+            sequence: first_sequence - 1,
+        });
+    Ok(point.filter(|point| !latest.contains_point(*point)))
 }
 
 /// An election proves that the records which its winner lacks were never acknowledged, unless two disks
@@ -109,7 +118,7 @@ pub fn check_discarded_tail(replica: &Replica, snapshot: &Snapshot) -> Result<()
     };
     let last_record = History::from_replica(replica).and_then(|history| history.find_last_record());
     if last_record.is_some_and(|point| !latest.contains_point(point))
-        && let Some(point) = find_lost_confirmed_point(replica, &latest)
+        && let Some(point) = find_lost_confirmed_point(&replica.create_scanner(None), &latest)?
     {
         fail!(Refused, "it {}", latest.describe_conflict(point));
     }
@@ -118,26 +127,31 @@ pub fn check_discarded_tail(replica: &Replica, snapshot: &Snapshot) -> Result<()
 
 /// Returns a point of the node's copy that `latest` lacks, unless the node never acknowledged it.
 /// `has_all_confirmations` says that `latest` includes every record that a mirror has confirmed to it.
-fn find_node_conflict(replica: &Replica, latest: &History, has_all_confirmations: bool) -> Option<Point> {
+fn find_node_conflict(
+    replica: &Replica,
+    scanner: &LogScanner<'_>,
+    latest: &History,
+    has_all_confirmations: bool,
+) -> Result<Option<Point>> {
     let last_record = if replica.get_damage().is_some() {
         // The damage may hide the last records, but not the marker that follows them.
-        if let Some(point) = find_lost_confirmed_point(replica, latest) {
-            return Some(point);
+        if let Some(point) = find_lost_confirmed_point(scanner, latest)? {
+            return Ok(Some(point));
         }
-        let header = replica.scan_headers_in_reverse()?.find(|header| header.body_length > 0)?;
-        Point { incarnation: header.incarnation, sequence: header.first_sequence }
+        let header = scanner.find_last_record_header()?;
+        header.map(|header| Point { incarnation: header.incarnation, sequence: header.first_sequence })
     } else {
-        History::from_replica(replica)?.find_last_record()?
+        History::from_replica(replica).and_then(|history| history.find_last_record())
     };
-    if latest.contains_point(last_record) {
-        return None;
-    }
+    let Some(last_record) = last_record.filter(|point| !latest.contains_point(*point)) else {
+        return Ok(None);
+    };
     // A node serves only after its first batch is confirmed, and every later startup adopts that batch.
     let is_tail_of_shared_incarnation = latest.find_end_sequence(last_record.incarnation).is_some();
     let is_unacknowledged = is_tail_of_shared_incarnation
         && has_all_confirmations
-        && find_lost_confirmed_point(replica, latest).is_none();
-    (!is_unacknowledged).then_some(last_record)
+        && find_lost_confirmed_point(scanner, latest)?.is_none();
+    Ok((!is_unacknowledged).then_some(last_record))
 }
 
 /// Fails unless the latest of a startup's copies may overwrite all others. `own_membership` is the one
@@ -170,7 +184,8 @@ pub fn check_histories(
             .members
             .iter()
             .all(|member| statuses.values().any(|status| status.id == member.id && status.tip.is_some()));
-    if let Some(point) = find_node_conflict(replica, &latest, has_all_confirmations) {
+    let scanner = replica.create_scanner(find_salt(statuses));
+    if let Some(point) = find_node_conflict(replica, &scanner, &latest, has_all_confirmations)? {
         let damage = replica.get_damage().map_or(String::new(), |damage| format!("{damage}; "));
         fail!(Incomplete, "{damage}{:?} {}", replica.files.data_directory, latest.describe_conflict(point));
     }

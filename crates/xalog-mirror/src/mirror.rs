@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLock;
-use tokio::sync::SetOnce;
+use tokio::{sync::SetOnce, time::sleep};
 use xalog_engine::{Promotion, StoreError};
 use xalog_log::{IoAction, LogError, LogTip, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
@@ -26,6 +26,7 @@ use crate::{
     replica::Replica,
     space_guard::SpaceGuard,
     state::{Membership, MembershipVersion, ReplicaState, Role},
+    tuning::SCRUB_RETRY_DELAY,
 };
 
 pub struct Mirror {
@@ -132,19 +133,29 @@ impl Mirror {
     /// retried: the process must exit.
     pub async fn run_until_failure(&self) -> MirrorError {
         let environment = &self.replica.files.environment;
-        let list_segments = || {
-            let replica = self.replica.clone();
-            let job =
-                move || replica.require_log().ok().map(|(directory, tip)| directory.list_used_segments(tip));
-            async { environment.run_blocking(job).await.flatten().unwrap_or_default() }
+        let list_segments = || async {
+            loop {
+                let replica = self.replica.clone();
+                let job =
+                    move || replica.require_log().map(|(directory, tip)| directory.list_used_segments(tip));
+                match run_blocking(environment, job).await {
+                    Ok(segments) => return segments,
+                    Err(_) => sleep(SCRUB_RETRY_DELAY).await,
+                }
+            }
         };
         let check_segment = |segment| async move {
             let start_check = || {
                 let replica = self.replica.clone();
                 run_blocking(environment, move || replica.check_segment(segment))
             };
-            if let Err(error) = retry_while_exhausted(start_check).await {
-                tracing::error!(%segment, %error, "cannot check a segment");
+            loop {
+                match retry_while_exhausted(start_check).await {
+                    Ok(true) => return,
+                    Ok(false) => {}
+                    Err(error) => tracing::error!(%segment, %error, "cannot check a segment"),
+                }
+                sleep(SCRUB_RETRY_DELAY).await;
             }
         };
         tokio::select! {
@@ -178,11 +189,21 @@ impl Mirror {
     fn dispatch(&self, Call { epoch, request, data }: Call) -> Reply {
         let status = match request {
             Request::GetStatus => self.get_status(),
-            Request::Promise { store_id, base_version, membership, required_tip } => {
+            Request::InspectCopy { salt } => {
+                self.replica.scan_damaged_copy(salt).map(|()| self.get_status())?
+            }
+            Request::Promise { store_id, base_version, membership, required_tip, previous_epoch } => {
                 self.update_state(|state| {
                     let is_new_epoch = is_new_epoch(state, epoch);
                     if !is_new_epoch {
                         check_epoch(state, epoch)?;
+                    } else if state.promised_epoch != previous_epoch {
+                        // `UNCHANGED_PROMISE`
+                        fail!(
+                            Refused,
+                            "it has promised epoch {}; expected {previous_epoch}",
+                            state.promised_epoch
+                        );
                     }
                     let max_version = if is_new_epoch { base_version } else { membership.version };
                     state.is_admitted &= self.replica.get_tip() >= required_tip;
@@ -301,7 +322,13 @@ impl Mirror {
         update(&mut new_state)?;
         if new_state != *state {
             let files = &self.replica.files;
-            let result = new_state.write(&files.environment, &files.data_directory);
+            let mut result = new_state.write(&files.environment, &files.data_directory);
+            // A mirror that knows of its drop must not pass for a complete copy until its volume has space.
+            if result.as_ref().is_err_and(LogError::is_storage_full)
+                && (state.role, state.is_admitted, new_state.is_admitted) == (Role::Mirror, true, false)
+            {
+                result = state.revoke_admission(&files.environment, &files.data_directory).and(result);
+            }
             result.map_err(MirrorError::from).inspect_err(|error| self.record_failure(error))?;
             tracing::info!(
                 epoch = new_state.promised_epoch,
@@ -315,12 +342,10 @@ impl Mirror {
     }
 
     fn describe_replica(&self, state: &ReplicaState) -> ReplicaStatus {
-        let (directory, tip) = self.replica.get_log().unzip();
         // A log whose only batch is damaged opens as intact, without a tip.
-        let tip = tip.flatten();
+        let tip = self.replica.get_tip();
         // A damaged copy reports them too, so that it is not taken for an empty one.
-        let manifest =
-            directory.map(|directory| directory.get_manifest()).or_else(|| self.replica.get_manifest());
+        let manifest = self.replica.get_manifest();
         ReplicaStatus {
             id: state.id,
             process_id: self.process_id,
@@ -329,7 +354,8 @@ impl Mirror {
             membership: state.membership.clone(),
             is_admitted: state.is_admitted && tip.is_some(),
             tip,
-            torn_tail_length: self.replica.get_torn_tail_length(tip),
+            reached_tip: tip.or_else(|| self.replica.get_reached_tip()),
+            salt: self.replica.get_identity().map(|identity| identity.salt),
             is_discarded: self.replica.is_discarded(),
             incarnations: manifest.map_or(Vec::new(), |manifest| manifest.incarnations.clone()),
         }
@@ -383,7 +409,9 @@ pub(crate) fn open_in_role(
 ) -> Result<(Arc<Replica>, ReplicaState)> {
     let replica = Replica::create(environment, data_directory)?;
     let state = match ReplicaState::read(environment, data_directory)? {
-        Some(state) if state.role == role => state,
+        Some(state) if state.role == role => {
+            state.repair_files(environment, data_directory).map(|()| state)?
+        }
         None if replica.is_empty() => {
             let state = ReplicaState::new(environment, role);
             state.write(environment, data_directory)?;

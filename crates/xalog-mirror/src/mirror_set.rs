@@ -121,6 +121,7 @@ impl MirrorSet {
         let mirrors = membership.members.iter().filter(is_mirror).map(describe_member).collect();
         let state = Watched::new(SetState {
             membership,
+            new_member_ids: stored.new_member_ids.clone(),
             mirrors,
             queue: VecDeque::new(),
             queue_bytes: 0,
@@ -178,10 +179,11 @@ impl MirrorSet {
         self.state.wait_until(is_copied).await;
     }
 
-    /// Waits until the mirror at `address` may learn of the membership.
+    /// Waits until the mirror at `address`, which has promised `previous_epoch`, may learn of the membership.
     pub async fn create_promise_request(
         &self,
         address: &str,
+        previous_epoch: u64,
         keeps_admission: bool,
     ) -> (Request, MembershipVersion) {
         let address = address.to_owned();
@@ -197,7 +199,10 @@ impl MirrorSet {
         };
         let required_tip = (!keeps_admission).then(|| self.get_tip());
         let (store_id, version) = (self.engine.get_store_id(), membership.version);
-        (Request::Promise { store_id, base_version: version, membership, required_tip }, version)
+        (
+            Request::Promise { store_id, base_version: version, membership, required_tip, previous_epoch },
+            version,
+        )
     }
 
     pub fn add_mirror(self: &Arc<Self>, address: &str, id: u64) -> Result<()> {
@@ -290,9 +295,16 @@ impl MirrorSet {
         while !stored.membership.has_elections {
             let (dropped_addresses, forms_group) = (stored.dropped_addresses.clone(), own_address.is_some());
             let has_change = move |state: &SetState| {
-                state.is_membership_outdated(&dropped_addresses) || (forms_group && state.can_form_group())
+                state.is_membership_outdated(&dropped_addresses)
+                    || state.find_filled_new_member().is_some()
+                    || (forms_group && state.can_form_group())
             };
             self.state.wait_until(has_change).await;
+            let filled_id = self.state.lock().find_filled_new_member();
+            if let Some(id) = filled_id {
+                self.record_first_admission(&mut stored, id).await;
+                continue;
+            }
             let mut planned = stored.clone();
             match own_address.filter(|_| self.state.lock().can_form_group()) {
                 Some(address) => planned = self.plan_group(&stored, address),
@@ -306,12 +318,24 @@ impl MirrorSet {
         self.replace_members(stored).await;
     }
 
+    async fn record_first_admission(&self, stored: &mut ReplicaState, id: u64) {
+        let mut planned = stored.clone();
+        planned.new_member_ids.retain(|new_id| *new_id != id);
+        if let Err(error) = self.store.write_state(planned.clone()).await {
+            tracing::error!(%error, "cannot record the admission of a mirror");
+            return sleep(MEMBERSHIP_RETRY_DELAY).await;
+        }
+        *stored = planned;
+        self.state.modify(|state| state.new_member_ids.clone_from(&stored.new_member_ids));
+    }
+
     /// Makes a change of the membership durable here, and only then effective.
     pub async fn change_membership(&self, stored: &mut ReplicaState, mut planned: ReplicaState) {
         planned.membership.members.sort_by(|left, right| left.address.cmp(&right.address));
         planned.membership.version =
             (self.engine.get_log().get_incarnation(), stored.membership.version.1 + 1);
         planned.record_former_members(&stored.membership.members);
+        planned.new_member_ids = stored.list_new_member_ids(&planned.membership, &stored.membership);
         if let Err(error) = self.store.write_state(planned.clone()).await {
             tracing::error!(%error, "cannot record a change of mirrors");
             // The file may have either membership, and a group's next election must start from the effective one.
@@ -343,6 +367,7 @@ impl MirrorSet {
                 }
             }
             state.membership = membership.clone();
+            state.new_member_ids.clone_from(&stored.new_member_ids);
         });
         for member in removed {
             spawn_removal_notifier(&self.node, &self.engine, member, membership.clone());

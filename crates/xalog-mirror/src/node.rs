@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xalog_engine::{Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError};
 use xalog_log::{
-    IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, StoreId, get_epoch_counter,
+    IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, Manifest, StoreId, get_epoch_counter,
     metadata_file,
 };
 use xalog_platform::Environment;
@@ -219,13 +219,18 @@ impl MirroredNode {
 
     /// Opening the store reports an identity that is missing or damaged. Blocks.
     pub(crate) fn check_store_id(&self) -> Result<()> {
-        let directory = &self.data_directory;
-        let identity_path = directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME);
-        if let Some(expected) = self.expected_store_id
-            && let Ok(Some(Identity { store_id, .. })) =
-                metadata_file::read(&*self.environment.file_system, &identity_path)
-            && store_id != expected
-        {
+        let Some(expected) = self.expected_store_id else { return Ok(()) };
+        let (directory, file_system) = (&self.data_directory, &*self.environment.file_system);
+        let get_path = |name| directory.join(LOG_DIRECTORY_NAME).join(name);
+        let store_id = match metadata_file::read::<Identity>(file_system, &get_path(IDENTITY_FILE_NAME)) {
+            // The next read may succeed, and open another store.
+            Err(error @ LogError::Io { .. }) => {
+                let manifest = metadata_file::read::<Manifest>(file_system, &get_path(MANIFEST_FILE_NAME))?;
+                Some(manifest.ok_or(error)?.store_id)
+            }
+            result => result.ok().flatten().map(|identity| identity.store_id),
+        };
+        if let Some(store_id) = store_id.filter(|store_id| *store_id != expected) {
             fail!(Refused, "{directory:?} holds store {store_id}, but --store-id is {expected}");
         }
         Ok(())
@@ -258,6 +263,10 @@ impl MirroredNode {
                 _ => {}
             }
             let replica = Replica::create(&environment, &directory)?;
+            // Another process may have changed the state until the directory was locked.
+            if let Ok(Some(state)) = ReplicaState::read(&environment, &directory) {
+                state.repair_files(&environment, &directory)?;
+            }
             if let Some(error) = damage.or(state.clone().err()) {
                 replica.report_damage(error);
             }

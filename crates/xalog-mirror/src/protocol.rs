@@ -30,6 +30,9 @@ pub enum Request {
         /// The mirror loses its admission unless it has reached this tip. So a late copy of the
         /// request does not undo a later `Admit`.
         required_tip: Option<LogTip>,
+        /// A new epoch is refused unless this is the mirror's promise. So a late request does not replace a
+        /// promise that its sender has not seen.
+        previous_epoch: u64,
     },
     /// Tells a mirror that, once it has reached `tip`, it lacks nothing that depends on it.
     Admit {
@@ -105,6 +108,10 @@ pub enum Request {
     },
     /// The operator states that a follower's disk has lost nothing.
     ForceAdmission,
+    /// `GetStatus`, for which a damaged copy first finds its `reached_tip`. It may have lost its own `salt`.
+    InspectCopy {
+        salt: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,8 +143,10 @@ pub struct ReplicaStatus {
     pub is_admitted: bool,
     /// `None` if the copy is empty or damaged.
     pub tip: Option<LogTip>,
-    /// See [`xalog_log::FollowerLog::get_torn_tail_length`].
-    pub torn_tail_length: u32,
+    /// The tip, or that after the last intact batch of a damaged copy. Its disk is not older than that batch.
+    pub reached_tip: Option<LogTip>,
+    /// See [`Identity::salt`].
+    pub salt: Option<u64>,
     /// A node that had all of the copy's records has begun to replace it with a snapshot.
     pub is_discarded: bool,
     pub incarnations: Vec<Incarnation>,
@@ -276,7 +285,7 @@ impl Link {
         Ok(self.send(request, Bytes::new()).await?.1)
     }
 
-    /// For `GetStatus` and `Promise`.
+    /// For `GetStatus`, `InspectCopy` and `Promise`.
     pub async fn call_for_status(&self, request: Request) -> Result<ReplicaStatus> {
         expect_response!(self.send(request, Bytes::new()), Response::Status(status) => *status)
     }

@@ -15,13 +15,13 @@ use crate::{
     exhaustion::retry_while_exhausted,
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
-    snapshot::MAX_CHUNK_SIZE,
+    snapshot::{MAX_CHUNK_SIZE, find_readable_header},
 };
 
 /// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
 /// that names this segment's incarnation, only equal bytes after the header identify the batch.
 fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool, LogError> {
-    if let Some(header) = directory.open_reader(batch.location.segment)?.scan_headers().next() {
+    if let Some(header) = find_readable_header(&mut directory.open_reader(batch.location.segment)?)? {
         return Ok(header.incarnation == batch.header.incarnation);
     }
     let mut own_bytes = vec![0; batch.bytes.len() - BATCH_HEADER_SIZE];

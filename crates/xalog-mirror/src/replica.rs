@@ -1,5 +1,6 @@
 //! A data directory that no engine has open: a mirror, a backup, or a node that is catching up.
 
+mod damage;
 mod space;
 mod standby;
 
@@ -15,27 +16,30 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use xalog_engine::{Standby, ownership::check_store_names_unused};
 use xalog_log::{
-    FollowerLog, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip,
-    MANIFEST_FILE_NAME, MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, StoreId, batch::BatchHeader,
-    metadata_file,
+    FollowerLog, Identity, IoAction, IoContext, Location, LogDirectory, LogError, LogTip, Manifest,
+    SegmentId, StoreId,
 };
 use xalog_platform::Environment;
 
-use self::space::{DiscardOffer, SnapshotFiles};
+pub use self::damage::LogScanner;
+use self::{
+    damage::Damage,
+    space::{DiscardOffer, SnapshotFiles},
+};
 use crate::{
     error::{Result, fail},
     protocol::{Link, LocalPeer, Reply, Request, Response},
-    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles},
+    snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles, catch_file_damage},
     staging::{Installation, Staging},
 };
 
 enum Content {
     Empty,
-    Damaged(LogError),
+    Damaged(Damage),
     Intact(FollowerLog),
 }
 
-/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer` or `damaged_tip`.
+/// Lock order: `lock`, `removed_segments`, `content`, then `discard_offer`.
 pub struct Replica {
     pub files: Arc<StoreFiles>,
     pub staging: Staging,
@@ -45,22 +49,20 @@ pub struct Replica {
     /// Serializes installations. The open log may still recycle the files of these segments.
     removed_segments: Mutex<BTreeSet<SegmentId>>,
     discard_offer: Mutex<Option<DiscardOffer>>,
-    /// The tip at which the scrub last found damage. The records up to it may have been confirmed.
-    damaged_tip: Mutex<Option<LogTip>>,
     standby: OnceLock<Standby>,
     /// `None` after [`Self::close`]. Read-locked during every request.
     lock: RwLock<Option<Box<dyn Any + Send + Sync>>>,
 }
 
 fn open_log(files: &StoreFiles) -> Result<Content, LogError> {
-    let checkpoint = files.read_checkpoint().map(|(_, header)| header.position);
+    let checkpoint = files.read_checkpoint()?.map(|(_, header)| header.position);
     match FollowerLog::open(&files.environment, &files.log_directory, checkpoint) {
         Ok(log) => Ok(Content::Intact(log)),
         Err(LogError::NoStore(_)) => Ok(Content::Empty),
         Err(error @ (LogError::Corrupted { .. } | LogError::Io { action: IoAction::Read, .. }))
             if !error.is_resource_exhausted() =>
         {
-            Ok(Content::Damaged(error))
+            Ok(Content::Damaged(Damage::read(files, error)?))
         }
         Err(error) => Err(error),
     }
@@ -92,7 +94,6 @@ impl Replica {
             content: Mutex::new(Content::Empty),
             removed_segments: Mutex::default(),
             discard_offer: Mutex::default(),
-            damaged_tip: Mutex::default(),
             standby: OnceLock::new(),
             lock: RwLock::new(Some(lock)),
         };
@@ -100,7 +101,9 @@ impl Replica {
             replica.apply_to_closed_log(&installation)?;
         }
         *replica.content.lock() = match replica.staging.is_marked_incomplete()? {
-            true => Content::Damaged(replica.staging.create_incomplete_error()),
+            true => {
+                Content::Damaged(Damage::read(&replica.files, replica.staging.create_incomplete_error())?)
+            }
             false => open_log(&replica.files)?,
         };
         Ok(Arc::new(replica))
@@ -114,7 +117,7 @@ impl Replica {
             .with_path(IoAction::Create, data_directory)?;
         let replica = Self::open(environment, data_directory)?;
         // A valid checkpoint shows that the files are derived from a log that was lost.
-        if replica.is_empty() && replica.files.read_checkpoint().is_none() {
+        if replica.is_empty() && replica.files.read_checkpoint()?.is_none() {
             check_store_names_unused(&*environment.file_system, data_directory)?;
         }
         Ok(replica)
@@ -145,14 +148,6 @@ impl Replica {
         self.get_log()?.1
     }
 
-    /// Returns 0 unless the log still ends at `tip`.
-    pub fn get_torn_tail_length(&self, tip: Option<LogTip>) -> u32 {
-        match &*self.content.lock() {
-            Content::Intact(log) if log.get_tip() == tip => log.get_torn_tail_length(),
-            _ => 0,
-        }
-    }
-
     pub fn is_discarded(&self) -> bool {
         matches!(self.get_damage(), Some(LogError::Corrupted { path, .. }) if path == self.staging.get_incomplete_path())
     }
@@ -163,42 +158,37 @@ impl Replica {
 
     pub fn get_damage(&self) -> Option<LogError> {
         match &*self.content.lock() {
-            Content::Damaged(error) => Some(error.clone()),
+            Content::Damaged(damage) => Some(damage.error.clone()),
             _ => None,
         }
     }
 
     /// For damage that opening the log does not find.
     pub fn report_damage(&self, error: LogError) {
-        *self.content.lock() = Content::Damaged(error);
+        let mut content = self.content.lock();
+        // The caller's own rules decide which of the batches may be discarded.
+        *content = Content::Damaged(Damage { reached_tip: None, ..content.describe_damage(error) });
     }
 
-    /// Marks the copy as damaged if the segment is, so that the node sends it again.
-    /// Fails only if the process lacks file descriptors or memory.
-    pub fn check_segment(&self, segment: SegmentId) -> Result<()> {
-        let Some((directory, Some(tip))) = self.get_log() else { return Ok(()) };
-        if segment.is_head() && segment > tip.last_batch.segment {
-            return Ok(());
-        }
+    /// Marks the copy as damaged if the segment is, so that the node sends it again. Returns false, without
+    /// a check, while the copy awaits a repair. Fails only if the process lacks file descriptors or memory.
+    pub fn check_segment(&self, segment: SegmentId) -> Result<bool> {
+        let Some((directory, Some(tip))) = self.get_log() else { return Ok(false) };
         let find_damage = || directory.find_segment_damage(segment, 0, tip);
-        if find_damage()?.is_none() {
-            return Ok(());
+        if (segment.is_head() && segment > tip.last_batch.segment) || find_damage()?.is_none() {
+            return Ok(true);
         }
         // An installation may have removed or replaced the file during the first reading.
         let _guard = self.removed_segments.lock();
-        if self.get_log().is_some_and(|(current, _)| Arc::ptr_eq(&current, &directory))
+        let is_current = self.get_log().is_some_and(|(current, _)| Arc::ptr_eq(&current, &directory));
+        if is_current
             && directory.get_manifest().segments.contains_key(&segment)
             && let Some(offset) = find_damage()?
         {
-            let error =
-                LogError::from_corruption(&directory.get_segment_path(segment), offset, "batch is damaged");
-            tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
-            let mut content = self.content.lock();
-            if let Content::Intact(log) = std::mem::replace(&mut *content, Content::Damaged(error)) {
-                *self.damaged_tip.lock() = log.get_tip();
-            }
+            let path = directory.get_segment_path(segment);
+            self.content.lock().mark_damaged(LogError::from_corruption(&path, offset, "batch is damaged"));
         }
-        Ok(())
+        Ok(is_current)
     }
 
     /// Fails unless the copy is intact and a node has started on it.
@@ -210,52 +200,18 @@ impl Replica {
         }
     }
 
-    fn read_metadata<T: serde::de::DeserializeOwned>(&self, name: &str) -> Option<T> {
-        metadata_file::read(&*self.files.environment.file_system, &self.files.log_directory.join(name))
-            .ok()?
+    /// Also of a damaged copy, if that much is readable.
+    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
+        self.content.lock().get_manifest()
     }
 
     /// Also of a damaged copy, if that much is readable.
-    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
-        let open_manifest = self.get_log().map(|(directory, _)| directory.get_manifest());
-        open_manifest.or_else(|| self.read_metadata(MANIFEST_FILE_NAME).map(Arc::new))
+    pub fn get_identity(&self) -> Option<Identity> {
+        self.content.lock().get_identity()
     }
 
     pub fn get_store_id(&self) -> Option<StoreId> {
-        let read_identity = || self.read_metadata::<Identity>(IDENTITY_FILE_NAME);
-        self.get_manifest().map(|manifest| manifest.store_id).or_else(|| Some(read_identity()?.store_id))
-    }
-
-    /// The readable batch headers of the head segments, last first. Also of a damaged copy.
-    pub fn scan_headers_in_reverse(&self) -> Option<impl Iterator<Item = BatchHeader>> {
-        let Identity { salt, .. } = self.read_metadata(IDENTITY_FILE_NAME)?;
-        let directory = &self.files.log_directory;
-        let names = self.files.environment.file_system.list_directory(directory).ok()?;
-        let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
-        let list_headers = move |segment: SegmentId| {
-            let path = directory.join(segment.to_string());
-            Some(self.files.open_segment(path, segment, salt).ok()?.scan_headers().collect::<Vec<_>>())
-        };
-        let head_segments = segments.into_iter().filter(|segment| segment.is_head());
-        Some(head_segments.filter_map(list_headers).flatten().rev())
-    }
-
-    /// Finds the last batch of a node's copy whose predecessors were certainly confirmed: the marker
-    /// of an idle log, or the first of as many batches as can be unconfirmed at a time.
-    pub fn find_last_settled_header(&self) -> Option<BatchHeader> {
-        let mut headers = self.scan_headers_in_reverse()?.peekable();
-        let mut batch_count = 0;
-        loop {
-            let header = headers.next()?;
-            batch_count += usize::from(header.body_length > 0);
-            // The first batch of an incarnation and the last of a segment can be empty too.
-            let is_idle_marker = header.body_length == 0
-                && !header.ends_segment
-                && headers.peek().is_some_and(|previous| previous.incarnation == header.incarnation);
-            if is_idle_marker || batch_count == MAX_UNCONFIRMED_BATCH_COUNT {
-                return Some(header);
-            }
-        }
+        self.get_manifest().map(|manifest| manifest.store_id).or_else(|| Some(self.get_identity()?.store_id))
     }
 
     /// Runs the requests that read or change the copy. The caller has checked their epoch.
@@ -283,9 +239,14 @@ impl Replica {
                 return Ok((Response::Tip(tip), Bytes::new()));
             }
             Request::ReadAfter { tip } => match self.require_log()? {
-                (directory, own_tip) if directory.can_extend(tip, own_tip) && tip < own_tip => directory
-                    .read_batches(tip.next_batch, own_tip.next_batch, MAX_CHUNK_SIZE as usize)?
-                    .into(),
+                (directory, own_tip)
+                    if tip < own_tip
+                        && catch_file_damage(directory.verify_prefix(tip, own_tip))? == Some(true) =>
+                {
+                    directory
+                        .read_batches(tip.next_batch, own_tip.next_batch, MAX_CHUNK_SIZE as usize)?
+                        .into()
+                }
                 _ => Bytes::new(),
             },
             Request::ReadBatch { location } => {
@@ -328,7 +289,7 @@ impl Replica {
     pub fn describe_store(&self) -> Result<Snapshot> {
         let _guard = self.removed_segments.lock();
         let (directory, tip) = self.require_log()?;
-        let checkpoint = self.files.read_checkpoint().map(|(bytes, _)| bytes);
+        let checkpoint = self.files.read_checkpoint()?.map(|(bytes, _)| bytes);
         self.files.describe_store(
             directory.get_identity(),
             Manifest::clone(&directory.get_manifest()),
@@ -355,7 +316,7 @@ impl Replica {
             fail!(Refused, "{directory:?} holds store {own_id}, not store {}", identity.store_id);
         }
         let (own_tip, is_covered) = (self.get_tip(), self.get_covering_log(tip).is_some());
-        let mut own_files = match self.files.read_checkpoint() {
+        let mut own_files = match self.files.read_checkpoint()? {
             Some((_, header)) => self.files.list_tables(&header)?.0,
             None => Vec::new(),
         };
@@ -364,6 +325,9 @@ impl Replica {
         }
         let mut own_files: BTreeMap<String, FileEntry> =
             own_files.into_iter().map(|file| (file.name.clone(), file)).collect();
+        if is_covered {
+            self.check_tail_files(tip, own_tip, &own_files)?;
+        }
         if let Some(LogError::Corrupted { path, .. } | LogError::Io { path, .. }) = self.get_damage() {
             own_files.retain(|name, _| !path.ends_with(name));
         }
@@ -373,6 +337,29 @@ impl Replica {
             own_files.get(&file.name).is_some_and(|own| is_common_head || self.files.has_content(own, file))
         };
         Ok(files.iter().filter(|file| !is_present(file)).cloned().collect())
+    }
+
+    /// A snapshot that ends at `tip` cannot supply the later batches, up to `own_tip`. If `own_files` lacks one of
+    /// their segments, the copy is damaged: it stops confirming, and accepts only a snapshot that has them all.
+    fn check_tail_files(
+        &self,
+        tip: LogTip,
+        own_tip: Option<LogTip>,
+        own_files: &BTreeMap<String, FileEntry>,
+    ) -> Result<()> {
+        let Some((directory, own_tip)) = self.get_covering_log(tip).zip(own_tip) else { return Ok(()) };
+        let is_lost = |segment: &SegmentId| {
+            (tip.last_batch.segment..=own_tip.last_batch.segment).contains(segment)
+                && segment.is_head()
+                && !own_files.contains_key(&segment.to_string())
+        };
+        if let Some(segment) = directory.get_manifest().segments.keys().copied().find(is_lost) {
+            let path = directory.get_segment_path(segment);
+            let error = LogError::from_corruption(&path, 0u64, "file is missing, truncated or unreadable");
+            self.content.lock().mark_damaged(error.clone());
+            return Err(error.into());
+        }
+        Ok(())
     }
 
     fn install_snapshot(&self, snapshot: Snapshot) -> Result<()> {
@@ -410,20 +397,26 @@ impl Replica {
             return result.map_err(convert_to_final_error);
         }
         let mut content = self.content.lock();
-        let tip = installation.snapshot.tip;
-        if matches!(&*content, Content::Intact(log) if !installation.keeps_tail && log.get_tip() >= Some(tip))
-        {
-            fail!(Refused, "this copy of the log is ahead of the snapshot");
-        }
-        // A snapshot that was pinned before the damage would leave an admitted copy without confirmed records.
-        if !installation.keeps_tail && *self.damaged_tip.lock() > Some(tip) {
-            fail!(Refused, "this copy of the log was ahead of the snapshot before it was damaged");
+        let (tip, reached_tip) = (installation.snapshot.tip, content.get_reached_tip());
+        // The batches after the snapshot may have been confirmed, also if the copy was damaged since.
+        let replaces_tail = !installation.keeps_tail
+            || installation
+                .staged_files
+                .iter()
+                .any(|file| file.get_segment() == Some(tip.last_batch.segment));
+        if replaces_tail && reached_tip > Some(tip) {
+            fail!(Refused, "this copy of the log is ahead of the snapshot, or was before it was damaged");
         }
         self.staging.commit_installation(&mut installation)?;
-        *content = Content::Empty;
+        let error = LogError::from_corruption(&self.files.log_directory, 0u64, "an installation has failed");
+        *content = Content::Damaged(content.describe_damage(error));
         removed_segments.clear();
         self.apply_to_closed_log(&installation).map_err(convert_to_final_error)?;
-        *content = open_log(&self.files)?;
+        match open_log(&self.files)? {
+            Content::Damaged(damage) => *content = Content::Damaged(Damage { reached_tip, ..damage }),
+            reopened if reopened.get_reached_tip() >= reached_tip => *content = reopened,
+            _ => fail!(Refused, "the log no longer reaches {reached_tip:?} after an installation"),
+        }
         Ok(())
     }
 
@@ -434,8 +427,15 @@ impl Replica {
         self.staging.rename_files(installation)?;
         if !installation.keeps_tail {
             self.staging.replace_manifest(installation)?;
-        } else if let Content::Intact(log) = open_log(&self.files)? {
-            self.staging.merge_manifest(installation, log.get_directory())?;
+        } else {
+            match open_log(&self.files)? {
+                Content::Intact(log) => self.staging.merge_manifest(installation, log.get_directory())?,
+                // The log may open the next time, with a manifest that lacks the checkpoint's segments.
+                Content::Damaged(Damage { error: error @ LogError::Io { .. }, .. }) => {
+                    return Err(error.into());
+                }
+                Content::Damaged(_) | Content::Empty => {}
+            }
         }
         self.staging.finish_installation(installation)
     }

@@ -131,13 +131,14 @@ impl Session<'_> {
         // Taken first, so that every batch after the mirror's tip stays until it is sent.
         let pin = SegmentPin::new(set.engine.get_log().get_directory());
         let (directory, own_tip) = (set.engine.get_log().get_directory().clone(), set.get_tip());
-        let is_extensible = move |tip: &LogTip| {
+        let is_near = move |tip: &LogTip| {
             !needs_snapshot
                 && tip.next_batch.segment.get_number() + MAX_STREAMED_SEGMENT_COUNT
                     >= own_tip.next_batch.segment.get_number()
-                && directory.can_extend(*tip, own_tip)
         };
-        let job = move || Ok(status.tip.filter(is_extensible));
+        // A snapshot is right for any mirror, so an unreadable header only costs time.
+        let is_prefix = move |tip: &LogTip| directory.verify_prefix(*tip, own_tip).unwrap_or(false);
+        let job = move || Ok(status.tip.filter(is_near).filter(is_prefix));
         let (tip, pin) = match run_blocking(&set.node.environment, job).await?.zip(Some(pin)) {
             Some(tip_and_pin) => tip_and_pin,
             None => {
@@ -250,7 +251,8 @@ impl Session<'_> {
                 || (membership.has_elections && !self.confirm_with_witness(&membership).await)
             {
                 // The reply also shows an admission that the operator has forced.
-                let (request, version) = self.set.create_promise_request(self.address, true).await;
+                let (request, version) =
+                    self.set.create_promise_request(self.address, link.epoch, true).await;
                 let status = link.call_for_status(request).await?;
                 if self.inspect(|mirror| (mirror.id, mirror.process_id) != (status.id, status.process_id)) {
                     fail!(Unreachable, "it was replaced");
@@ -262,6 +264,8 @@ impl Session<'_> {
             } else {
                 let (tip, process_id) = (self.set.get_tip(), self.inspect(|mirror| mirror.process_id));
                 self.wait_for_confirmation(tip).await;
+                self.update(|mirror| mirror.filled_id = Some(mirror.id));
+                self.wait_until(|state, mirror| !state.new_member_ids.contains(&mirror.id)).await;
                 link.call(Request::Admit { tip, process_id, version: membership.version }).await?;
                 self.update(|mirror| mirror.is_admitted = true);
                 tracing::info!(address = self.address, "a mirror has caught up");

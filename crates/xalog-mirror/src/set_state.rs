@@ -28,6 +28,8 @@ pub struct MirrorState {
     /// The latest membership that it has stored.
     pub stored_version: MembershipVersion,
     pub is_admitted: bool,
+    /// The last directory at this address that had everything for its admission.
+    pub filled_id: Option<u64>,
     /// The furthest that it has ever confirmed. A mirror that reports less has lost data.
     pub highest_tip: Option<LogTip>,
     /// What it has confirmed of this node's log in the latest session.
@@ -53,6 +55,8 @@ pub struct MirrorState {
 
 pub struct SetState {
     pub membership: Membership,
+    /// As stored. See [`crate::state::ReplicaState::new_member_ids`].
+    pub new_member_ids: Vec<u64>,
     pub mirrors: BTreeMap<String, MirrorState>,
     /// Consecutive batches, each with the tip after it. The last is the one being written.
     pub queue: VecDeque<(LogTip, Bytes)>,
@@ -141,6 +145,14 @@ impl SetState {
                         .any(|member| member.address == *address && member.id == mirror.id)
             }
         })
+    }
+
+    /// A member whose first admission waits until [`Self::new_member_ids`] no longer has it.
+    pub fn find_filled_new_member(&self) -> Option<u64> {
+        self.mirrors
+            .values()
+            .filter_map(|mirror| mirror.filled_id)
+            .find(|id| self.new_member_ids.contains(id))
     }
 
     pub fn trim_queue(&mut self) {

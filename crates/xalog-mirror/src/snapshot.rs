@@ -14,7 +14,8 @@ use xalog_engine::{
 };
 use xalog_log::{
     Identity, IoAction, IoContext, LogError, LogTip, Manifest, SegmentId, SegmentReader, StoreId,
-    batch::BATCH_HEADER_SIZE, metadata_file,
+    batch::{BATCH_HEADER_SIZE, BatchHeader},
+    metadata_file, retry_failed_read,
 };
 use xalog_platform::{Environment, file_system::ReadMode};
 
@@ -77,11 +78,16 @@ fn list_table_entries(checkpoint: &CheckpointHeader) -> Vec<FileEntry> {
 }
 
 /// Returns `None` for a file that is missing or unreadable. A lack of descriptors or memory says neither.
-fn catch_file_damage<T>(result: Result<T, LogError>) -> Result<Option<T>, LogError> {
+pub fn catch_file_damage<T>(result: Result<T, LogError>) -> Result<Option<T>, LogError> {
     match result {
         Err(error) if error.is_resource_exhausted() => Err(error),
         result => Ok(result.ok()),
     }
+}
+
+/// Returns the first valid header at any offset. An unreadable block is part of the segment's damage.
+pub fn find_readable_header(reader: &mut SegmentReader) -> Result<Option<BatchHeader>, LogError> {
+    reader.read_headers().find_map(|header| catch_file_damage(header).transpose()).transpose()
 }
 
 impl Snapshot {
@@ -166,7 +172,9 @@ impl StoreFiles {
         }
         let mut bytes = vec![0; length as usize];
         let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
-        match file.read_at(&mut bytes, offset, ReadMode::Blocking).with_path(IoAction::Read, &path) {
+        match retry_failed_read(|| file.read_at(&mut bytes, offset, ReadMode::Blocking))
+            .with_path(IoAction::Read, &path)
+        {
             Ok(()) => Ok(bytes.into()),
             Err(error) if error.is_resource_exhausted() => Err(error.into()),
             // A copy must not wait for derived data. Whoever serves it finds the damage, and repairs it.
@@ -176,11 +184,12 @@ impl StoreFiles {
     }
 
     /// Returns `None` if the checkpoint is missing or damaged.
-    pub fn read_checkpoint(&self) -> Option<(Vec<u8>, CheckpointHeader)> {
+    pub fn read_checkpoint(&self) -> Result<Option<(Vec<u8>, CheckpointHeader)>, LogError> {
         let path = self.get_checkpoint_path();
-        let bytes = metadata_file::read_bytes(&*self.environment.file_system, &path).ok()??;
-        let header = metadata_file::decode(&bytes, &path).ok()?;
-        Some((bytes, header))
+        let bytes = catch_file_damage(metadata_file::read_bytes(&*self.environment.file_system, &path))?;
+        Ok(bytes
+            .flatten()
+            .and_then(|bytes| metadata_file::decode(&bytes, &path).ok().map(|header| (bytes, header))))
     }
 
     /// Must be called when a listed segment is replaced.
@@ -268,7 +277,7 @@ impl StoreFiles {
     fn identify_damaged_segment(&self, file: &FileEntry, salt: u64) -> Result<(u64, u64)> {
         let segment = file.get_segment().expect("only a segment has UNKNOWN_VERSION");
         let mut reader = self.open_segment(self.get_path(&file.name)?, segment, salt)?;
-        match reader.scan_headers().next() {
+        match find_readable_header(&mut reader)? {
             Some(header) => Ok((header.incarnation, file.length)),
             None => self.compute_checksum_version(file),
         }

@@ -22,7 +22,9 @@ pub struct SpaceGuard {
 impl SpaceGuard {
     /// After a restart, the checkpoint stands for the last snapshot.
     pub fn new(replica: &Replica) -> Self {
-        let checkpoint_batch = replica.files.read_checkpoint().map(|(_, header)| header.position.batch);
+        // Without it, the first snapshot is at worst requested late.
+        let checkpoint = replica.files.read_checkpoint().ok().flatten();
+        let checkpoint_batch = checkpoint.map(|(_, header)| header.position.batch);
         let batch = checkpoint_batch.or(replica.get_tip().map(|tip| tip.last_batch));
         Self { snapshot_head_number: batch.map_or(0, |batch| batch.segment.get_number()).into() }
     }

@@ -2,7 +2,9 @@
 //! promise are gone, empty or rolled back, the node cannot distinguish a lost disk from a promotion.
 //! It then acknowledges nothing until the operator accepts the risk of a split brain.
 //!
-//! A *witness* is an admitted member that has kept its promises: every successor needs its promise.
+//! Every successor needs the promise of each member that was ever admitted. Such a member is a *witness*
+//! that there is none only if it shows that it is not old: it has its ID, its promise and, intact, the last
+//! batch that it is known to have confirmed. A copy that shows nothing is no witness, whatever the reason.
 
 use xalog_log::{LogDirectory, LogTip, MAX_UNCONFIRMED_BATCH_COUNT};
 
@@ -14,9 +16,9 @@ use crate::{
 };
 
 /// Why a node does not use a mirror that may have forgotten a promise.
-pub const NO_WITNESS_REASON: &str = "it is new, empty or rolled back, and no other mirror can show that this \
-    node was not replaced; if no mirror was promoted and no other node serves this store, run `xalog \
-    drop-mirror --accept-split-brain-risk` and then `xalog add-mirror` with its address";
+pub const NO_WITNESS_REASON: &str = "it is new, empty, rolled back or without its last batch, and no other \
+    mirror can show that this node was not replaced; if no mirror was promoted and no other node serves this \
+    store, run `xalog drop-mirror --accept-split-brain-risk` and then `xalog add-mirror` with its address";
 
 /// Refuses a drop of `addresses` after which two nodes could serve the store, unless the operator accepts that.
 pub fn require_accepted_risk(addresses: &str, accepts_split_brain_risk: bool) -> Result<()> {
@@ -34,56 +36,50 @@ pub fn require_accepted_risk(addresses: &str, accepts_split_brain_risk: bool) ->
 /// What the replies to a startup show about the members' promises.
 pub struct PromiseSurvey {
     pub has_witness: bool,
-    has_every_member_kept_promises: bool,
+    /// No member has ever been admitted, so none can have supplied a successor.
+    are_all_members_new: bool,
 }
 
 impl PromiseSurvey {
-    /// `log` is the node's intact copy, which ends at `own_tip`.
-    pub fn new(log: &LogDirectory, own_tip: Option<LogTip>, base: &Membership, statuses: &Statuses) -> Self {
+    /// `log` is the node's intact copy, which ends at `own_tip`. See [`crate::state::ReplicaState::new_member_ids`].
+    pub fn new(
+        (log, own_tip): (&LogDirectory, Option<LogTip>),
+        new_member_ids: &[u64],
+        base: &Membership,
+        statuses: &Statuses,
+    ) -> Self {
         let own_epoch = own_tip.map_or(0, |tip| tip.incarnation);
-        let has_kept_promises = |status: &ReplicaStatus| {
-            // One of several mirrors may lag, but an only mirror has every confirmed batch.
-            let is_rolled_back = base.members.len() == 1
-                && status.is_admitted
-                && status.tip.zip(own_tip).is_some_and(|(tip, own_tip)| {
-                    let written_tip = skip_torn_batches(log, tip, own_tip, status.torn_tail_length);
-                    has_confirmed_batch_after(log, written_tip, own_tip)
-                });
-            base.contains_id(status.id) && status.promised_epoch >= own_epoch && !is_rolled_back
+        let (new_members, members): (Vec<_>, Vec<_>) = statuses
+            .values()
+            .filter(|status| base.contains_id(status.id) && status.promised_epoch >= own_epoch)
+            .partition(|status| new_member_ids.contains(&status.id) && !status.is_admitted);
+        // The node does not remember which member confirmed a batch, so one that lags looks rolled back.
+        let has_confirmed_batches = |status: &ReplicaStatus| {
+            status
+                .reached_tip
+                .zip(own_tip)
+                .is_some_and(|(tip, own_tip)| !has_confirmed_batch_after(log, tip, own_tip))
         };
-        let members: Vec<_> = statuses.values().filter(|status| has_kept_promises(status)).collect();
         Self {
-            has_witness: members.iter().any(|status| status.is_admitted),
-            has_every_member_kept_promises: members.len() == base.members.len(),
+            has_witness: members.into_iter().any(has_confirmed_batches),
+            are_all_members_new: new_members.len() == base.members.len(),
         }
     }
 
     /// Whether promises of the mirrors that answered supersede any successor of this node.
     pub fn can_supersede_successor(&self) -> bool {
-        self.has_every_member_kept_promises || self.has_witness
+        self.has_witness || self.are_all_members_new
     }
 }
 
-/// Returns the tip after the node's batches that start within `torn_tail_length` bytes of a mirror's `tip`.
-/// The mirror's disk has remains of them, so it is not older than they are.
-fn skip_torn_batches(log: &LogDirectory, tip: LogTip, own_tip: LogTip, torn_tail_length: u32) -> LogTip {
-    if torn_tail_length == 0 {
-        return tip;
-    }
-    let batches = log.read_batches_and_tip(tip.next_batch, own_tip.next_batch, torn_tail_length as usize);
-    batches.ok().and_then(|(_, last_tip)| last_tip).unwrap_or(tip)
-}
-
-/// Whether the headers of a node's log prove that a mirror confirmed the batch after `tip`.
+/// Returns false only if the headers of a node's log permit that no mirror confirmed the batch after `tip`.
 fn has_confirmed_batch_after(log: &LogDirectory, tip: LogTip, own_tip: LogTip) -> bool {
     let (mut location, mut incarnation, mut batch_count) = (tip.next_batch, tip.incarnation, 0);
     while tip < own_tip && location < own_tip.next_batch {
         let header =
             log.open_reader(location.segment).and_then(|mut reader| reader.read_header(location.offset));
-        let Ok(Some(header)) = header else {
-            // The cleaner removes only confirmed batches.
-            return !log.get_manifest().segments.contains_key(&location.segment);
-        };
+        // The cleaner removes only confirmed batches, and an unreadable header may be the marker.
+        let Ok(Some(header)) = header else { return true };
         if header.incarnation != incarnation {
             (incarnation, batch_count) = (header.incarnation, 0);
         } else if header.body_length == 0 && !header.ends_segment && header.first_sequence > tip.sequence + 1

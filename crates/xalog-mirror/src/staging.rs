@@ -309,7 +309,10 @@ impl Staging {
 mod tests {
     use xalog_engine::{Engine, EngineOptions, RecoveryProgress, create_store};
     use xalog_log::Location;
-    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+    use xalog_platform::{
+        simulated_disk::{Fault, IoKind, SimulatedDisk},
+        simulated_scheduler::SimulatedScheduler,
+    };
 
     use super::*;
     use crate::replica::Replica;
@@ -353,6 +356,20 @@ mod tests {
             let damage = reopened.get_damage().unwrap().to_string();
             assert!(damage.contains(&segment.to_string()), "{damage}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_installation_completes_after_failed_reads() {
+        let (disk, replica, mut snapshot) = create_replica().await;
+        snapshot.manifest.properties.insert("name".into(), "value".into());
+        let mut installation = Installation { snapshot, staged_files: Vec::new(), keeps_tail: true };
+        Staging::new(replica.files.clone()).commit_installation(&mut installation).unwrap();
+        replica.close();
+        let open_replica = || Replica::open(&replica.files.environment, Path::new("/data"));
+        (0..10).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, "/log/head")));
+        drop(open_replica());
+        disk.cancel_faults();
+        assert!(open_replica().unwrap().get_manifest().unwrap().properties.contains_key("name"));
     }
 
     #[tokio::test(start_paused = true)]

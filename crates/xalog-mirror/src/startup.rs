@@ -4,24 +4,29 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::{RecoveryProgress, StoreError};
 use xalog_log::{Incarnation, LogError, LogTip, StoreId};
 
 use crate::{
-    adoption::adopt_latest_log,
+    adoption::{adopt_latest_log, save_intact_tail},
     error::{MirrorError, Result, fail},
+    former_mirror::check_former_members,
     history::check_histories,
     node::MirroredNode,
     protocol::{Link, ReplicaStatus, Request},
     replica::Replica,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
-    tuning::{FIRST_STARTUP_WARNING_DELAY, STARTUP_RETRY_DELAY, STARTUP_WARNING_INTERVAL},
+    tuning::{FIRST_STARTUP_WARNING_DELAY, HEARTBEAT_TIMEOUT, STARTUP_RETRY_DELAY, STARTUP_WARNING_INTERVAL},
 };
 
 /// The mirrors' statuses by address.
 pub type Statuses = BTreeMap<String, ReplicaStatus>;
+
+pub fn find_salt(statuses: &Statuses) -> Option<u64> {
+    statuses.values().find_map(|status| status.salt)
+}
 
 /// The result of a startup. The node's directory has every acknowledged record.
 pub struct Agreement {
@@ -36,6 +41,20 @@ pub struct AwaitedMirror {
     pub reason: String,
     /// Dropping it cannot leave two nodes that serve the store.
     pub is_drop_safe: bool,
+}
+
+/// `PROMISED_MEMBERS`: the node that a mirror has promised started with that mirror's membership. A later version from
+/// an earlier epoch has reached none of its members, so that node may use the mirrors that the version has dropped.
+fn add_promised_members(base: &mut Membership, status: &ReplicaStatus) {
+    if status.promised_epoch > base.version.0 && !base.members.is_empty() && !status.membership.has_elections
+    {
+        for member in &status.membership.members {
+            if !base.contains_id(member.id) && !base.contains_address(&member.address) {
+                base.members.push(member.clone());
+            }
+        }
+        base.members.sort_by(|left, right| left.address.cmp(&right.address));
+    }
 }
 
 pub struct Startup<'a> {
@@ -87,11 +106,19 @@ impl Startup<'_> {
         is_recorded || (self.node.get_dropped_addresses().contains(address) && !needs_decision)
     }
 
+    /// A mirror whose disk has stalled must become one that the operator can drop.
+    async fn call_mirror(&self, link: &Link, request: Request) -> Result<ReplicaStatus> {
+        let Ok(result) = timeout(HEARTBEAT_TIMEOUT, link.call_for_status(request)).await else {
+            fail!(Unreachable, "it did not answer within {HEARTBEAT_TIMEOUT:?}")
+        };
+        result
+    }
+
     /// Asks the configured mirrors, and the members of the latest membership that anyone has.
     async fn collect_statuses(&self) -> Result<(Membership, Statuses)> {
         let mut replies: BTreeMap<String, Result<ReplicaStatus>> = BTreeMap::new();
-        let mut base = self.state.membership.clone();
         loop {
+            let mut base = self.state.membership.clone();
             let answers: Vec<_> =
                 replies.iter().filter_map(|(address, reply)| Some((address, reply.as_ref().ok()?))).collect();
             for (address, status) in &answers {
@@ -103,6 +130,7 @@ impl Startup<'_> {
             if base.has_elections {
                 return Err(self.yield_to_group().await);
             }
+            answers.iter().for_each(|(_, status)| add_promised_members(&mut base, status));
             // A member that has answered at a configured address has moved there.
             let configured = &self.node.configured_addresses;
             let has_moved = |member: &&Member| {
@@ -140,7 +168,10 @@ impl Startup<'_> {
             }
             let links =
                 unasked.iter().map(|address| self.node.connect(address, 0)).collect::<Result<Vec<_>>>()?;
-            let results = join_all(links.iter().map(|link| link.call_for_status(Request::GetStatus))).await;
+            let salt = self.replica.get_identity().map(|identity| identity.salt);
+            let results =
+                join_all(links.iter().map(|link| self.call_mirror(link, Request::InspectCopy { salt })))
+                    .await;
             let new_replies: Vec<_> = unasked.into_iter().cloned().zip(results).collect();
             replies.extend(new_replies);
         }
@@ -196,8 +227,8 @@ impl Startup<'_> {
                 && status.promised_epoch > own_tip.map_or(0, |own| own.incarnation)
                 && !self.state.own_epochs.contains(&status.promised_epoch)
         };
-        let is_old =
-            statuses.any(|status| status.tip.is_some_and(is_later_tip) || has_foreign_promise(status));
+        let is_old = statuses
+            .any(|status| status.reached_tip.is_some_and(is_later_tip) || has_foreign_promise(status));
         // A node stores each membership before it sends it.
         let has_old_membership = base.version > self.state.membership.version;
         is_old || has_old_membership || self.state.role != Role::Node || self.replica.get_log().is_none()
@@ -207,7 +238,7 @@ impl Startup<'_> {
     fn survey_promises(&self, base: &Membership, statuses: &Statuses) -> Option<PromiseSurvey> {
         let (log, own_tip) =
             self.replica.get_log().filter(|_| !self.replaces_node(base, statuses.values()))?;
-        Some(PromiseSurvey::new(&log, own_tip, base, statuses))
+        Some(PromiseSurvey::new((&log, own_tip), &self.state.new_member_ids, base, statuses))
     }
 
     /// The store is never taken from a mirror's reply: a wrong address would take over another store.
@@ -271,11 +302,8 @@ impl Startup<'_> {
         }
         check_histories(&self.replica, &self.state.membership, base, statuses)?;
         if self.replaces_node(base, statuses.values()) {
-            let was_this_copy = |address: &str| {
-                base.members.iter().any(|member| member.address == address && member.id == self.state.id)
-            };
             let incomplete = statuses.iter().filter(|(address, status)| {
-                is_member(address, status) && !status.is_admitted && !was_this_copy(address)
+                is_member(address, status) && !status.is_admitted && !self.was_this_copy(base, address)
             });
             let reason =
                 "its copy is incomplete, and records that only it and the lost node had would be missing";
@@ -283,6 +311,31 @@ impl Startup<'_> {
             self.await_mirrors(base, statuses, reasons.collect())?;
         }
         Ok(())
+    }
+
+    fn was_this_copy(&self, base: &Membership, address: &str) -> bool {
+        base.find_id(address) == Some(self.state.id)
+    }
+
+    /// Nothing on the node's disk shows that it is current. Only the members do, by having no later batch, and one
+    /// that has lost its copy shows nothing. The operator then decides, as for a member that does not answer.
+    fn check_lost_members(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
+        let is_lost = |Member { address, id }: &&Member| {
+            let has_evidence = |status: &ReplicaStatus| {
+                // A copy is discarded only while the other members have its records.
+                status.id == *id && (status.reached_tip.is_some() || status.is_discarded)
+            };
+            statuses.contains_key(address)
+                && !statuses.values().any(has_evidence)
+                && !self.state.new_member_ids.contains(id)
+                && !self.state.dropped_addresses.contains(address)
+                && !self.was_this_copy(base, address)
+        };
+        let reason = "it has lost its copy, and records that only it had would be missing if this node's disk is old; \
+                      if the disk was not rolled back, run `xalog drop-mirror` and then `xalog add-mirror` with its address";
+        let reasons =
+            base.members.iter().filter(is_lost).map(|member| (member.address.clone(), reason.into()));
+        self.await_mirrors(base, statuses, reasons.collect())
     }
 
     /// Waits for the operator if a successor of this node could go on serving.
@@ -300,10 +353,16 @@ impl Startup<'_> {
     }
 
     async fn attempt_startup(&mut self) -> Result<Agreement> {
+        let dropped_addresses = self.node.get_dropped_addresses();
         let (base, mut statuses) = self.collect_statuses().await?;
         self.check_completeness(&base, &statuses)?;
         self.check_promises(&base, &statuses)?;
-        self.node.set_awaited_mirrors(Vec::new());
+        self.check_lost_members(&base, &statuses)?;
+        if let Some(own_tip) =
+            self.replica.get_tip().filter(|_| statuses.is_empty() && base.members.is_empty())
+        {
+            check_former_members(self.node, &self.state, own_tip).await?;
+        }
         let store_id = self.get_store_id().expect("a complete copy names its store");
         let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
         // The promise of a promoted mirror counts too: a lost disk may have a batch of that epoch.
@@ -327,27 +386,10 @@ impl Startup<'_> {
             self.store_state(state).await?;
         }
 
-        // The membership changes only once this directory is complete. Otherwise a second attempt
-        // would take a new, empty mirror for a member that has lost its records.
-        for (address, status) in &mut statuses {
-            let request = Request::Promise {
-                store_id,
-                base_version: base.version,
-                membership: base.clone(),
-                required_tip: None,
-            };
-            let promised = self.node.connect(address, epoch)?.call_for_status(request).await;
-            match promised.map_err(|error| MirrorError::Unreachable(format!("mirror {address}: {error}")))? {
-                promised if promised.id == status.id => *status = promised,
-                _ => fail!(Unreachable, "mirror {address} was replaced during the startup"),
-            }
-        }
-        // A mirror that lost its disk before the last one promised may follow the old node again.
-        for address in statuses.keys().rev().skip(1) {
-            let status = self.node.connect(address, 0)?.call_for_status(Request::GetStatus).await;
-            if !status.is_ok_and(|status| status.promised_epoch == epoch) {
-                fail!(Unreachable, "mirror {address} did not confirm its promise");
-            }
+        self.obtain_promises(store_id, epoch, &base, &mut statuses).await?;
+        self.node.set_awaited_mirrors(Vec::new());
+        if self.node.get_dropped_addresses() != dropped_addresses {
+            fail!(Unreachable, "the operator has dropped a mirror during this attempt");
         }
         self.check_completeness(&base, &statuses)?;
         self.progress.report_locked();
@@ -355,12 +397,50 @@ impl Startup<'_> {
             // Without this file, the fetched store would open as one that has no mirrors.
             self.node.write_state(ReplicaState { membership: base.clone(), ..self.state.clone() }).await?;
         }
+        save_intact_tail(self.node, &self.replica, epoch, &mut statuses).await?;
         adopt_latest_log(self.node, &self.replica, &Link { epoch, ..self.replica.connect() }, &statuses)
             .await?;
 
         let state = ReplicaState { own_epochs, ..self.plan_state(base, &statuses, epoch) };
         self.store_state(state.clone()).await?;
         Ok(Agreement { epoch, state, statuses })
+    }
+
+    /// Replaces `statuses` with the replies.
+    async fn obtain_promises(
+        &self,
+        store_id: StoreId,
+        epoch: u64,
+        base: &Membership,
+        statuses: &mut Statuses,
+    ) -> Result<()> {
+        let addresses: Vec<String> = statuses.keys().cloned().collect();
+        for address in &addresses {
+            let ReplicaStatus { id, promised_epoch: previous_epoch, .. } = statuses[address];
+            // The membership changes only once this directory is complete. Otherwise a second attempt
+            // would take a new, empty mirror for a member that has lost its records.
+            let (base_version, membership) = (base.version, base.clone());
+            let request =
+                Request::Promise { store_id, base_version, membership, required_tip: None, previous_epoch };
+            let reason = match self.call_mirror(&self.node.connect(address, epoch)?, request).await {
+                Ok(promised) if promised.id == id => {
+                    statuses.insert(address.clone(), promised);
+                    continue;
+                }
+                Ok(_) => "it was replaced during the startup".into(),
+                Err(error) => error.to_string(),
+            };
+            statuses.remove(address);
+            return self.await_mirrors(base, statuses, vec![(address.clone(), reason)]);
+        }
+        // A mirror that lost its disk before the last one promised may follow the old node again.
+        for address in addresses.iter().rev().skip(1) {
+            let status = self.call_mirror(&self.node.connect(address, 0)?, Request::GetStatus).await;
+            if !status.is_ok_and(|status| status.promised_epoch == epoch) {
+                fail!(Unreachable, "mirror {address} did not confirm its promise");
+            }
+        }
+        Ok(())
     }
 
     /// A full volume may lose a change of the epochs alone. The next start then at worst takes its disk for old.
@@ -399,14 +479,25 @@ impl Startup<'_> {
         members.sort_by(|left, right| left.address.cmp(&right.address));
         let version = if members == base.members { base.version } else { (epoch, 0) };
         let membership = Membership { version, members, has_elections: false };
-        let mut state =
-            ReplicaState { role: Role::Node, membership, dropped_addresses, ..self.state.clone() };
+        let mut new_member_ids = self.state.list_new_member_ids(&membership, &base);
+        new_member_ids.retain(|id| !statuses.values().any(|status| status.id == *id && status.is_admitted));
+        let mut state = ReplicaState {
+            role: Role::Node,
+            membership,
+            dropped_addresses,
+            new_member_ids,
+            ..self.state.clone()
+        };
         // Dropping every mirror of a stopped node also detaches a copy of its directory, which must
         // not take over the mirrors of the original.
         let is_detached = self.state.role == Role::Node
             && statuses.is_empty()
             && self.state.list_remaining_addresses().is_empty();
-        state.record_former_members(if is_detached { &[] } else { &base.members });
+        if is_detached && !base.members.is_empty() {
+            state.former_members.clear();
+        } else {
+            state.record_former_members(&base.members);
+        }
         state
     }
 }

@@ -1,10 +1,9 @@
 //! The file `log/replica`: what a directory is, and what it has promised.
 
-use std::path::{Path, PathBuf};
+mod files;
 
 use serde::{Deserialize, Serialize};
-use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME};
-use xalog_log::{IoAction, IoContext, LogError, StoreId, metadata_file};
+use xalog_log::StoreId;
 use xalog_platform::Environment;
 
 use crate::tuning::MAX_FORMER_MEMBER_COUNT;
@@ -106,10 +105,10 @@ pub struct ReplicaState {
     /// still hold as its promise. In the file they follow `former_members`.
     #[serde(skip)]
     pub own_epochs: Vec<u64>,
-}
-
-fn get_path(data_directory: &Path) -> PathBuf {
-    data_directory.join(LOG_DIRECTORY_NAME).join(REPLICA_FILE_NAME)
+    /// Of a node: members that it has listed but never admitted. A member leaves this list before it counts,
+    /// and must from then on show the batches that were confirmed. In the file they follow `own_epochs`.
+    #[serde(skip)]
+    pub new_member_ids: Vec<u64>,
 }
 
 impl ReplicaState {
@@ -124,6 +123,7 @@ impl ReplicaState {
             dropped_addresses: Vec::new(),
             former_members: Vec::new(),
             own_epochs: Vec::new(),
+            new_member_ids: Vec::new(),
         }
     }
 
@@ -138,54 +138,21 @@ impl ReplicaState {
         former_members.drain(..former_members.len().saturating_sub(MAX_FORMER_MEMBER_COUNT));
     }
 
+    /// Returns [`Self::new_member_ids`] after a change of the membership from `previous` to `planned`.
+    pub fn list_new_member_ids(&self, planned: &Membership, previous: &Membership) -> Vec<u64> {
+        let is_new = |id: &u64| self.new_member_ids.contains(id) || !previous.contains_id(*id);
+        // A group's members know their own admission.
+        planned
+            .members
+            .iter()
+            .map(|member| member.id)
+            .filter(|id| !planned.has_elections && is_new(id))
+            .collect()
+    }
+
     /// The addresses of the members that the operator has not dropped.
     pub fn list_remaining_addresses(&self) -> Vec<String> {
         let addresses = self.membership.members.iter().map(|member| member.address.clone());
         addresses.filter(|address| !self.dropped_addresses.contains(address)).collect()
-    }
-
-    /// `None` for an empty directory, and for a store that has never had a mirror.
-    pub fn read(environment: &Environment, data_directory: &Path) -> Result<Option<Self>, LogError> {
-        let path = get_path(data_directory);
-        let Some(bytes) = metadata_file::read_bytes(&*environment.file_system, &path)? else {
-            return Ok(None);
-        };
-        let (mut state, remainder) = metadata_file::decode_prefix::<Self>(&bytes, &path)?;
-        state.membership.has_elections = state.role == Role::Member;
-        if !remainder.is_empty() {
-            ((state.former_members, state.own_epochs), _) =
-                metadata_file::decode_fields(&bytes[remainder], &path)?;
-        }
-        Ok(Some(state))
-    }
-
-    pub fn write(&self, environment: &Environment, data_directory: &Path) -> Result<(), LogError> {
-        let (file_system, log_directory) =
-            (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
-        file_system.create_directory(&log_directory).with_path(IoAction::Create, &log_directory)?;
-        let bytes = metadata_file::encode(&(self, &self.former_members, &self.own_epochs));
-        metadata_file::replace(file_system, &get_path(data_directory), &bytes)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_file_is_read_with_and_without_former_members() {
-        let (disk, directory) = (SimulatedDisk::new(1), Path::new("/data"));
-        let environment = SimulatedScheduler::new(1).create_environment(&disk);
-        let old_state = ReplicaState::new(&environment, Role::Node);
-        let mut state = old_state.clone();
-        state.record_former_members(&[Member { address: "mirror:7430".into(), id: 7 }]);
-        assert_ne!(state, old_state);
-        state.own_epochs.push(1 << 32);
-        state.write(&environment, directory).unwrap();
-        assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(state));
-        disk.write_file(get_path(directory), &metadata_file::encode(&old_state));
-        assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(old_state));
     }
 }

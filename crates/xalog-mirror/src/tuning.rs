@@ -33,8 +33,12 @@ pub const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub const MEMBERSHIP_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Between attempts to tell a dropped mirror of its removal.
 pub const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A startup without mirrors waits this long for a former one, which may be gone for good.
+pub const FORMER_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the addresses that a node keeps trying after their mirrors are gone for good.
 pub const MAX_FORMER_MEMBER_COUNT: usize = 8;
+/// A mirror's scrub waits for the repair of its copy, which it then reads on.
+pub const SCRUB_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 // Connections
 

@@ -8,7 +8,7 @@ pub mod coverage;
 mod group;
 pub mod index_damage;
 pub mod inspection;
-mod mirrored;
+pub mod mirrored;
 pub mod model;
 mod panics;
 mod plan;

@@ -11,8 +11,8 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use rand::{Rng, seq::IndexedRandom};
 use xalog_engine::StoreError;
-use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, LogTip, metadata_file};
-use xalog_mirror::{Mirror, MirrorError, TransferProgress, accept_data_loss, restore_store};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, LogError, metadata_file};
+use xalog_mirror::{MirrorError, TransferProgress, accept_data_loss, restore_store};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 
 pub use self::round::probe_replaced_node;
@@ -28,6 +28,12 @@ const ROUND_COUNT: usize = 10;
 
 fn run_simulated<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     catch_task_panics(|| build_runtime().block_on(work))?
+}
+
+/// Lets an engine open the copy on `disk` without its mirrors.
+pub fn delete_replica_files(disk: &SimulatedDisk) {
+    let paths = disk.list_files(LOG_DIRECTORY).into_iter();
+    paths.filter(|path| path.file_stem() == Some("replica".as_ref())).for_each(|path| disk.delete_file(path));
 }
 
 /// Returns a copy of `backup_disk` that also has a restored data directory.
@@ -54,7 +60,11 @@ impl World {
             }
             (1 | 2, _) if is_synchronized => {
                 let disks: Vec<_> = deployment.mirrors.iter().map(|machine| machine.disk.clone()).collect();
-                deployment.damage_log(&self.disk, &disks, &["manifest", "identity", "replica"])?;
+                deployment.damage_log(
+                    &self.disk,
+                    &disks,
+                    &["manifest", "identity", "replica", "replica.copy"],
+                )?;
                 "the node returns damaged"
             }
             (3, _) if deployment.has_backup => {
@@ -89,7 +99,7 @@ impl World {
                 Path::new(DATA_DIRECTORY),
             )?)
         })?;
-        disk.delete_file("/data/log/replica");
+        delete_replica_files(&disk);
         let mut copy = self.fork(deployment.random.random());
         (copy.disk, copy.model, copy.may_lack_tables) = (disk, model, may_lack_tables);
         copy.model.tolerated_codes.clear();
@@ -102,11 +112,9 @@ impl World {
     fn verify_best_mirror(&mut self, deployment: &mut Deployment) -> Result<()> {
         let disks: Vec<_> =
             deployment.mirrors.iter().map(|machine| machine.disk.fork(self.random.random())).collect();
-        let read_tip = |disk: &SimulatedDisk| -> Result<Option<LogTip>> {
-            let environment = deployment.start_host("inspect", disk).environment;
-            Ok(Mirror::open(&environment, Path::new(DATA_DIRECTORY))?.get_status().tip)
-        };
-        let tips = run_simulated(async { disks.iter().map(read_tip).collect::<Result<Vec<_>>>() })?;
+        let read_tips =
+            async { disks.iter().map(|disk| deployment.read_mirror_tip(disk)).collect::<Result<Vec<_>>>() };
+        let tips = run_simulated(read_tips)?;
         let copies =
             disks.into_iter().zip(deployment.mirrors.iter().map(|machine| machine.has_deleted_tables()));
         let (_, (disk, may_lack_tables)) =

@@ -17,6 +17,7 @@ use crate::{
 
 /// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
 pub const REPLICA_FILE_NAME: &str = "replica";
+pub const REPLICA_COPY_FILE_NAME: &str = "replica.copy";
 /// In the root of an empty ext4 volume.
 pub const LOST_AND_FOUND_NAME: &str = "lost+found";
 
@@ -59,7 +60,8 @@ pub(crate) fn check_standalone(
 ) -> Result<(), LogError> {
     let names =
         environment.file_system.list_directory(log_directory).with_path(IoAction::List, log_directory)?;
-    if options.incarnation.is_none() && names.iter().any(|name| name == REPLICA_FILE_NAME) {
+    let is_replica_file = |name: &String| name == REPLICA_FILE_NAME || name == REPLICA_COPY_FILE_NAME;
+    if options.incarnation.is_none() && names.iter().any(is_replica_file) {
         let message = format!("{} is a mirror, a backup or a mirrored store", log_directory.display());
         return Err(LogError::Superseded(message));
     }

@@ -150,7 +150,7 @@ async fn a_damaged_group_that_the_manifest_records_as_synced_is_not_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_last_group_is_reported_until_the_next_append() {
+async fn a_damaged_last_group_is_cut_off_and_appended_again() {
     let (source, disk) = create_source_and_old_copy().await;
     let mut follower = open_follower(&disk).unwrap();
     let (directory, tip) = (source.get_directory(), append_group(&source, &mut follower).await);
@@ -159,10 +159,10 @@ async fn a_damaged_last_group_is_reported_until_the_next_append() {
     for _ in 0..2 {
         disk.lose_power();
         follower = open_follower(&disk).unwrap();
-        assert_eq!((follower.get_tip(), follower.get_torn_tail_length()), (Some(tip), 8192));
+        assert_eq!(follower.get_tip(), Some(tip));
     }
     append_next_batch(&source, &mut follower).await.unwrap();
-    assert_eq!(follower.get_torn_tail_length(), 0);
+    assert!(follower.get_tip() > Some(tip));
 }
 
 /// On a real disk, because the promotion must interrupt another thread.

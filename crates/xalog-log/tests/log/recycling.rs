@@ -83,7 +83,7 @@ async fn a_sealed_segment_in_a_recycled_file_is_exact_or_unlisted_after_a_crash_
 #[tokio::test(start_paused = true)]
 async fn a_sealed_segment_beside_a_busy_log_has_small_batches_and_survives_a_power_loss() {
     let (disk, log) = create_idle_log(1).await;
-    let count_batches = |segment| log.open_reader(segment).unwrap().scan_headers().count();
+    let count_batches = |segment| log.open_reader(segment).unwrap().read_headers().count();
     assert_eq!(count_batches(write_sealed_segment(&log, 50).unwrap()), 2);
     for _ in 0..40 {
         let sequence = log.append(&RecordBuffer::from_metadata(vec![7; 1 << 20])).sequence;

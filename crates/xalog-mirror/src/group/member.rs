@@ -278,10 +278,12 @@ impl GroupMember {
             _ => {
                 return match (self.get_follower(), &call.request) {
                     (Some(follower), _) => follower.connect().call(call).await,
-                    (None, Request::GetStatus | Request::Vote { .. }) if self.has_elections() => {
+                    (None, Request::GetStatus | Request::InspectCopy { .. } | Request::Vote { .. })
+                        if self.has_elections() =>
+                    {
                         fail!(Unreachable, "it is not a follower yet")
                     }
-                    (None, Request::GetStatus | Request::Vote { .. }) => fail!(
+                    (None, Request::GetStatus | Request::InspectCopy { .. } | Request::Vote { .. }) => fail!(
                         Unreachable,
                         "it is starting or leads a store; only one member of a new group may have a store"
                     ),

@@ -115,7 +115,7 @@ impl Replica {
             fail!(Refused, "the copy has changed since the snapshot for which it was to be discarded")
         };
         self.staging.mark_incomplete()?;
-        *content = Content::Damaged(self.staging.create_incomplete_error());
+        *content = Content::Damaged(content.describe_damage(self.staging.create_incomplete_error()));
         drop(content);
         tracing::warn!("the volume is too small for two copies; replacing the old one with a snapshot");
         let result = self.staging.delete_files(|_, name| is_obsolete(&offer.kept_names, name));

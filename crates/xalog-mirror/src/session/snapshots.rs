@@ -79,7 +79,8 @@ impl Session<'_> {
             transfer.discard_copy(token).await?;
             // The mirror keeps its promise, so the next handshake need not ask the other members for theirs.
             self.update(|mirror| mirror.highest_tip = None);
-            link.call_for_status(self.set.create_promise_request(self.address, false).await.0).await?;
+            link.call_for_status(self.set.create_promise_request(self.address, link.epoch, false).await.0)
+                .await?;
         }
     }
 

@@ -4,7 +4,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use xalog_log::{SegmentId, StoreId, batch::BATCH_HEADER_SIZE};
+use xalog_log::{LogTip, SegmentId, StoreId, batch::BATCH_HEADER_SIZE};
 use xalog_mirror::{Mirror, MirrorError};
 use xalog_platform::{
     scheduler::Scheduler,
@@ -19,6 +19,16 @@ pub const LOG_DIRECTORY: &str = "/data/log";
 
 const UNLIMITED_CAPACITY: u64 = 1 << 40;
 
+/// Returns `None` if its segment is missing.
+fn read_last_batch(disk: &SimulatedDisk, LogTip { last_batch, next_batch, .. }: LogTip) -> Option<Vec<u8>> {
+    let name = last_batch.segment.to_string();
+    let mut bytes = has_file(disk, &name).then(|| disk.read_file(Path::new(LOG_DIRECTORY).join(&name)))?;
+    if next_batch.segment == last_batch.segment {
+        bytes.truncate(next_batch.offset as usize);
+    }
+    Some(bytes.split_off(last_batch.offset as usize))
+}
+
 pub struct MirrorMachine {
     pub address: String,
     pub disk: SimulatedDisk,
@@ -29,7 +39,8 @@ pub struct MirrorMachine {
     pub is_witness: bool,
     /// Its disk is an earlier image, whose last batch the store may have discarded.
     pub is_rolled_back: bool,
-    /// Its log was damaged while it was the only mirror. Its promise is intact, so the node must repair it.
+    /// Its log was damaged while it was the only mirror. Its promise and its last batch are intact, so the node
+    /// must repair it.
     pub needs_repair: bool,
     /// It stays down for this many more ticks.
     downtime: u32,
@@ -70,6 +81,8 @@ pub struct Deployment {
     pub has_latent_damage: bool,
     /// A discard has ended the redundancy in this round. The other mirror must have every record.
     pub has_discarded_copy: bool,
+    /// The last record that a node has made durable.
+    pub acknowledged_sequence: u64,
     pub random: SmallRng,
     pub coverage: Coverage,
     pub is_traced: bool,
@@ -93,6 +106,7 @@ impl Deployment {
             is_redundant: false,
             has_latent_damage: false,
             has_discarded_copy: false,
+            acknowledged_sequence: 0,
             random: SmallRng::seed_from_u64(seed),
             coverage: Coverage::default(),
             is_traced,
@@ -266,7 +280,7 @@ impl Deployment {
         if self.is_traced {
             eprintln!("--- damaging {path:?}");
         }
-        if self.random.random_bool(0.25) && !path.ends_with("replica") {
+        if self.random.random_bool(0.25) {
             disk.delete_file(path);
         } else {
             // Most bytes of a block are padding.
@@ -286,6 +300,32 @@ impl Deployment {
         self.stop_mirror(index);
         self.mirror_change_count += 1;
         (self.mirrors[index].disk, self.is_redundant) = (self.create_disk(), false);
+        (self.mirrors[index].is_witness, self.mirrors[index].needs_repair) = (false, false);
+    }
+
+    pub fn read_mirror_tip(&mut self, disk: &SimulatedDisk) -> Result<Option<LogTip>> {
+        let copy = disk.fork(self.random.random());
+        copy.crash_process();
+        copy.set_capacity(UNLIMITED_CAPACITY);
+        Ok(Mirror::open(&self.start_host("inspect", &copy).environment, Path::new(DATA_DIRECTORY))?
+            .get_status()
+            .tip)
+    }
+
+    /// Whether a mirror can show that the node has no successor. One that is starting does not know which mirror
+    /// confirmed a record, and so needs one that has them all.
+    pub fn has_witness(&mut self, is_node_starting: bool) -> Result<bool> {
+        for index in 0..self.mirrors.len() {
+            let MirrorMachine { is_witness, needs_repair, ref disk, .. } = self.mirrors[index];
+            let disk = disk.clone();
+            let mut has_all_records = || -> Result<bool> {
+                Ok(self.read_mirror_tip(&disk)?.is_some_and(|tip| tip.sequence >= self.acknowledged_sequence))
+            };
+            if needs_repair || (is_witness && (!is_node_starting || has_all_records()?)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Takes data from one mirror, as the failure model permits only in a redundant store.
@@ -301,8 +341,12 @@ impl Deployment {
                 "a mirror returns old"
             }
             (1, _) => {
-                self.damage_log(&self.mirrors[index].disk.clone(), &[], &["manifest", "identity"])?;
-                self.mirrors[index].needs_repair = self.mirrors.len() == 1;
+                let disk = self.mirrors[index].disk.clone();
+                let tip = self.read_mirror_tip(&disk)?.context("a mirror that counts has no tip")?;
+                let last_batch = read_last_batch(&disk, tip);
+                self.damage_log(&disk, &[], &["manifest", "identity", "replica", "replica.copy"])?;
+                self.mirrors[index].needs_repair =
+                    self.mirrors.len() == 1 && read_last_batch(&disk, tip) == last_batch;
                 "a mirror returns damaged"
             }
             (2, _) => {

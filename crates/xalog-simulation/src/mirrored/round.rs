@@ -1,8 +1,10 @@
 //! One round: every process starts, the node serves under faults, and all processes die.
 
+mod rollback;
+
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     convert::Infallible,
     ops::Range,
     path::Path,
@@ -24,7 +26,7 @@ use xalog_proto::{ErrorCode, Response};
 
 use super::{
     BACKUP_DIRECTORY,
-    deployment::{Deployment, LOG_DIRECTORY},
+    deployment::{Deployment, LOG_DIRECTORY, MirrorMachine},
     network::{Host, Network},
 };
 use crate::{
@@ -85,6 +87,9 @@ pub struct Round<'a> {
     network: Network,
     current_node: RefCell<Option<NodeProcess>>,
     fault_end_time: Cell<Instant>,
+    takes_images: Cell<bool>,
+    /// By address.
+    mirror_images: RefCell<BTreeMap<String, SimulatedDisk>>,
 }
 
 /// Makes one of the mirrors the node. Returns its disk.
@@ -106,6 +111,8 @@ pub fn promote_random_mirror(deployment: &mut Deployment) -> Result<SimulatedDis
 impl<'a> Round<'a> {
     pub fn new(deployment: &'a mut Deployment, plan: Plan) -> Self {
         Self {
+            takes_images: Cell::new(plan.has_failover),
+            mirror_images: RefCell::default(),
             plan,
             network: Network::new(deployment.random.random()),
             deployment: RefCell::new(deployment),
@@ -151,6 +158,7 @@ impl<'a> Round<'a> {
                 }
                 deployment.restart_mirrors(&self.network)?;
             }
+            self.take_mirror_images();
             sleep(Deployment::TICK).await;
         }
     }
@@ -170,13 +178,19 @@ impl<'a> Round<'a> {
             for mirror in listed.iter().filter(|mirror| mirror.phase != MirrorPhase::Dropping) {
                 let (deployment, error) =
                     (&mut **self.deployment.borrow_mut(), mirror.last_error.as_deref().unwrap_or_default());
+                let is_lost = deployment
+                    .mirrors
+                    .iter()
+                    .all(|machine| machine.address != mirror.address || !machine.is_witness);
                 if error.contains("--accept-split-brain-risk") {
-                    let has_promise =
-                        deployment.mirrors.iter().any(|machine| machine.is_witness || machine.needs_repair);
                     ensure!(
-                        !has_promise,
+                        !deployment.has_witness(mirror.phase == MirrorPhase::Awaited)?,
                         "the node needs a decision although a mirror has kept its promise: {listed:?}"
                     );
+                    refused = if is_lost { Some(mirror) } else { refused.or(Some(mirror)) };
+                } else if error.contains("it has lost its copy") {
+                    ensure!(is_lost, "the node waits for a mirror that has lost nothing: {listed:?}");
+                    deployment.record_event("a start waits for a lost copy");
                     refused = Some(mirror);
                 }
                 deployment.discard_diverged_mirror(&error.replacen("it", &mirror.address, 1));
@@ -196,7 +210,18 @@ impl<'a> Round<'a> {
             if host.is_alive()
                 && matches!(timeout(Duration::from_secs(5), link.call_for_mirrors(request)).await, Ok(Ok(_)))
             {
-                self.deployment.borrow_mut().record_event(event);
+                let deployment = &mut **self.deployment.borrow_mut();
+                deployment.record_event(event);
+                // A damaged copy that is no member may hold another history, so it is added again only empty.
+                let is_damaged = |machine: &MirrorMachine| {
+                    deployment.has_latent_damage
+                        && !machine.is_witness
+                        && refused
+                            .is_some_and(|mirror| unexpected.is_none() && mirror.address == machine.address)
+                };
+                if let Some(index) = deployment.mirrors.iter().position(is_damaged) {
+                    deployment.empty_mirror(index);
+                }
             }
         }
     }
@@ -267,8 +292,12 @@ impl<'a> Round<'a> {
         if !(is_running && self.plan.has_failover && self.deployment.borrow().is_redundant) {
             return Ok(());
         }
+        world.disk.cancel_faults();
+        let has_rollback = self.choose_bool(0.4);
+        if has_rollback {
+            self.outdate_mirror_images(&first, &engine).await?;
+        }
         let (old_disk, old_change_count) = (world.disk.clone(), self.deployment.borrow().mirror_change_count);
-        old_disk.cancel_faults();
         let old_addresses = self.deployment.borrow().list_addresses();
         let is_promotion = self.choose_bool(0.5);
         for address in old_addresses.iter().filter(|_| self.choose_bool(0.75)) {
@@ -287,13 +316,20 @@ impl<'a> Round<'a> {
                 self.start_node(world, "successor", true).await?.context("no fault was injected")?;
             is_replaced.set(true);
             world.model.acknowledge_replies(engine.get_durable_sequence());
-            self.serve_clients(world, &second, &successor, self.plan.waits_for_redundancy).await?;
+            self.serve_clients(world, &second, &successor, self.plan.waits_for_redundancy || has_rollback)
+                .await?;
             // The other mirror remembers the promise that this one forgets.
             let deployment_addresses = self.deployment.borrow().list_addresses();
-            if self.deployment.borrow().is_redundant
-                && old_addresses.len() == 2
-                && old_addresses == deployment_addresses
-            {
+            let kept_addresses: Vec<_> =
+                old_addresses.iter().filter(|address| deployment_addresses.contains(address)).collect();
+            let (is_redundant, mut old_mirror_index) = (self.deployment.borrow().is_redundant, None);
+            if let Some(address) = kept_addresses.first().filter(|_| has_rollback && is_redundant) {
+                old_mirror_index = self.roll_back_mirror(address, &second.host.name);
+                // With another of its mirrors, it would take the store back.
+                if old_mirror_index.is_some() && kept_addresses.len() == 1 {
+                    self.restart_replaced_node(&old_disk, world.options.clone()).await?;
+                }
+            } else if is_redundant && old_addresses.len() == 2 && old_addresses == deployment_addresses {
                 self.fault_end_time.set(Instant::now() + FAULT_DURATION);
                 self.network.0.lock().cut_links.insert((second.host.name.clone(), old_addresses[0].clone()));
                 self.deployment.borrow_mut().empty_mirror(0);
@@ -301,6 +337,7 @@ impl<'a> Round<'a> {
             }
             self.network.0.lock().cut_links.retain(|(sender, _)| *sender != first.host.name);
             sleep(Duration::from_secs(2)).await;
+            old_mirror_index.inspect(|index| self.deployment.borrow_mut().empty_mirror(*index));
             Ok(())
         };
         let result = tokio::select! {
@@ -357,6 +394,7 @@ impl<'a> Round<'a> {
             result = work => result,
         };
         process.model.borrow_mut().tolerated_codes.retain(|code| *code != ErrorCode::Overloaded);
+        self.deployment.borrow_mut().acknowledged_sequence = engine.get_durable_sequence();
         if has_recovered.get() {
             process.model.borrow_mut().acknowledge_replies(engine.get_durable_sequence());
         }

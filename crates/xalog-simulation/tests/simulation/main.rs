@@ -4,6 +4,8 @@ mod counter_threads;
 mod full_disk;
 mod fuzzing;
 mod group;
+mod mirror_damage;
+mod mirror_evidence;
 mod mirror_rejoin;
 mod mirror_setup;
 mod mirror_space;

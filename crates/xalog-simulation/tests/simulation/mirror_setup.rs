@@ -1,6 +1,6 @@
 //! A node with mirrors on simulated disks, for tests that inject chosen faults.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -9,7 +9,7 @@ use xalog_engine::{Engine, EngineOptions, create_store};
 use xalog_log::{LogError, MIN_SEGMENT_SIZE};
 use xalog_mirror::{
     Mirror, MirrorError, MirroredNode, promote_mirror,
-    protocol::{Call, MirrorPhase, Peer, ReplicaStatus, Reply, Request, Transport},
+    protocol::{Call, Link, MirrorPhase, Peer, ReplicaStatus, Reply, Request, Transport},
 };
 use xalog_platform::{
     Environment,
@@ -18,9 +18,11 @@ use xalog_platform::{
     simulated_scheduler::{Delays, SimulatedScheduler},
 };
 use xalog_proto::{Completion, Operation, Response, Xid};
-use xalog_simulation::{DATA_DIRECTORY, requests::*};
+use xalog_simulation::{DATA_DIRECTORY, mirrored::delete_replica_files, requests::*};
 
 pub const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(600);
+/// In simulated time. A start that needs no operator takes less than a second.
+pub const START_TIMEOUT: Duration = Duration::from_secs(30);
 pub const CAPACITY: u64 = 2 << 20;
 /// One commit then takes two blocks.
 const VALUE_LENGTH: usize = 7000;
@@ -35,6 +37,7 @@ pub struct NetworkState {
     pub transfer_count: usize,
     /// The mirror that receives no `Promise` request.
     pub lost_promise_index: Option<usize>,
+    pub lost_promise_calls: Vec<Call>,
 }
 
 /// A mirror's address is its index. Delays the files of snapshots, and not the batches.
@@ -60,6 +63,9 @@ impl Peer for Connection {
         let (network, index) = (self.network.clone(), self.mirror_index);
         let is_lost =
             matches!(call.request, Request::Promise { .. }) && state.lost_promise_index == Some(index);
+        if is_lost {
+            state.lost_promise_calls.push(call.clone());
+        }
         let delay = if self.is_for_files { state.file_delay } else { Duration::ZERO };
         Box::pin(async move {
             if !delay.is_zero() {
@@ -131,19 +137,38 @@ impl Setup {
         setup
     }
 
-    fn create_environment(&self, disk: &SimulatedDisk) -> Environment {
+    pub fn create_environment(&self, disk: &SimulatedDisk) -> Environment {
         self.network.scheduler.create_environment(disk)
     }
 
     pub fn create_node(&self) -> Arc<MirroredNode> {
-        let addresses = (0..self.mirror_disks.len()).map(|index| index.to_string()).collect();
+        self.create_node_with_mirrors(0..self.mirror_disks.len())
+    }
+
+    /// After the first start, an empty `node_disk` becomes a replacement of the node.
+    pub fn create_node_with_mirrors(&self, indices: Range<usize>) -> Arc<MirroredNode> {
+        let addresses = indices.map(|index| index.to_string()).collect();
+        let store_id = self.process.as_ref().map(|(_, engine)| engine.get_store_id());
         let (environment, transport) =
             (self.create_environment(&self.node_disk), Arc::new(self.network.clone()));
-        MirroredNode::new(environment, transport, Path::new(DATA_DIRECTORY), addresses, None)
+        MirroredNode::new(environment, transport, Path::new(DATA_DIRECTORY), addresses, store_id)
     }
 
     pub async fn start_node(&mut self) {
         self.open_engine(self.create_node()).await;
+    }
+
+    /// The start must wait for that mirror, and must require the risk to be accepted if and only if `has_risk`.
+    pub async fn start_node_without_first_mirror(&mut self, has_risk: bool) {
+        let node = self.create_node();
+        let drop_first_mirror = async {
+            sleep(START_TIMEOUT).await;
+            assert_eq!(drop_mirror(&node, 0, false).await.is_err(), has_risk);
+            if has_risk {
+                drop_mirror(&node, 0, true).await.unwrap();
+            }
+        };
+        tokio::join!(self.open_engine(node.clone()), drop_first_mirror);
     }
 
     pub fn crash_node(&self) {
@@ -177,6 +202,17 @@ impl Setup {
     pub fn stop_mirror(&self, index: usize) {
         self.network.state.lock().mirrors.remove(&index);
         self.mirror_disks[index].lose_power();
+    }
+
+    pub fn restart_mirror_on(&mut self, index: usize, disk: SimulatedDisk) {
+        self.stop_mirror(index);
+        self.mirror_disks[index] = disk;
+        self.start_mirror(index);
+    }
+
+    pub fn needs_decision(&self) -> bool {
+        let mut errors = self.get_node().list_mirrors().into_iter().filter_map(|mirror| mirror.last_error);
+        errors.any(|error| error.contains("--accept-split-brain-risk"))
     }
 
     pub async fn wait_for<T>(&self, name: &str, future: impl Future<Output = T>) -> T {
@@ -250,7 +286,7 @@ impl Setup {
         let (disk, path) = (self.mirror_disks[0].fork(1), Path::new(DATA_DIRECTORY));
         disk.lose_power();
         promote_mirror(&self.create_environment(&disk), path, &[], false)?;
-        disk.delete_file(path.join("log/replica"));
+        delete_replica_files(&disk);
         disk.set_capacity(4 * CAPACITY);
         Ok(Engine::open(self.create_environment(&disk), path, build_options(), &Default::default()).unwrap())
     }
@@ -274,4 +310,32 @@ pub async fn start_with_outdated_mirror() -> Setup {
     setup.stop_mirror(0);
     setup.overwrite_rows(count_rows(55)).await;
     setup
+}
+
+/// Every mirror has its spare segments and the latest checkpoint, so its manifest does not record the next batch.
+pub async fn start_idle_store(mirror_count: usize) -> Setup {
+    let mut setup = Setup::start(mirror_count, CAPACITY).await;
+    setup.write_rows([0], Some(0)).await;
+    sleep(Duration::from_secs(60)).await;
+    setup
+}
+
+pub async fn drop_mirror(
+    node: &Arc<MirroredNode>,
+    index: usize,
+    accepts_split_brain_risk: bool,
+) -> Result<(), MirrorError> {
+    let request = Request::DropMirror { address: index.to_string(), accepts_split_brain_risk };
+    Link::new(node.create_peer(), 0).call_for_mirrors(request).await.map(drop)
+}
+
+pub async fn add_mirror(node: &Arc<MirroredNode>, index: usize) {
+    let request = Request::AddMirror { address: index.to_string() };
+    Link::new(node.create_peer(), 0).call_for_mirrors(request).await.unwrap();
+}
+
+/// Returns `None` if the start waits.
+pub async fn try_start(node: &Arc<MirroredNode>) -> Option<Result<(), MirrorError>> {
+    let result = timeout(START_TIMEOUT, node.open_engine(build_options(), Arc::default())).await;
+    result.ok().map(|result| result.map(drop))
 }

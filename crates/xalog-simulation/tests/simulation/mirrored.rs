@@ -32,6 +32,8 @@ fn promises_hold_when_disks_are_lost_and_nodes_are_replaced() {
         "a running node is replaced", "a replaced node finds an empty mirror", "a mirror is verified",
         "a backup is verified", "a backup is interrupted", "a mirror's volume is full",
         "the last mirror is replaced", "two histories acknowledge records", "a start refuses two histories",
+        "a replaced node finds an old mirror", "a replaced node restarts beside an old mirror",
+        "a start waits for a lost copy",
     ];
     for name in required_events {
         assert!(coverage.get_count("mirroring", name) > 0, "in no run {name}\n{}", coverage);

@@ -459,7 +459,13 @@ async fn a_replaced_node_recognizes_its_successor_by_a_promise_alone() {
 
 #[tokio::test]
 async fn a_node_recognizes_the_promise_of_its_own_interrupted_start() {
-    wait_for_states(&start_with_promise_only(false).await, &["counting", "counting"]).await;
+    let node = start_with_promise_only(false).await;
+    wait_for_states(&node, &["awaited"]).await;
+    let address = node.process.mirrors[0].get_endpoint();
+    // After a foreign promise, the drop would need the flag.
+    node.run_command(&["drop-mirror", &address]).assert_success();
+    wait_for_states(&node, &["counting"]).await;
+    node.run_command(&["add-mirror", &address]).assert_success();
 }
 
 #[tokio::test]

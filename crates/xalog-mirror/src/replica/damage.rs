@@ -1,0 +1,201 @@
+//! What a copy still shows of itself when its log does not open.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use xalog_log::{
+    Batch, IDENTITY_FILE_NAME, Identity, IoAction, IoContext, Location, LogError, LogTip, MANIFEST_FILE_NAME,
+    MAX_UNCONFIRMED_BATCH_COUNT, Manifest, SegmentId, SegmentReader,
+    batch::{BLOCK_SIZE, BatchHeader},
+    metadata_file,
+};
+
+use super::{Content, Replica};
+use crate::{
+    error::Result,
+    snapshot::{MAX_CHUNK_SIZE, StoreFiles, catch_file_damage},
+};
+
+pub(super) struct Damage {
+    pub error: LogError,
+    pub identity: Option<Identity>,
+    pub manifest: Option<Arc<Manifest>>,
+    /// The copy has had every batch up to this tip, and may have confirmed them. `None` until that is known.
+    pub reached_tip: Option<LogTip>,
+}
+
+impl Damage {
+    pub fn read(files: &StoreFiles, error: LogError) -> Result<Self, LogError> {
+        fn read_file<T: DeserializeOwned>(files: &StoreFiles, name: &str) -> Result<Option<T>, LogError> {
+            let result =
+                metadata_file::read(&*files.environment.file_system, &files.log_directory.join(name));
+            Ok(catch_file_damage(result)?.flatten())
+        }
+        let (identity, manifest) =
+            (read_file(files, IDENTITY_FILE_NAME)?, read_file(files, MANIFEST_FILE_NAME)?);
+        Ok(Self { error, identity, manifest: manifest.map(Arc::new), reached_tip: None })
+    }
+}
+
+impl Content {
+    pub fn get_identity(&self) -> Option<Identity> {
+        match self {
+            Self::Empty => None,
+            Self::Damaged(damage) => damage.identity,
+            Self::Intact(log) => Some(log.get_directory().get_identity()),
+        }
+    }
+
+    pub fn get_manifest(&self) -> Option<Arc<Manifest>> {
+        match self {
+            Self::Empty => None,
+            Self::Damaged(damage) => damage.manifest.clone(),
+            Self::Intact(log) => Some(log.get_directory().get_manifest()),
+        }
+    }
+
+    pub fn get_reached_tip(&self) -> Option<LogTip> {
+        match self {
+            Self::Empty => None,
+            Self::Damaged(damage) => damage.reached_tip,
+            Self::Intact(log) => log.get_tip(),
+        }
+    }
+
+    pub fn describe_damage(&self, error: LogError) -> Damage {
+        let (identity, manifest) = (self.get_identity(), self.get_manifest());
+        Damage { error, identity, manifest, reached_tip: self.get_reached_tip() }
+    }
+
+    pub fn mark_damaged(&mut self, error: LogError) {
+        tracing::error!(%error, "the copy is damaged, and does not count until the node has repaired it");
+        *self = Self::Damaged(self.describe_damage(error));
+    }
+}
+
+/// Reads the head segments without the manifest.
+pub struct LogScanner<'a> {
+    files: &'a StoreFiles,
+    /// Without it, no batch is recognizable.
+    salt: Option<u64>,
+    /// An unreadable block is then part of the damage. In an intact copy it is an error.
+    is_damaged: bool,
+}
+
+impl LogScanner<'_> {
+    fn catch_damage<T>(&self, result: Result<T, LogError>) -> Result<Option<T>, LogError> {
+        if self.is_damaged { catch_file_damage(result) } else { result.map(Some) }
+    }
+
+    fn open_segment(&self, segment: SegmentId) -> Result<Option<SegmentReader>, LogError> {
+        let Some(salt) = self.salt else { return Ok(None) };
+        let path = self.files.log_directory.join(segment.to_string());
+        self.catch_damage(self.files.open_segment(path, segment, salt))
+    }
+
+    /// Returns the first result of `visit` for the valid headers, last first.
+    fn find_in_reverse<T>(
+        &self,
+        mut visit: impl FnMut(&mut SegmentReader, u32, BatchHeader) -> Result<Option<T>, LogError>,
+    ) -> Result<Option<T>, LogError> {
+        let directory = &self.files.log_directory;
+        let names = self
+            .files
+            .environment
+            .file_system
+            .list_directory(directory)
+            .with_path(IoAction::List, directory)?;
+        let segments: BTreeSet<_> = names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
+        for segment in segments.into_iter().rev().filter(|segment| segment.is_head()) {
+            let Some(mut reader) = self.open_segment(segment)? else { continue };
+            let mut headers = Vec::new();
+            for offset in (0..reader.get_file_length() as u32).step_by(BLOCK_SIZE) {
+                headers.extend(self.catch_damage(reader.read_header(offset))?.flatten().zip(Some(offset)));
+            }
+            for (header, offset) in headers.into_iter().rev() {
+                if let Some(result) = visit(&mut reader, offset, header)? {
+                    return Ok(Some(result));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_intact_batch<'r>(
+        &self,
+        reader: &'r mut SegmentReader,
+        offset: u32,
+    ) -> Result<Option<Batch<'r>>, LogError> {
+        Ok(self.catch_damage(reader.read_batch(offset))?.flatten().filter(Batch::is_intact))
+    }
+
+    /// The tip after the last intact batch. A part of a batch may be from before its confirmation.
+    pub fn find_last_intact_tip(&self) -> Result<Option<LogTip>, LogError> {
+        self.find_in_reverse(|reader, offset, _| {
+            Ok(self.read_intact_batch(reader, offset)?.map(|batch| batch.compute_tip()))
+        })
+    }
+
+    /// The last batch that has records.
+    pub fn find_last_record_header(&self) -> Result<Option<BatchHeader>, LogError> {
+        self.find_in_reverse(|_, _, header| Ok((header.body_length > 0).then_some(header)))
+    }
+
+    /// Finds the last batch of a node's copy whose predecessors were certainly confirmed: the marker
+    /// of an idle log, or the first of as many batches as can be unconfirmed at a time.
+    pub fn find_last_settled_header(&self) -> Result<Option<BatchHeader>, LogError> {
+        let (mut batch_count, mut empty_batch) = (0, None::<BatchHeader>);
+        self.find_in_reverse(|_, _, header| {
+            // The first batch of an incarnation and the last of a segment can be empty too.
+            let idle_marker = empty_batch.filter(|later| later.incarnation == header.incarnation);
+            empty_batch = (header.body_length == 0 && !header.ends_segment).then_some(header);
+            batch_count += usize::from(header.body_length > 0);
+            Ok(idle_marker.or((batch_count == MAX_UNCONFIRMED_BATCH_COUNT).then_some(header)))
+        })
+    }
+
+    /// Returns intact batches of one segment that continue `tip` in its incarnation.
+    pub fn read_batches_after(&self, mut tip: LogTip) -> Result<Bytes, LogError> {
+        let (Location { segment, .. }, mut bytes) = (tip.next_batch, Vec::new());
+        let mut reader = self.open_segment(segment)?;
+        while let Some(reader) = &mut reader
+            && tip.next_batch.segment == segment
+            && bytes.len() < MAX_CHUNK_SIZE as usize
+            && let Some(batch) = self.read_intact_batch(reader, tip.next_batch.offset)?
+            && (batch.header.incarnation, batch.header.first_sequence) == (tip.incarnation, tip.sequence + 1)
+        {
+            bytes.extend_from_slice(batch.bytes);
+            tip = batch.compute_tip();
+        }
+        Ok(bytes.into())
+    }
+}
+
+impl Replica {
+    /// `store_salt` is from another copy, in case this one has lost its identity.
+    pub fn create_scanner(&self, store_salt: Option<u64>) -> LogScanner<'_> {
+        let content = self.content.lock();
+        let salt = content.get_identity().map(|identity| identity.salt).or(store_salt);
+        LogScanner { files: &self.files, salt, is_damaged: matches!(*content, Content::Damaged(_)) }
+    }
+
+    /// Lets [`Self::get_reached_tip`] answer for a copy that was damaged when it was opened.
+    pub fn scan_damaged_copy(&self, store_salt: Option<u64>) -> Result<()> {
+        let is_unscanned =
+            || matches!(*self.content.lock(), Content::Damaged(Damage { reached_tip: None, .. }));
+        if is_unscanned() {
+            let _guard = self.removed_segments.lock();
+            let tip = self.create_scanner(store_salt).find_last_intact_tip()?;
+            if let Content::Damaged(damage) = &mut *self.content.lock() {
+                damage.reached_tip = damage.reached_tip.or(tip);
+            }
+        }
+        Ok(())
+    }
+
+    /// The tip, or that after the last batch which a damaged copy is known to have had.
+    pub fn get_reached_tip(&self) -> Option<LogTip> {
+        self.content.lock().get_reached_tip()
+    }
+}

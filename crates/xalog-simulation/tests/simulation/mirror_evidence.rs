@@ -1,0 +1,291 @@
+//! A node uses a mirror, or serves its own disk, only with evidence that neither is old.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
+use xalog_mirror::{MirroredNode, protocol::MirrorPhase};
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_simulation::DATA_DIRECTORY;
+
+use crate::mirror_setup::{START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, try_start};
+
+/// Returns the node, which has given up a start that waits for `expected_reason`.
+async fn assert_restart_waits(setup: &Setup, expected_reason: &str) -> Arc<MirroredNode> {
+    setup.crash_node();
+    let node = setup.create_node();
+    assert!(try_start(&node).await.is_none(), "the node does not wait: {:?}", node.list_mirrors());
+    let mirrors = node.list_mirrors();
+    assert!(mirrors[0].last_error.as_ref().unwrap().contains(expected_reason), "{mirrors:?}");
+    node
+}
+
+async fn write_confirmed_batches(setup: &mut Setup) {
+    setup.write_rows(0..=MAX_UNCONFIRMED_BATCH_COUNT as u64, Some(1)).await;
+}
+
+async fn remove_only_mirror(setup: &Setup) {
+    drop_mirror(setup.get_node(), 0, true).await.unwrap();
+    setup.wait_until("the drop", || setup.get_node().list_mirrors().is_empty()).await;
+}
+
+/// Returns a copy of `disk` that has only the files whose paths satisfy `is_kept`.
+fn copy_files(disk: &SimulatedDisk, is_kept: impl Fn(&str) -> bool) -> SimulatedDisk {
+    let copy = disk.fork(1);
+    let paths = copy.list_files(DATA_DIRECTORY).into_iter();
+    paths.filter(|path| !is_kept(path.to_str().unwrap())).for_each(|path| copy.delete_file(path));
+    copy
+}
+
+#[test]
+fn a_rolled_back_mirror_is_no_witness_after_a_restart() {
+    for is_rolled_back in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(2).await;
+            let image = setup.mirror_disks[1].fork(1);
+            write_confirmed_batches(&mut setup).await;
+            sleep(Duration::from_secs(1)).await;
+            setup.stop_mirror(0);
+            if is_rolled_back {
+                setup.restart_mirror_on(1, image);
+            }
+            let node = assert_restart_waits(&setup, "it is stopped").await;
+            assert_eq!(drop_mirror(&node, 0, false).await.is_err(), is_rolled_back);
+        });
+    }
+}
+
+async fn assert_image_is_refused(mut setup: Setup, image: SimulatedDisk) {
+    setup.restart_mirror_on(0, image);
+    assert_eq!(setup.get_mirror_status(0).tip, None);
+    setup.wait_until("the refusal", || setup.needs_decision()).await;
+    assert_restart_waits(&setup, "--accept-split-brain-risk").await;
+}
+
+#[test]
+fn an_image_from_before_the_first_copy_is_no_witness() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        let image = copy_files(&setup.mirror_disks[0], |path| path.contains("replica"));
+        assert_image_is_refused(setup, image).await;
+    });
+}
+
+#[test]
+fn an_old_log_beside_a_current_index_is_no_witness() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        let image = copy_files(&setup.mirror_disks[0], |path| path.contains("/log/"));
+        write_confirmed_batches(&mut setup).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        for path in setup.mirror_disks[0].list_files("/data/index") {
+            image.write_file(&path, &setup.mirror_disks[0].read_file(&path));
+        }
+        assert_image_is_refused(setup, image).await;
+    });
+}
+
+#[test]
+fn a_damaged_mirror_that_has_its_last_batch_is_a_witness() {
+    for (name, restarts_node) in
+        [("manifest", false), ("manifest", true), ("identity", false), ("identity", true)]
+    {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            setup.stop_mirror(0);
+            setup.mirror_disks[0].flip_bit(Path::new("/data/log").join(name), 0, 0);
+            setup.start_mirror(0);
+            if restarts_node {
+                setup.crash_node();
+                setup.start_node().await;
+            }
+            setup.write_rows([1], Some(1)).await;
+            setup.audit_mirror().await;
+        });
+    }
+}
+
+#[test]
+fn a_node_restarts_without_a_decision_during_the_first_copy() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        remove_only_mirror(&setup).await;
+        write_confirmed_batches(&mut setup).await;
+        setup.restart_mirror_on(0, SimulatedDisk::new(3));
+        setup.network.state.lock().file_delay = 2 * START_TIMEOUT;
+        setup.crash_node();
+        let node = setup.create_node();
+        assert!(try_start(&node).await.is_none());
+        assert_eq!(node.list_mirrors()[0].phase, MirrorPhase::CatchingUp);
+        setup.node_disk.crash_process();
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        setup.start_node().await;
+        setup.audit_mirror().await;
+    });
+}
+
+#[test]
+fn a_delayed_promise_request_does_not_replace_a_later_promise() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.crash_node();
+        setup.network.state.lock().lost_promise_index = Some(0);
+        assert!(try_start(&setup.create_node()).await.is_none());
+        setup.network.state.lock().lost_promise_index = None;
+        setup.node_disk = SimulatedDisk::new(3);
+        setup.start_node().await;
+
+        let delayed_call = setup.network.state.lock().lost_promise_calls.pop().unwrap();
+        let successor_epoch = setup.get_engine().get_log().get_incarnation();
+        assert!(delayed_call.epoch > successor_epoch);
+        assert!(setup.network.create_peer("0", false).call(delayed_call).await.is_err());
+        assert_eq!(setup.get_mirror_status(0).promised_epoch, successor_epoch);
+    });
+}
+
+#[test]
+fn a_start_names_the_mirror_that_gives_no_promise() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.crash_node();
+        setup.network.state.lock().lost_promise_index = Some(0);
+        setup.start_node_without_first_mirror(false).await;
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+#[test]
+fn a_damaged_node_keeps_the_intact_batches_that_its_mirror_lacks() {
+    for name in ["manifest", "identity"] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            let image = setup.mirror_disks[0].fork(1);
+            setup.write_rows(0..2, Some(1)).await;
+            setup.crash_node();
+            setup.node_disk.flip_bit(Path::new("/data/log").join(name), 0, 0);
+            setup.restart_mirror_on(0, image);
+            setup.start_node().await;
+            setup.audit_rows(setup.get_engine()).await;
+        });
+    }
+}
+
+#[test]
+fn a_start_waits_for_a_mirror_that_has_lost_its_copy() {
+    for is_emptied in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(2).await;
+            setup.stop_mirror(1);
+            let old_node_disk = setup.node_disk.fork(1);
+            setup.write_rows(0..3, Some(1)).await;
+            setup.crash_node();
+            old_node_disk.crash_process();
+            setup.node_disk = old_node_disk;
+            let disk = copy_files(&setup.mirror_disks[0], |path| !is_emptied && !path.ends_with("manifest"));
+            setup.restart_mirror_on(0, disk);
+            setup.start_mirror(1);
+            assert_restart_waits(&setup, "records that only it").await;
+        });
+    }
+}
+
+#[test]
+fn a_drop_that_no_mirror_has_stored_does_not_hide_a_mirror_of_the_successor() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.stop_mirror(0);
+        setup.network.state.lock().lost_promise_index = Some(1);
+        drop_mirror(setup.get_node(), 0, false).await.unwrap();
+        setup.wait_until("the drop", || setup.get_node().list_mirrors().len() == 1).await;
+        setup.crash_node();
+        setup.network.state.lock().lost_promise_index = None;
+        setup.start_mirror(0);
+
+        let old_node_disk = std::mem::replace(&mut setup.node_disk, SimulatedDisk::new(3));
+        setup.start_node().await;
+        setup.stop_mirror(1);
+        setup.write_rows([0], Some(1)).await;
+        setup.crash_node();
+        setup.start_mirror(1);
+
+        setup.node_disk = old_node_disk;
+        setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+#[test]
+fn a_dropped_mirror_with_a_full_volume_cannot_be_promoted() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        setup.mirror_disks[0].take_free_space();
+        remove_only_mirror(&setup).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.mirror_disks[0].set_capacity(u64::MAX / 2);
+        let error = setup.promote_copy().err().expect("the dropped mirror was promoted");
+        assert!(error.to_string().contains("was dropped"), "{error}");
+        setup.wait_until("the notification", || !setup.get_mirror_status(0).has_joined()).await;
+    });
+}
+
+#[test]
+fn a_disk_from_before_a_mirror_was_added_again_does_not_serve_alone() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        remove_only_mirror(&setup).await;
+        let image = setup.node_disk.fork(1);
+        add_mirror(setup.get_node(), 0).await;
+        setup.wait_for_mirror().await;
+        setup.write_rows([0], Some(1)).await;
+        setup.crash_node();
+        image.crash_process();
+        setup.node_disk = image;
+        let error = try_start(&setup.create_node_with_mirrors(0..0)).await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("--mirror 0"), "{error}");
+        setup.start_node().await;
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+#[test]
+fn a_copy_of_one_mirror_does_not_count_as_the_other() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        let copy = setup.mirror_disks[0].fork(1);
+        copy.crash_process();
+        setup.stop_mirror(1);
+        setup
+            .wait_until("the session's end", || setup.get_node().list_mirrors()[1].last_error.is_some())
+            .await;
+        setup.restart_mirror_on(1, copy);
+        setup.write_rows([0], Some(1)).await;
+        sleep(Duration::from_secs(5)).await;
+        let mirrors = setup.get_node().list_mirrors();
+        assert_eq!([mirrors[0].phase, mirrors[1].phase], [MirrorPhase::Counting, MirrorPhase::Unreachable]);
+        assert!(mirrors[1].last_error.as_ref().unwrap().contains("a copy of it"), "{mirrors:?}");
+    });
+}
+
+#[test]
+fn a_missing_or_damaged_state_file_is_restored_from_its_copy() {
+    for is_missing in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            // The second loss shows that the first start has restored the redundancy.
+            for path in ["/data/log/replica", "/data/log/replica.copy", "/data/log/replica"] {
+                setup.crash_node();
+                setup.stop_mirror(0);
+                for disk in [&setup.node_disk, &setup.mirror_disks[0]] {
+                    if is_missing { disk.delete_file(path) } else { disk.flip_bit(path, 20, 0) }
+                }
+                setup.start_mirror(0);
+                assert!(setup.mirror_disks[0].list_files(DATA_DIRECTORY).contains(&path.into()));
+                setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
+                assert_eq!(setup.get_node().list_mirrors().len(), 1, "the node serves alone");
+                setup.write_rows([1], Some(1)).await;
+                setup.audit_mirror().await;
+            }
+        });
+    }
+}

@@ -1,0 +1,10 @@
+# After its first damaged segment, a mirror's scrub skipped the others
+
+Status: fixed
+Scripts: mirrors/scrub-skips-segments-after-damage
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** the mirror counted again with three of four damaged segments unrepaired, for six hours.
+- **Cause:** a check that could not run, because the copy awaited its repair, counted as passed.
+- **Fix:** the pass waits for the repair and goes on with the same segment. It also waits for an empty copy to be filled.
+- **Test:** `crates/xalog-simulation/tests/simulation/mirror_damage.rs`, `one_pass_of_the_scrub_finds_every_damaged_segment`.

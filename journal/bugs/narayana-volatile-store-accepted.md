@@ -1,7 +1,7 @@
 # Object stores that lose decisions or never roll back pass the startup check
 
 Status: fixed
-Scripts: jta/narayana-volatile-store-accepted, jta/narayana-slot-store-never-rolls-back, jta/known-k17-equal-names (K17)
+Scripts: jta/narayana-volatile-store-accepted, jta/narayana-slot-store-never-rolls-back, jta/known-k17-equal-names, clients1/narayana-jdbc-drop-table-accepted (K17)
 
 - **Found by:** a model tester.
 - **Symptom:** stores in memory lost decisions, the slot store left undecided branches locked, and two JDBC stores under one name rolled back each other's branches.

@@ -35,7 +35,7 @@ public abstract class ManagerAdapter {
     /** Whether recovery may see a branch that names no log. */
     protected abstract boolean acceptsUnmarkedBranch(Xid xid);
 
-    /** This thread's transaction, compared by identity. Always null if the manager reports suspensions through XA. */
+    /** This thread's transaction, compared by identity. Null if it has none. */
     protected abstract Object getCurrentTransaction();
 
     /**

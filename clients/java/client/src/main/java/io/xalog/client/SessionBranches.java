@@ -6,8 +6,9 @@ import java.util.List;
 /**
  * The branches with which one session is associated, and the choice among them for an operation.
  *
- * <p>XA permits one. Narayana, however, suspends a transaction without telling its resources, so under its adapter
- * there is one for each transaction, and an operation runs only in that of the calling thread.
+ * <p>XA permits one. Narayana, however, suspends a transaction without telling its resources, and no manager
+ * tells them of another thread. So under an adapter there is one for each transaction, and an operation runs only in
+ * that of the calling thread.
  */
 final class SessionBranches {
     /** transaction is null unless an adapter reports it. */

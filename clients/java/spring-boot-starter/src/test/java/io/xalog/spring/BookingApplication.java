@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.xalog.testing.HookResource;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import javax.transaction.xa.XAResource;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
@@ -26,6 +27,7 @@ class BookingApplication {
     /**
      * With the property "crash", halts during a booking on that sailing: between the commits if its name starts with
      * "commit", and otherwise after the prepares. With the property "exit", closes the context at once.
+     * With the property "load", books on that sailing from 64 threads, and prints "booked" for each booking.
      */
     public static void main(String[] arguments) throws Exception {
         ApplicationContext context = SpringApplication.run(BookingApplication.class, arguments);
@@ -38,6 +40,15 @@ class BookingApplication {
                     .getTransactionManager().getTransaction().enlistResource(crash);
             context.getBean(BookingApplication.class)
                     .bookSlot(step, isDecided ? hook : NO_HOOK, isDecided ? NO_HOOK : hook);
+        }
+        String sailing = context.getEnvironment().getProperty("load");
+        for (int index = 0; sailing != null && index < 64; index++) {
+            new Thread(new FutureTask<Void>(() -> {
+                while (true) {
+                    context.getBean(BookingApplication.class).bookSlot(sailing, NO_HOOK, NO_HOOK);
+                    System.out.println("booked");
+                }
+            })).start();
         }
         if (context.getEnvironment().containsProperty("exit")) {
             SpringApplication.exit(context);

@@ -124,13 +124,16 @@ class XalogAutoConfigurationTest {
         });
     }
 
-    /** Waits for locks, for less time than Narayana's periodic recovery needs. */
     private void assertCounters(String sailing, long expectedFreeSlots, long expectedAmountDue) {
-        List<Long> counters = Retries.callTransaction(Duration.ofSeconds(100), () -> observers.stream()
+        assertEquals(List.of(expectedFreeSlots, expectedAmountDue), readCounters(sailing));
+    }
+
+    /** Waits for locks, for less time than Narayana's periodic recovery needs. */
+    private List<Long> readCounters(String sailing) {
+        return Retries.callTransaction(Duration.ofSeconds(100), () -> observers.stream()
                 .map(observer -> observer.get(sailing.getBytes(UTF_8)))
                 .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
                 .toList());
-        assertEquals(List.of(expectedFreeSlots, expectedAmountDue), counters);
     }
 
     @Test
@@ -211,11 +214,45 @@ class XalogAutoConfigurationTest {
         assertCounters("commit-and-exit", 4, 100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"TERM,false", "TERM,true", "KILL,false", "KILL,true"})
+    void stopUnderLoadSplitsAndLosesNoBooking(String signal, boolean stopsNode, @TempDir Path directory)
+            throws Exception {
+        String sailing = signal + "-" + stopsNode;
+        long slotCount = 1_000_000;
+        createSailing(sailing, slotCount);
+        List<String> arguments = buildJvmArguments(sailing);
+        long reportedCount = 0;
+        try (ChildProcess jvm = startJvm(List.of("-Dload=" + sailing), arguments, directory)) {
+            for (; reportedCount < 500; reportedCount++) {
+                jvm.readUntil("booked");
+            }
+            if (stopsNode) {
+                servers.get(0).kill();
+            }
+            jvm.sendSignal(signal);
+            reportedCount += jvm.readRemainingLines("booked").size();
+        }
+        try (ChildProcess jvm = startJvm(List.of(), arguments, directory)) {
+            if (stopsNode) {
+                servers.get(0).start();
+            }
+            long bookingCount = slotCount - readCounters(sailing).get(0);
+            assertCounters(sailing, slotCount - bookingCount, 100 * bookingCount);
+            assertTrue(bookingCount >= reportedCount, bookingCount + " bookings remain of " + reportedCount);
+            jvm.checkIsAlive();
+        }
+    }
+
+    private List<String> buildJvmArguments(String nodeIdentifier) {
+        return List.of(buildArguments(Map.of("xalog.narayana.node-identifier", nodeIdentifier,
+                "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
+    }
+
     /** Returns the arguments that restart the JVM on the same log. */
     private List<String> crashDuringBooking(String step, Path directory) throws Exception {
         createSailing(step, 5);
-        List<String> arguments = List.of(buildArguments(Map.of("xalog.narayana.node-identifier", step,
-                "xalog.narayana.log-directory", "log", "spring.main.lazy-initialization", "true")));
+        List<String> arguments = buildJvmArguments(step);
         try (ChildProcess jvm = startJvm(List.of("-Dcrash=" + step), arguments, directory)) {
             jvm.readUntil("result crashed");
         }

@@ -75,6 +75,12 @@ public final class ChildProcess implements AutoCloseable {
         throw createFailure("ended before printing \"" + prefix + "\"");
     }
 
+    /** Like {@link #readUntil}, for every such line until the process has ended. */
+    public List<String> readRemainingLines(String prefix) {
+        return output.lines().filter(line -> line.startsWith(prefix)).map(line -> line.substring(prefix.length()))
+                .toList();
+    }
+
     public void writeLine(String line) throws IOException {
         process.getOutputStream().write((line + "\n").getBytes(StandardCharsets.UTF_8));
         process.getOutputStream().flush();

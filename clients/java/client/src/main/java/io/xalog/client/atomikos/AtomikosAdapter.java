@@ -1,6 +1,7 @@
 package io.xalog.client.atomikos;
 
 import com.atomikos.datasource.xa.XID;
+import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
 import io.xalog.client.ManagerAdapter;
 import java.util.Set;
@@ -51,7 +52,8 @@ final class AtomikosAdapter extends ManagerAdapter {
 
     @Override
     protected Object getCurrentTransaction() {
-        return null;
+        CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
+        return manager == null ? null : manager.getCompositeTransaction();
     }
 
     private static String getTransactionId(Xid xid) {

@@ -22,7 +22,7 @@ public final class AtomikosPlugin implements TransactionServicePlugin, OltpLogFa
     public void beforeInit() {
         List<AtomikosResource> resources = listResources();
         if (!resources.isEmpty()) {
-            AtomikosSettings.disableRetries();
+            AtomikosSettings.overrideDefaults();
             AtomikosSettings.checkProperties(Configuration.getResources().size() > resources.size());
         }
         AtomikosSettings.checkResourceNames(resources.stream().map(AtomikosResource::getName).toList());

@@ -30,12 +30,14 @@ final class AtomikosSettings {
         return Path.of(settings.getLogBaseDir(), "xalog-" + settings.getLogBaseName() + extension).toAbsolutePath();
     }
 
-    /**
-     * Atomikos sleeps before it repeats a failed commit or rollback. If that sleep is interrupted, it drops the message
-     * and waits for its reply for ever. The client resends decisions itself, and recovery those of other resources.
-     */
-    static void disableRetries() {
-        Configuration.getConfigProperties().setProperty(ConfigProperties.OLTP_MAX_RETRIES_PROPERTY_NAME, "0");
+    /** A system property takes precedence over these, so {@link #checkProperties} checks them too. */
+    static void overrideDefaults() {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        // Atomikos sleeps before it repeats a decision. If that sleep is interrupted, it drops the message and waits
+        // for its reply for ever. The client resends decisions itself, and recovery those of other resources.
+        settings.setProperty(ConfigProperties.OLTP_MAX_RETRIES_PROPERTY_NAME, "0");
+        // A subtransaction has its own timeout and global ID, so neither a backup nor recovery can link it to its root.
+        settings.setProperty(ConfigProperties.ALLOW_SUBTRANSACTIONS_PROPERTY_NAME, "false");
     }
 
     static void checkProperties(boolean hasOtherResources) {
@@ -60,6 +62,10 @@ final class AtomikosSettings {
         if (settings.getOltpMaxRetries() != 0) {
             problems.add(ConfigProperties.OLTP_MAX_RETRIES_PROPERTY_NAME + " is " + settings.getOltpMaxRetries()
                     + ", so commit() could block for ever on an interrupted thread; remove the system property");
+        }
+        if (settings.getAllowSubTransactions()) {
+            problems.add(ConfigProperties.ALLOW_SUBTRANSACTIONS_PROPERTY_NAME + " is true, so a nested transaction"
+                    + " could be decided apart from its root; remove the system property");
         }
         if (settings.getMaxTimeout() <= 0) {
             problems.add(ConfigProperties.MAX_TIMEOUT_PROPERTY_NAME + " is " + settings.getMaxTimeout()

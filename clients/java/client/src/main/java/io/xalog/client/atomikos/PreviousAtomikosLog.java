@@ -5,6 +5,7 @@ import com.atomikos.icatch.provider.ConfigProperties;
 import com.atomikos.persistence.imp.LogFileLock;
 import com.atomikos.recovery.LogException;
 import com.atomikos.recovery.PendingTransactionRecord;
+import com.atomikos.recovery.TxState;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ final class PreviousAtomikosLog {
     private PreviousAtomikosLog() {
     }
 
-    /** The records of the unfinished transactions. */
+    /** The records of the transactions that have committed or that another manager decides. */
     static Collection<PendingTransactionRecord> readRecords() throws IOException {
         ConfigProperties settings = Configuration.getConfigProperties();
         LogFileLock lock = new LogFileLock(settings.getLogBaseDir(), settings.getLogBaseName());
@@ -41,7 +42,12 @@ final class PreviousAtomikosLog {
             for (Path version : versions) {
                 readFile(version, records);
             }
-            return records.values().stream().filter(record -> !record.state.isFinalState()).toList();
+            records.values().removeIf(record -> record.state.isFinalState());
+            // A subtransaction's vote is recorded too. Without its root's decision, it must not prevent the rollback.
+            return PendingTransactionRecord.collectLineages(
+                    record -> record.state == TxState.COMMITTING
+                            || record.isForeignInDomain(settings.getTmUniqueName()),
+                    records.values());
         } finally {
             lock.releaseLock();
         }

@@ -112,6 +112,12 @@ class DecisionLogTest {
         assertThrows(IOException.class, this::openLog);
     }
 
+    @Test
+    void unreadableFileIsNotANewLog() throws IOException {
+        Files.createDirectories(path);
+        assertThrows(IOException.class, this::openLog);
+    }
+
     /** The second failure is that of the truncation. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -18,6 +18,7 @@ import io.xalog.v1.Completion;
 import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -110,9 +111,9 @@ abstract class ApplicationFixture extends NodeFixture {
      */
     Xid prepareOrphan(Manager manager, String name, String context) throws Exception {
         Xid template = recoverXids(resource).get(0);
-        byte[] globalId = template.getGlobalTransactionId();
-        // Narayana's ID starts with the host's address.
-        globalId[0] = ++orphanCount;
+        // Narayana's ID is a Uid of 28 bytes and the manager's name.
+        byte[] globalId = ByteBuffer.allocate(28 + name.length())
+                .put(++orphanCount).put(27, (byte) 1).put(28, encode(name)).array();
         XalogXid orphanXid = manager == Manager.NARAYANA
                 ? new XalogXid(template.getFormatId(), globalId, template.getBranchQualifier())
                 : new XalogXid(template.getFormatId(), encode(name + "1".repeat(18)), encode(name + "99"));

@@ -4,26 +4,17 @@ import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.xalog.client.NodeFixture;
-import io.xalog.client.XalogClient;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
 import io.xalog.testing.ChildProcess;
-import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,22 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Kills the nodes, the manager's JVM or both with SIGKILL, while bookings across two nodes, and across a node
  * and PostgreSQL, are stopped at each step of the protocol. Only the manager's own recovery finishes them.
  */
-class CrashRecoveryTest extends NodeFixture {
+class CrashRecoveryTest extends ParticipantsFixture {
     enum Target { NODES, JVM, BOTH }
-
-    private List<XalogNode> nodes;
-    private List<XalogClient> clients;
-    private PostgresServer postgres;
-    private Connection sql;
-
-    @BeforeEach
-    void startParticipants() throws Exception {
-        nodes = List.of(node, startNode("second"));
-        clients = nodes.stream().map(this::createClient).toList();
-        postgres = closeAfterTest(new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB"));
-        sql = closeAfterTest(DriverManager.getConnection(postgres.getJdbcUrl()));
-        sql.createStatement().execute("CREATE TABLE increments (key text)");
-    }
 
     @ParameterizedTest
     @CsvSource({"ATOMIKOS,NODES", "ATOMIKOS,JVM", "ATOMIKOS,BOTH", "NARAYANA,NODES", "NARAYANA,JVM", "NARAYANA,BOTH"})
@@ -107,8 +84,8 @@ class CrashRecoveryTest extends NodeFixture {
     private void assertOutcomes(boolean areAllDecided) throws SQLException {
         for (Booking booking : Booking.listAll()) {
             long expectedCount = booking.step() == Step.AFTER_PREPARE && !areAllDecided ? 0 : 1;
-            assertEquals(expectedCount, readCounter(booking.first(), booking), "first of " + booking);
-            assertEquals(expectedCount, readCounter(booking.second(), booking), "second of " + booking);
+            assertEquals(expectedCount, readCounter(booking.first(), booking.getKey()), "first of " + booking);
+            assertEquals(expectedCount, readCounter(booking.second(), booking.getKey()), "second of " + booking);
         }
     }
 
@@ -116,7 +93,7 @@ class CrashRecoveryTest extends NodeFixture {
         assertEquals(15, countInDoubtBranches());
         for (Booking booking : Booking.listAll()) {
             if (booking.step() == Step.BETWEEN_COMMITS) {
-                assertEquals(1, readCounter(booking.first(), booking), "first of " + booking);
+                assertEquals(1, readCounter(booking.first(), booking.getKey()), "first of " + booking);
             }
         }
     }
@@ -124,38 +101,12 @@ class CrashRecoveryTest extends NodeFixture {
     private ChildProcess startManager(Manager manager) throws IOException {
         List<String> arguments = List.of(manager.name(), directory.resolve("log").toString(), postgres.getJdbcUrl(),
                 nodes.get(0).getEndpoint(), nodes.get(1).getEndpoint());
-        List<String> command = ChildProcess.buildJavaCommand(
-                List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"), ManagerProcess.class, arguments);
-        return closeAfterTest(new ChildProcess(command, directory.resolve("manager.log")));
+        return startJvm(ManagerProcess.class, arguments);
     }
 
     private static void runStep(ChildProcess jvm, String command) throws IOException {
         jvm.writeLine(command);
         jvm.readUntil("done " + command);
-    }
-
-    private long queryCount(String tableAndCondition) throws SQLException {
-        try (Statement statement = sql.createStatement();
-                ResultSet result = statement.executeQuery("SELECT count(*) FROM " + tableAndCondition)) {
-            result.next();
-            return result.getLong(1);
-        }
-    }
-
-    private long countInDoubtBranches() throws Exception {
-        long count = queryCount("pg_prepared_xacts");
-        for (XalogClient nodeClient : clients) {
-            count += recoverXids(nodeClient.createSession().getXAResource()).size();
-        }
-        return count;
-    }
-
-    private long readCounter(Participant participant, Booking booking) throws SQLException {
-        if (participant == Participant.POSTGRES) {
-            return queryCount("increments WHERE key = '" + booking.getKey() + "'");
-        }
-        byte[] value = clients.get(participant.ordinal()).get(encode(booking.getKey()));
-        return value == null ? 0 : ByteBuffer.wrap(value).getLong();
     }
 
     /** Reads a copy, because the manager has locked its log. */

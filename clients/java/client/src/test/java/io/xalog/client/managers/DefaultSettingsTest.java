@@ -29,6 +29,7 @@ class DefaultSettingsTest extends ApplicationFixture {
         "ATOMIKOS,com.atomikos.icatch.enable_logging,false",
         "ATOMIKOS,com.atomikos.icatch.max_timeout,0",
         "ATOMIKOS,com.atomikos.icatch.oltp_max_retries,5",
+        "ATOMIKOS,com.atomikos.icatch.allow_subtransactions,true",
         "NARAYANA,JTAEnvironmentBean.xaRecoveryNodes,1",
         "NARAYANA,JTAEnvironmentBean.xaRecoveryNodes,*",
         "NARAYANA,JTAEnvironmentBean.xaAssumeRecoveryComplete,true",
@@ -48,6 +49,14 @@ class DefaultSettingsTest extends ApplicationFixture {
     void atomikosNameThatCanBeAPrefixIsRefusedBesideOtherResources() throws Exception {
         ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", Manager.ATOMIKOS.getRequiredProperties("booking-1"));
         assertContains("tm_unique_name is booking-1", runCommands(jvm, "register register-hook init"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ATOMIKOS,SystemException", "NARAYANA,NotSupportedException"})
+    void nestedTransactionIsRefused(Manager manager, String exceptionName) throws Exception {
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        assertEquals("ok", runCommands(jvm, "connect begin write-first"));
+        assertContains(exceptionName, runCommands(jvm, "begin"));
     }
 
     @Test

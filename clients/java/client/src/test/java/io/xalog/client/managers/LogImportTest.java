@@ -1,8 +1,12 @@
 package io.xalog.client.managers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import com.atomikos.recovery.PendingTransactionRecord;
+import com.atomikos.recovery.TxState;
 import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +103,18 @@ class LogImportTest extends ApplicationFixture {
         runRecoveryScan(Manager.NARAYANA, "jvm", "booking").close();
         runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
         assertEquals(1, recoverXids(resource).size());
+    }
+
+    @Test
+    void voteOfASubtransactionWithoutADecisionIsRolledBack() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");
+        Xid orphanXid = prepareOrphan(Manager.ATOMIKOS, "booking", LOG_ID + "/fedcba9876543210");
+        PendingTransactionRecord vote = new PendingTransactionRecord(
+                new String(orphanXid.getGlobalTransactionId(), UTF_8), TxState.IN_DOUBT, 0, "booking", "lost-root");
+        Files.writeString(findFile(".*/tmlog\\d+\\.log"), vote.toRecord(), APPEND);
+        startApplication(Manager.ATOMIKOS, "jvm", "booking");
+        waitForOutcome(VALUE);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A booking has committed on the first node and is in doubt on the second, and a manager has no record of it. */
+/** A manager has no record of a booking, which in most tests has committed on one of its two nodes. */
 class LostDecisionTest extends ApplicationFixture {
     @BeforeEach
     void addSecondNode() throws Exception {
@@ -65,6 +66,30 @@ class LostDecisionTest extends ApplicationFixture {
 
         runRecoveryScan(Manager.ATOMIKOS, "copy", "beta");
         assertEquals(1, recoverXids(resource).size());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void jvmsWithDifferentNamesShareADirectory(Manager manager) throws Exception {
+        crashInBooking(startApplication(manager, "jvm", "alpha"), true);
+        runRecoveryScan(manager, "jvm", "beta");
+        assertEquals(1, recoverXids(resource).size());
+        startApplication(manager, "jvm", "alpha");
+        waitForOutcome(VALUE);
+    }
+
+    /** The limit on the JVM's file sizes acts like a full volume, on which an empty file can still be written. */
+    @ParameterizedTest
+    @EnumSource
+    void bookingRollsBackIfItsDecisionCannotBeWritten(Manager manager) throws Exception {
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second"));
+        ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + jvm.getHandle().pid()),
+                directory.resolve("prlimit.log"));
+        assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
+        jvm.close();
+        startApplication(manager, "jvm", "booking");
+        waitForOutcome(null);
     }
 
     /** Atomikos's recovery takes a branch that has been prepared for max_timeout for an orphan. */

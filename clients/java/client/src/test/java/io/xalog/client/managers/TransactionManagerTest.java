@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -209,6 +210,29 @@ abstract class TransactionManagerTest {
         completeTransaction(!commitsInner);
         assertEquals(List.of(commitsInner ? 0L : 2L, 0L), readCounters(key));
         assertEquals(List.of(commitsInner ? 1L : 0L, 0L), readCounters(innerKey));
+    }
+
+    @Test
+    void sessionRefusesTheTransactionOfAnotherThread() throws Exception {
+        manager.begin();
+        XalogSession session = enlistSession(0);
+        session.add(key, 1);
+        FutureTask<Void> otherTransaction = new FutureTask<>(() -> {
+            manager.begin();
+            try {
+                assertThrows(IllegalStateException.class, () -> session.add(key, 10));
+            } finally {
+                manager.rollback();
+            }
+            return null;
+        });
+        new Thread(otherTransaction).start();
+        try {
+            otherTransaction.get();
+        } finally {
+            manager.commit();
+        }
+        assertEquals(List.of(1L, 0L), readCounters(key));
     }
 
     @Test

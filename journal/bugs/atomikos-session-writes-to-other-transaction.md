@@ -1,0 +1,10 @@
+# Under Atomikos, a write of a rolled-back transaction commits with another one
+
+Status: fixed
+Scripts: java/atomikos-session-writes-to-other-transaction
+
+- **Found by:** a model tester.
+- **Symptom:** a session that was enlisted in one transaction accepted a write from a nested one, or from another thread's, and committed it with the first.
+- **Cause:** the adapter reported no current transaction, on the assumption that Atomikos announces every change through XA.
+- **Fix:** it reports the thread's transaction, as Narayana's does. Nested transactions are [refused](atomikos-nested-transactions.md).
+- **Test:** `TransactionManagerTest.sessionRefusesTheTransactionOfAnotherThread`.

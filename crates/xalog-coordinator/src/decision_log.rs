@@ -11,7 +11,9 @@ use smallvec::SmallVec;
 use xalog_log::{Log, LogError, LogOptions, RecordBuffer, RecoveringLog, create_log};
 use xalog_platform::Environment;
 
-use crate::{CoordinatorId, StoreKey, id::TransactionId, table::Participants};
+use crate::{
+    CoordinatorId, StoreKey, epochs::EpochHistory, id::TransactionId, pins::PinTable, table::Participants,
+};
 
 /// Enough for a commit record with four participants.
 const RECORD_CAPACITY: usize = 128;
@@ -32,7 +34,7 @@ pub(crate) struct StoreRecord {
 /// Encoded with postcard, so the order of variants and fields is part of the format.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// Durable before the epoch issues an ID.
+    /// Format versions 1 and 2 have this in place of `Epochs`.
     Epoch {
         coordinator_id: CoordinatorId,
         epoch: u64,
@@ -52,6 +54,13 @@ pub(crate) enum Record {
     },
     /// The store's earlier points may be in a history whose loss the operator accepted.
     AcceptedLoss(StoreKey),
+    /// Durable before the last of `epochs` issues an ID.
+    Epochs {
+        coordinator_id: CoordinatorId,
+        epochs: EpochHistory,
+    },
+    /// Replaces the previous table. Durable before a pinned store takes part in a transaction.
+    Pins(PinTable),
 }
 
 impl Record {
@@ -70,8 +79,9 @@ impl Record {
 
 #[derive(Default)]
 pub(crate) struct LoggedState {
-    pub coordinator_id: Option<CoordinatorId>,
-    pub epoch: u64,
+    /// `None` for a new log.
+    pub owner: Option<(CoordinatorId, EpochHistory)>,
+    pins: Option<PinTable>,
     pub stores: BTreeMap<StoreKey, StoreRecord>,
     pub points: HashMap<StoreKey, Point>,
     pub retired_keys: Vec<StoreKey>,
@@ -82,8 +92,10 @@ impl LoggedState {
     pub fn apply_record(&mut self, record: Record) {
         match record {
             Record::Epoch { coordinator_id, epoch } => {
-                (self.coordinator_id, self.epoch) = (Some(coordinator_id), epoch)
+                self.owner = Some((coordinator_id, EpochHistory::with_all_epochs_up_to(epoch)))
             }
+            Record::Epochs { coordinator_id, epochs } => self.owner = Some((coordinator_id, epochs)),
+            Record::Pins(pins) => self.pins = Some(pins),
             Record::Store(store) => drop(self.stores.insert(StoreKey::from_store_id(&store.store_id), store)),
             Record::Retired(key) => {
                 self.stores.remove(&key);
@@ -101,6 +113,12 @@ impl LoggedState {
                 self.advance_points(&points);
             }
         }
+    }
+
+    /// A log of format version 1 or 2 has its pins in its `Store` records.
+    pub fn get_pins(&self) -> PinTable {
+        let list_pins = || self.stores.iter().map(|(&key, store)| (store.endpoint.clone(), key)).collect();
+        self.pins.clone().unwrap_or_else(|| PinTable::new(list_pins()))
     }
 
     fn advance_points(&mut self, points: &[(StoreKey, Point)]) {

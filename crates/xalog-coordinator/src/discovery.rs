@@ -10,7 +10,7 @@ use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 use crate::{
     StoreKey,
     decision_log::{Record, StoreRecord},
-    endpoint::ConfiguredEndpoint,
+    endpoint::{ConfiguredEndpoint, list_endpoints},
     recovery::RecoveryWorker,
     shared::Shared,
     store::{Store, build_client_options},
@@ -23,65 +23,49 @@ impl ConfiguredEndpoint {
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
     }
 
-    /// Refuses a store if the log has another one at this endpoint.
-    fn check_pin(&self, shared: &Shared, key: StoreKey) -> Result<(), String> {
+    /// Connects and pins the store that this endpoint serves. Returns it with the sequence number of its pin.
+    ///
+    /// A refused store gets no request, even if the log knows it: it may be a copy.
+    async fn connect_store(&self, shared: &Shared) -> Result<(Arc<Store>, u64), String> {
         let endpoint = &self.endpoint;
-        let is_pinned = |store: &Store| {
-            store.record.lock().as_ref().is_some_and(|record| self.shares_address(&record.endpoint))
-        };
-        let stores = shared.stores.list_stores();
-        let pinned_keys: Vec<StoreKey> =
-            stores.iter().filter(|store| is_pinned(store)).map(|store| store.key).collect();
-        match pinned_keys.first() {
-            Some(pinned_key) if !pinned_keys.contains(&key) && !shared.options.repin_endpoints => {
-                Err(format!(
-                    "{endpoint} serves store {key}, but the decision log has store {pinned_key} there; \
-                 restore that store, or retire it, or repin the endpoints"
-                ))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Connects the store that this endpoint serves.
-    async fn connect_store(&self, shared: &Shared) -> Result<(Arc<Store>, [u8; 16]), String> {
         // A client pins the first store that answers, so each probe needs a new one.
-        let probe = Client::new(&self.endpoint, build_client_options(&shared.options))
+        let probe = Client::new(endpoint, build_client_options(&shared.options))
             .map_err(|error| error.to_string())?;
         let response = probe.get_store_info(GetStoreInfoRequest::default()).await;
         let store_id = self.extract_store_id(response.map_err(|error| error.to_string())?)?;
         let key = StoreKey::from_store_id(&store_id);
         if shared.stores.retired_keys.contains(&key) {
-            return Err(format!("{} serves store {key}, which is retired", self.endpoint));
+            return Err(format!("{endpoint} serves store {key}, which is retired"));
         }
-        // A known store is connected wherever it is: recovery names it by its ID, so that is safe.
-        if !shared.stores.stores.read().contains_key(&key) {
-            self.check_pin(shared, key)?;
+        // Compaction copies the records under these locks, so it cannot append older ones later.
+        let mut pins = shared.pins.lock();
+        if !shared.options.repin_endpoints {
+            pins.check_store(endpoint, key, &list_endpoints(&shared.nodes))?;
         }
         let store = shared.stores.get_or_create_store(key);
-        let _record_guard = store.record.lock();
+        let mut logged_record = store.record.lock();
         if let Some(stream) = store.get_streams().first() {
-            return Err(format!(
-                "{} and {} both serve store {key}",
-                self.endpoint,
-                stream.client.get_endpoint()
-            ));
+            return Err(format!("{endpoint} and {} both serve store {key}", stream.client.get_endpoint()));
         }
         let session = Session { owner_id: shared.id.0.into(), epoch: shared.table.epoch };
         store.connect(store_id, &probe, session, &shared.options).map_err(|error| error.to_string())?;
-        Ok((store.clone(), store_id))
+        let record = logged_record.insert(StoreRecord { store_id, endpoint: endpoint.clone() });
+        let mut log_sequence = shared.append_record(&Record::Store(record.clone()));
+        let previous_pins = pins.clone();
+        pins.pin_store(endpoint, key);
+        if *pins != previous_pins {
+            log_sequence = shared.append_record(&Record::Pins(pins.clone()));
+        }
+        Ok((store.clone(), log_sequence))
     }
 
     /// A store is in the log before it takes part in a transaction, so that recovery looks for it.
-    async fn pin_store(&self, shared: &Shared, store: &Arc<Store>, store_id: [u8; 16]) -> Result<(), String> {
-        self.check_pin(shared, store.key)?;
-        let record = StoreRecord { store_id, endpoint: self.endpoint.clone() };
-        let log_sequence = {
-            // Compaction copies the record under this lock, so it cannot append an older one later.
-            let mut logged_record = store.record.lock();
-            *logged_record = Some(record.clone());
-            shared.append_record(&Record::Store(record))
-        };
+    async fn publish_store(
+        &self,
+        shared: &Shared,
+        store: &Arc<Store>,
+        log_sequence: u64,
+    ) -> Result<(), String> {
         shared.log.wait_until_durable(log_sequence).await.map_err(|error| error.to_string())?;
         self.store.get_or_init(|| store.clone());
         self.failure.send_replace(None);
@@ -111,9 +95,9 @@ impl ConfiguredEndpoint {
 /// The background task of one endpoint.
 pub(crate) async fn run_endpoint(shared: Arc<Shared>, node_index: usize) {
     let node = &shared.nodes[node_index];
-    let (store, store_id) = node.retry_until_success(|| node.connect_store(&shared)).await;
+    let (store, log_sequence) = node.retry_until_success(|| node.connect_store(&shared)).await;
     tokio::join!(
-        node.retry_until_success(|| node.pin_store(&shared, &store, store_id)),
+        node.retry_until_success(|| node.publish_store(&shared, &store, log_sequence)),
         RecoveryWorker::new(&shared, &store).run(),
         join_all(store.get_streams().iter().map(|stream| stream.window.serve_waiters(&stream.client))),
     );

@@ -3,7 +3,6 @@
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::watch;
-use xalog_client::split_endpoint;
 
 use crate::store::Store;
 
@@ -15,14 +14,13 @@ pub(crate) struct ConfiguredEndpoint {
     pub failure: watch::Sender<Option<String>>,
 }
 
+pub(crate) fn list_endpoints(nodes: &[ConfiguredEndpoint]) -> Vec<&str> {
+    nodes.iter().map(|node| &node.endpoint[..]).collect()
+}
+
 impl ConfiguredEndpoint {
     pub fn new(endpoint: String) -> Self {
         Self { endpoint, store: OnceLock::new(), failure: watch::Sender::new(None) }
-    }
-
-    /// A store keeps its pin when its endpoint gains or loses members.
-    pub fn shares_address(&self, endpoint: &str) -> bool {
-        split_endpoint(endpoint).any(|address| split_endpoint(&self.endpoint).any(|own| own == address))
     }
 
     /// Waits for the first attempt to identify the store, but for no later one.

@@ -18,11 +18,13 @@ use crate::{
     CoordinatorId, CoordinatorOptions, OpenError, StoreKey, TransactionError,
     decision_log::{LoggedState, Record, open_log, replay_log},
     discovery::run_endpoint,
-    endpoint::ConfiguredEndpoint,
+    endpoint::{ConfiguredEndpoint, list_endpoints},
+    epochs::EpochHistory,
     id::choose_epoch,
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
-    protocol::marked::{run_resolutions, run_takeover},
-    recovery::{release::run_release_timer, results::RecoveryResults},
+    pins::shares_address,
+    protocol::marked::run_takeover,
+    recovery::{release::run_release_timer, resolution::run_resolutions, results::RecoveryResults},
     scheduling::stream_checks::run_stream_checks,
     shared::{Coordinator, Owner, Shared},
     store::{Store, StoreSet, build_client_options},
@@ -37,7 +39,7 @@ fn validate_endpoints(
     for endpoint in endpoints.iter().map(|endpoint| endpoint.trim()) {
         let client = xalog_client::Client::new(endpoint, build_client_options(options));
         client.map_err(|error| OpenError::InvalidArgument(error.to_string()))?;
-        if nodes.iter().any(|node| node.shares_address(endpoint)) {
+        if nodes.iter().any(|node| shares_address(&node.endpoint, endpoint)) {
             return Err(OpenError::InvalidArgument(format!("endpoint {endpoint:?} is listed twice")));
         }
         nodes.push(ConfiguredEndpoint::new(endpoint.into()));
@@ -56,9 +58,11 @@ async fn run_blocking<T: Send + 'static>(
 async fn start_epoch(
     log: &Log,
     state: &mut LoggedState,
+    nodes: &[ConfiguredEndpoint],
     options: &CoordinatorOptions,
-) -> Result<CoordinatorId, OpenError> {
-    let coordinator_id = match (state.coordinator_id, options.coordinator_id) {
+) -> Result<(CoordinatorId, EpochHistory), OpenError> {
+    let (logged_id, logged_epochs) = state.owner.take().unzip();
+    let coordinator_id = match (logged_id, options.coordinator_id) {
         (Some(logged_id), Some(expected_id)) if logged_id != expected_id => {
             let message = format!("the decision log belongs to coordinator {logged_id}, not {expected_id}");
             return Err(OpenError::InvalidArgument(message));
@@ -72,19 +76,31 @@ async fn start_epoch(
     }
     let unix_time_ns =
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_nanos() as u64);
-    let epoch = choose_epoch(state.epoch, unix_time_ns, rand::random());
+    let previous_epoch = logged_epochs.as_ref().map_or(0, EpochHistory::get_last_epoch);
+    let epoch = choose_epoch(previous_epoch, unix_time_ns, rand::random());
+    let epochs = match logged_epochs {
+        Some(mut epochs) => {
+            epochs.add_epoch(epoch);
+            epochs
+        }
+        None if options.coordinator_id.is_some() => EpochHistory::with_only_epoch(epoch),
+        None => EpochHistory::with_all_epochs_up_to(epoch),
+    };
+    let mut pins = state.get_pins();
+    pins.start_epoch(&list_endpoints(nodes), &[&state.retired_keys[..], &options.retired_stores].concat());
+    let start = Record::Epochs { coordinator_id, epochs: epochs.clone() };
     let retirements = options.retired_stores.iter().copied().map(Record::Retired);
     let losses = options.accepted_loss_stores.iter().copied().map(Record::AcceptedLoss);
-    for record in [Record::Epoch { coordinator_id, epoch }].into_iter().chain(retirements).chain(losses) {
+    for record in [start].into_iter().chain(retirements).chain(losses).chain([Record::Pins(pins)]) {
         log.append(&record.encode());
         state.apply_record(record);
     }
     log.wait_until_durable(log.get_end_position().sequence).await?;
-    Ok(coordinator_id)
+    Ok((coordinator_id, epochs))
 }
 
 /// Restores the stores, and queues each undelivered commit for its participants.
-fn restore_state(state: LoggedState) -> (TransactionTable, StoreSet) {
+fn restore_state(state: LoggedState, epoch: u64) -> (TransactionTable, StoreSet) {
     let create_store = |(key, record)| {
         (key, Store::new(key, Some(record), state.points.get(&key).copied().unwrap_or_default()))
     };
@@ -93,7 +109,7 @@ fn restore_state(state: LoggedState) -> (TransactionTable, StoreSet) {
         retired_keys: state.retired_keys,
         queued_count: 0.into(),
     };
-    let table = TransactionTable::new(state.epoch);
+    let table = TransactionTable::new(epoch);
     for (id, keys) in state.undelivered_commits {
         let remaining_keys = keys.into_iter().filter(|key| !stores.retired_keys.contains(key));
         let participants: Participants = remaining_keys.map(|key| Participant::new(key, false)).collect();
@@ -141,17 +157,20 @@ impl Coordinator {
         let (log, mut state) =
             run_blocking(environment, move |environment| open_log(environment, &directory, log_options))
                 .await?;
-        let id = match start_epoch(&log, &mut state, &options).await {
-            Ok(id) => id,
+        let (id, epochs) = match start_epoch(&log, &mut state, &nodes, &options).await {
+            Ok(owner) => owner,
             Err(error) => {
                 log.close().await;
                 return Err(error);
             }
         };
-        let (table, stores) = restore_state(state);
+        let pins = state.get_pins().into();
+        let (table, stores) = restore_state(state, epochs.get_last_epoch());
         let (resolution_sender, resolution_receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             id,
+            epochs,
+            pins,
             key_queues: options.key_queues.clone().unwrap_or_default(),
             options,
             durable: Watermark::new(log.get_durable_sequence()),
@@ -182,8 +201,8 @@ impl Coordinator {
         Ok(Self(Arc::new(Owner { shared, tasks: tasks.into() })))
     }
 
-    /// The endpoints at which a stopped coordinator last saw its stores other than `retired_stores`, or
-    /// `None` if `directory` has no decision log. Changes nothing.
+    /// The endpoints at which a stopped coordinator last saw its stores other than `retired_stores`, and those
+    /// that never answered its last run. `None` if `directory` has no decision log. Changes nothing.
     pub async fn list_logged_endpoints(
         directory: &Path,
         retired_stores: &[StoreKey],
@@ -196,7 +215,8 @@ impl Coordinator {
             result => result?,
         };
         state.stores.retain(|key, _| !retired_stores.contains(key));
-        let mut endpoints: Vec<String> = state.stores.into_values().map(|store| store.endpoint).collect();
+        let mut endpoints = state.get_pins().unanswered_endpoints;
+        endpoints.extend(state.stores.into_values().map(|store| store.endpoint));
         endpoints.sort();
         endpoints.dedup();
         Ok(Some(endpoints))
@@ -216,7 +236,7 @@ impl Coordinator {
             store.get_streams().iter().for_each(|stream| stream.window.close());
         }
         let _compaction_guard = shared.compaction_lock.lock().await;
-        record_deliveries(shared);
+        record_deliveries(shared, &mut Vec::new());
         shared.log.close().await;
         shared.durable.advance_to(shared.log.get_durable_sequence());
         shared.durable.fail_with(LogError::Closed);

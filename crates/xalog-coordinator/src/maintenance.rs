@@ -16,13 +16,17 @@ fn list_points(shared: &Shared) -> Vec<(StoreKey, Point)> {
     shared.stores.list_stores().iter().map(|store| (store.key, store.get_newest_point())).collect()
 }
 
-/// Appends the deferred commit records, and a `Delivered` record if a commit has finished since the last one.
-pub(crate) fn record_deliveries(shared: &Shared) {
+/// Appends the deferred commit records, and a `Delivered` record if a commit has finished or a point differs
+/// from `logged_points`. A one-phase commit or a read leaves no other trace by which to recognize an old disk.
+pub(crate) fn record_deliveries(shared: &Shared, logged_points: &mut Vec<(StoreKey, Point)>) {
     let (commit_records, ids) = shared.table.take_unlogged_events();
     commit_records.iter().for_each(|record| _ = shared.log.append(record));
-    if !ids.is_empty() {
-        // Read after the IDs, so that the points cover every acknowledgement.
-        shared.append_record(&Record::Delivered { ids, points: list_points(shared) });
+    // Read after the IDs, so that the points cover every acknowledgement.
+    let points = list_points(shared);
+    // A full log keeps its records in memory.
+    if !ids.is_empty() || (points != *logged_points && !shared.log.is_out_of_space()) {
+        logged_points.clone_from(&points);
+        shared.append_record(&Record::Delivered { ids, points });
     }
 }
 
@@ -34,7 +38,9 @@ fn append_snapshot(shared: &Shared) -> u64 {
         byte_count += buffer.get_length() as u64;
         shared.log.append(&buffer);
     };
-    append_record(Record::Epoch { coordinator_id: shared.id, epoch: shared.table.epoch });
+    append_record(Record::Epochs { coordinator_id: shared.id, epochs: shared.epochs.clone() });
+    // The guard lives until the end of the statement.
+    append_record(Record::Pins(shared.pins.lock().clone()));
     shared.stores.retired_keys.iter().for_each(|&key| append_record(Record::Retired(key)));
     for store in shared.stores.list_stores() {
         if let Some(record) = &*store.record.lock() {
@@ -73,10 +79,10 @@ async fn compact_log(shared: &Arc<Shared>, snapshot_size: &mut u64) -> Result<()
 
 pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
     let maintain_log = async {
-        let mut snapshot_size = 0;
+        let (mut snapshot_size, mut logged_points) = (0, Vec::new());
         loop {
             tokio::time::sleep(DELIVERY_RECORD_INTERVAL).await;
-            record_deliveries(&shared);
+            record_deliveries(&shared, &mut logged_points);
             if let Err(error) = compact_log(&shared, &mut snapshot_size).await {
                 tracing::warn!(%error, "cannot compact the decision log");
             }

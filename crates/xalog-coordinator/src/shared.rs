@@ -13,17 +13,18 @@ use crate::{
     CoordinatorId, CoordinatorOptions, KeyQueues, TransactionError,
     decision_log::Record,
     endpoint::ConfiguredEndpoint,
+    epochs::EpochHistory,
     id::TransactionId,
-    one_sync::MarkedTransaction,
-    recovery::results::RecoveryResults,
+    pins::PinTable,
+    recovery::{resolution::Resolution, results::RecoveryResults},
     store::{Store, StoreSet},
     table::TransactionTable,
 };
 
-pub(crate) type Resolution = (TransactionId, MarkedTransaction);
-
 pub(crate) struct Shared {
     pub id: CoordinatorId,
+    pub epochs: EpochHistory,
+    pub pins: parking_lot::Mutex<PinTable>,
     pub options: CoordinatorOptions,
     pub log: Log,
     /// Follows the log's durable position; see [`relay_durable_sequence`].
@@ -33,7 +34,7 @@ pub(crate) struct Shared {
     pub nodes: Vec<ConfiguredEndpoint>,
     pub stores: StoreSet,
     pub recovery_results: RecoveryResults,
-    pub resolution_sender: mpsc::UnboundedSender<Resolution>,
+    pub resolution_sender: mpsc::UnboundedSender<(TransactionId, Resolution)>,
     pub compaction_lock: Arc<tokio::sync::Mutex<()>>,
     pub has_log_failed: AtomicBool,
     pub is_closed: AtomicBool,

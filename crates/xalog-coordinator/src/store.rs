@@ -12,7 +12,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use xalog_client::{Client, ClientError, ClientOptions, HandshakeHook};
 use xalog_proto::{GetStoreInfoRequest, HistoryPoint, Session};
 
@@ -20,6 +20,7 @@ use crate::{
     CoordinatorOptions, StoreKey,
     decision_log::{Point, StoreRecord},
     id::{TransactionId, Voter},
+    messages::send_probe,
     scheduling::{slow_start::SlowStart, window::Window},
 };
 
@@ -35,12 +36,12 @@ pub(crate) struct Store {
     /// `None` for a store that only a `coordinator_context` has named so far.
     pub record: Mutex<Option<StoreRecord>>,
     logged_point: Point,
-    /// From before the streams' first handshakes. It may be of an old disk, so no handshake presents it.
-    probed_point: OnceLock<Point>,
     /// Set once an endpoint has answered with this store's ID.
     streams: OnceLock<Box<[Stream]>>,
     /// Transactions that need a request to this store. Their table entries say which.
     queue: Mutex<Vec<TransactionId>>,
+    /// The IDs that epochs unknown to the log have used here; see [`Self::get_foreign_ranges`].
+    pub foreign_ranges: OnceCell<Vec<Range<TransactionId>>>,
     pub releasable_ranges: Mutex<Option<Vec<Range<TransactionId>>>>,
     scan_request_count: AtomicU64,
     /// The value of `scan_request_count` at the start of the latest complete scan.
@@ -60,9 +61,9 @@ impl Store {
             key,
             record: Mutex::new(record),
             logged_point,
-            probed_point: OnceLock::new(),
             streams: OnceLock::new(),
             queue: Mutex::default(),
+            foreign_ranges: OnceCell::new(),
             releasable_ranges: Mutex::default(),
             scan_request_count: AtomicU64::new(1),
             served_scan_count: AtomicU64::new(0),
@@ -93,7 +94,6 @@ impl Store {
         session: Session,
         options: &CoordinatorOptions,
     ) -> Result<(), ClientError> {
-        self.probed_point.get_or_init(|| get_client_point(probe));
         let client_options = ClientOptions {
             expected_store_id: Some(store_id.into()),
             handshake_hook: Some(Arc::new(StoreHandshake { store: Arc::downgrade(self), store_id, session })),
@@ -111,7 +111,8 @@ impl Store {
             })
         };
         let streams = (0..options.streams_per_node).map(create_stream).collect::<Result<_, _>>()?;
-        self.streams.get_or_init(|| streams);
+        // A stream learns its group's members from its handshake, so none may wait for its first use.
+        self.streams.get_or_init(|| streams).iter().for_each(|stream| drop(send_probe(&stream.client)));
         Ok(())
     }
 
@@ -121,11 +122,11 @@ impl Store {
         &streams[(id.sequence % streams.len() as u64) as usize]
     }
 
-    /// Call it before the first request of `id`.
-    pub fn create_voter(&self, id: TransactionId) -> Voter {
-        let Point { incarnation, synced_position } =
-            self.get_stream(id).get_point().max(self.probed_point.get().copied().unwrap_or_default());
-        Voter { store: self.key, incarnation, synced_position }
+    /// Call it before the first request of `id`. Returns `None` before the first handshake of its stream: a
+    /// point that no handshake has checked may be of an old disk.
+    pub fn create_voter(&self, id: TransactionId) -> Option<Voter> {
+        let (incarnation, synced_position) = self.get_stream(id).client.get_history_position()?;
+        Some(Voter { store: self.key, incarnation, synced_position })
     }
 
     /// Empty before `connect`.
@@ -164,13 +165,9 @@ impl Store {
 impl Stream {
     /// Covers every response received on this stream.
     pub fn get_point(&self) -> Point {
-        get_client_point(&self.client)
+        let (incarnation, synced_position) = self.client.get_history_position().unwrap_or_default();
+        Point { incarnation, synced_position }
     }
-}
-
-fn get_client_point(client: &Client) -> Point {
-    let (incarnation, synced_position) = client.get_history_position().unwrap_or_default();
-    Point { incarnation, synced_position }
 }
 
 pub(crate) fn build_client_options(options: &CoordinatorOptions) -> ClientOptions {

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use xalog_log::RecordBuffer;
 
-use crate::{StoreKey, id::TransactionId, inquiry::Evidence};
+use crate::{StoreKey, id::TransactionId};
 
 const SHARD_COUNT: u64 = 64;
 
@@ -23,10 +23,8 @@ pub(crate) enum Phase {
     Prepared,
     /// The commit record is appended or deferred. No `Commit` may be sent before `log_sequence` is durable.
     Committing { log_sequence: u64 },
-    /// Found by a scan: unmarked, of an earlier epoch and without a decision. The participants are asked.
-    Inquiring,
-    /// Marked, and without a caller that knows its outcome; see [`crate::marked`].
-    Resolving,
+    /// Without a commit record or a caller that knows its outcome; see [`crate::recovery::resolution`].
+    Resolving { is_unprovable: bool },
     /// Found by a scan, and known not to be committed.
     RollingBack,
 }
@@ -35,7 +33,7 @@ pub(crate) enum Phase {
 pub(crate) enum Progress {
     /// Has not answered the request of the current phase.
     Pending,
-    Answered(Evidence),
+    Answered,
     /// Holds a contrary heuristic decision that the operator has not forgotten.
     Conflicting,
     /// Acknowledged the decision, or voted read-only.

@@ -67,9 +67,11 @@ pub const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A branch is found within four thirds of `takeover_timeout`.
 pub const SCANS_PER_TIMEOUT: u32 = 3;
 pub const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(1);
+/// An older epoch counts as lost: its branches that are still in doubt may need an operator.
+pub const MAX_RECORDED_EPOCH_COUNT: usize = 1000;
 /// Only `Coordinator::recover` polls, and its caller is waiting.
 pub const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A restart resends the commits of about this long.
+/// A restart resends the commits of about this long, and the logged history points lag by as much.
 pub const DELIVERY_RECORD_INTERVAL: Duration = Duration::from_millis(50);
 
 // Releases of outcomes

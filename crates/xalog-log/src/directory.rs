@@ -26,7 +26,10 @@ use crate::{
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     hard_links::COPY_SEGMENT,
-    manifest::{IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId},
+    manifest::{
+        CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
+        StoreId,
+    },
     metadata_file,
     pin::Pins,
     reader::SegmentReader,
@@ -70,7 +73,7 @@ pub fn create_log(environment: &Environment, directory: &Path) -> Result<StoreId
         next_sealed_number: 0,
         synced_sequence: 0,
         incarnations: Vec::new(),
-        properties: Default::default(),
+        properties: [(CREATION_VERSION_PROPERTY.into(), metadata_file::FORMAT_VERSION.to_string())].into(),
     };
     metadata_file::replace(file_system, &manifest_path, &metadata_file::encode(&manifest))?;
     let identity = Identity { store_id, salt: generate_random() };

@@ -37,7 +37,8 @@ pub use follower::{FollowerLog, GROUP_FILE_NAME};
 pub use large_payload::LargePayload;
 pub use log::{Log, LogOptions, MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE};
 pub use manifest::{
-    IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest, StoreId, get_epoch_counter,
+    CREATION_VERSION_PROPERTY, IDENTITY_FILE_NAME, Identity, Incarnation, MANIFEST_FILE_NAME, Manifest,
+    StoreId, get_epoch_counter,
 };
 pub use pin::SegmentPin;
 pub use queue::Appended;

@@ -12,8 +12,9 @@ use xalog_proto::{
 use crate::{
     Coordinator, Decision, TransactionError,
     branch_handle::{BranchHandle, BranchStatus},
-    id::{MAX_PARTICIPANT_COUNT, TransactionId, encode_context, encode_marked_context},
-    messages::{build_decision_request, create_unexpected_response_error},
+    id::{MAX_PARTICIPANT_COUNT, TransactionId, Voter, encode_context, encode_marked_context},
+    messages::{build_decision_request, create_unexpected_response_error, send_probe},
+    one_sync::excludes_vote,
     protocol::key_order::KeyOrder,
     scheduling::admission::Admission,
     store::{Store, Stream},
@@ -27,7 +28,8 @@ pub struct Branch {
     pub operations: Vec<Operation>,
 }
 
-/// For each branch of a call, in the call's order, one result for each operation.
+/// For each branch of a call, in the call's order, one result for each operation. A branch has none if its
+/// transaction is committed and its response was lost.
 pub type BranchResults = Vec<Vec<OperationResult>>;
 
 /// How one call takes its locks on several nodes. No node can see a deadlock across nodes, so only
@@ -37,7 +39,7 @@ pub enum LockPolicy {
     /// All nodes at once. Fastest without contention; needs a short timeout with it.
     Parallel { lock_timeout: Duration },
     /// One node after another in store ID order, and each node's keys in ascending order unless the
-    /// branch scans. Such calls cannot deadlock with each other.
+    /// branch scans or has a `read_committed` get. Such calls cannot deadlock with each other.
     Ordered { lock_timeout: Duration },
 }
 
@@ -147,6 +149,13 @@ impl BranchSet {
         self.admission.release_keys(self.coordinator.get_shared());
     }
 
+    /// For the first transactions of an epoch on `store`.
+    async fn wait_for_voter(&self, store: &Store) -> Result<Voter, ClientError> {
+        send_probe(&store.get_stream(self.id).client).await?;
+        store.get_foreign_ranges(self.coordinator.get_shared()).await?;
+        Ok(store.create_voter(self.id).expect("the stream has had a handshake"))
+    }
+
     /// Returns the handle index for each branch.
     async fn add_participants(
         &mut self,
@@ -163,10 +172,17 @@ impl BranchSet {
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
                 let store = self.coordinator.wait_for_store(node_index).await?;
+                let voter = match store.create_voter(self.id).filter(|_| store.foreign_ranges.initialized()) {
+                    Some(voter) => voter,
+                    // Boxed because it is rare, and would enlarge every transaction's future.
+                    None => Box::pin(self.wait_for_voter(store))
+                        .await
+                        .map_err(|source| TransactionError::Node { node_index, source })?,
+                };
                 self.handles.push(BranchHandle {
                     node_index,
                     status: BranchStatus::Unsent,
-                    voter: store.create_voter(self.id),
+                    voter,
                     token: Vec::new(),
                 });
             }
@@ -322,26 +338,17 @@ impl BranchSet {
         };
         let requests = (0..handle_count).map(send_prepare).collect();
         self.admission.release_shared_keys(self.coordinator.get_shared());
-        let Err(mut error) = self.collect_responses(requests, &mut []).await else { return Ok(()) };
-        // A lost response to `Prepare` holds no results, so the commit goes on if every vote proves to be final.
-        let is_response_lost =
-            matches!(&error, TransactionError::Node { source, .. } if source.is_outcome_unknown());
-        if is_response_lost
-            && self.may_be_committed()
-            && Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Commit
-        {
-            return Ok(());
-        }
-        Err(error)
+        self.collect_responses(requests, &mut []).await
     }
 
-    /// Returns at the first failure, so that the other branches give up their locks at once.
+    /// Returns at the first failure, so that the other branches give up their locks at once. Any error but
+    /// `OutcomeUnknown` promises a rollback, so a failure is ignored once a marked transaction proves committed.
     async fn collect_responses(
         &mut self,
         mut requests: PendingRequests,
         results: &mut [Vec<OperationResult>],
     ) -> Result<(), TransactionError> {
-        let mut may_abort = true;
+        let mut is_committed = false;
         while !requests.is_empty() {
             let next_response = poll_fn(|context| {
                 prefetch_for_write(self);
@@ -349,7 +356,7 @@ impl BranchSet {
                     return Poll::Ready(Ok(response.expect("each of requests has a response")));
                 }
                 // The client wakes the requests of a stream that becomes unresponsive.
-                if may_abort {
+                if !is_committed {
                     let awaited_indexes = requests.iter().map(|request| request.handle_index);
                     self.admission.check_awaited_nodes(
                         self.coordinator.get_shared(),
@@ -366,7 +373,7 @@ impl BranchSet {
                         return Err(error);
                     }
                     // Every branch has voted, so the responses are on their way.
-                    may_abort = false;
+                    is_committed = true;
                     continue;
                 }
                 next_response => next_response?,
@@ -391,11 +398,23 @@ impl BranchSet {
                     if let ClientError::Node(error) = &mut source {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
-                        if error.state() == BranchState::RolledBack {
-                            handle.status = BranchStatus::Finished;
-                        }
                     }
-                    return Err(TransactionError::Node { node_index: handle.node_index, source });
+                    if is_committed {
+                        continue;
+                    }
+                    let is_vote_excluded = excludes_vote(&source);
+                    let state = source.get_node_error().map(|refusal| refusal.state());
+                    let mut error = TransactionError::Node { node_index: handle.node_index, source };
+                    if self.may_be_committed() && !is_vote_excluded {
+                        is_committed = Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Commit;
+                    }
+                    if !is_committed {
+                        self.is_marked = false;
+                        if state == Some(BranchState::RolledBack) {
+                            self.handles[request.handle_index].status = BranchStatus::Finished;
+                        }
+                        return Err(error);
+                    }
                 }
             }
         }

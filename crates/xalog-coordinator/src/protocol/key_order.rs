@@ -1,14 +1,18 @@
 //! Sorts a branch's operations by key, because a node locks keys in the order of the operations.
 //!
-//! Operations on different keys commute, and those on one key keep their order, so the results are
+//! Locking operations on different keys commute, and those on one key keep their order, so the results are
 //! the same. Only which of several failing operations is reported can differ.
 
 use smallvec::SmallVec;
-use xalog_proto::{Operation, OperationResult};
+use xalog_proto::{Operation, OperationResult, operation::Kind};
 
-/// Returns `None` for an operation that is not confined to one key.
+/// Returns `None` for an operation that cannot move: it is not confined to one key, or it takes no lock, so that
+/// its result depends on the waits before it.
 fn get_key(operation: &Operation) -> Option<&[u8]> {
-    operation.kind.as_ref()?.get_key()
+    match operation.kind.as_ref()? {
+        Kind::Get(get) if get.read_committed => None,
+        kind => kind.get_key(),
+    }
 }
 
 /// For each operation as sent, the caller's index. Empty if the order is unchanged.
@@ -16,7 +20,7 @@ fn get_key(operation: &Operation) -> Option<&[u8]> {
 pub(crate) struct KeyOrder(SmallVec<[u32; 4]>);
 
 impl KeyOrder {
-    /// Leaves `operations` as they are if one is a scan.
+    /// Leaves `operations` as they are if one is a scan or a `read_committed` get.
     pub fn sort_operations(operations: &mut [Operation]) -> Self {
         if operations.is_sorted_by_key(get_key)
             || operations.iter().any(|operation| get_key(operation).is_none())

@@ -3,30 +3,21 @@
 //! Once every vote has been requested, a marked transaction leaves the table only with proof of its
 //! outcome. Until then no participant's outcome is released, and no scan rolls a branch back.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
-use tokio::{
-    sync::mpsc,
-    time::{Instant, sleep, timeout},
-};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::time::{Instant, timeout};
 use xalog_client::ClientError;
 use xalog_proto::{Request, Xid};
 
 use crate::{
     Decision, StoreKey, TransactionError,
     branch_handle::BranchStatus,
-    id::TransactionId,
-    inquiry::Evidence,
-    one_sync::{MarkedTransaction, ResponseResult, Transport, Voter, excludes_vote},
+    one_sync::{MarkedTransaction, ResponseResult, Transport, Voter},
     protocol::branches::BranchSet,
+    recovery::resolution::Resolution,
     resolver::run_resolver,
-    shared::{Resolution, Shared},
-    table::{Entry, Participant, Phase, Progress},
-    tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
+    shared::Shared,
 };
 
 impl Transport for Shared {
@@ -52,49 +43,6 @@ impl Transport for Shared {
         let stream = id.map_or(&store.get_streams()[0], |id| store.get_stream(id));
         Some(stream.client.send_request(request).boxed())
     }
-}
-
-impl Shared {
-    /// Returns the transaction's table entry. The caller holds the lock of its shard.
-    pub fn start_resolution(&self, id: TransactionId, transaction: MarkedTransaction) -> Entry {
-        let participants =
-            transaction.voters.iter().map(|voter| Participant::new(voter.store, false)).collect();
-        self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
-        // After `close`, the next epoch finds the branches.
-        let _ = self.resolution_sender.send((id, transaction));
-        Entry::new(Phase::Resolving, participants)
-    }
-
-    async fn resolve_transaction(&self, (id, transaction): Resolution) {
-        let mut backoff = MIN_RESOLUTION_BACKOFF;
-        while !self.record_resolution(id, transaction.find_decision(self).await) {
-            sleep(backoff).await;
-            backoff = (backoff * 2).min(MAX_RESOLUTION_BACKOFF);
-        }
-        self.stores.queued_count.fetch_sub(1, Ordering::SeqCst);
-    }
-
-    /// Returns whether `result` has a decision.
-    fn record_resolution(&self, id: TransactionId, result: Result<Decision, Vec<StoreKey>>) -> bool {
-        let mut shard = self.table.lock_shard(id);
-        let entry = shard.entries.get_mut(&id).expect("an entry stays until its resolution has ended");
-        match &result {
-            Ok(decision) => self.start_delivery(id, entry, *decision),
-            Err(missing_stores) => entry.participants.iter_mut().for_each(|participant| {
-                participant.progress = match missing_stores.contains(&participant.store) {
-                    true => Progress::Pending,
-                    false => Progress::Answered(Evidence::Inconclusive),
-                }
-            }),
-        }
-        result.is_ok()
-    }
-}
-
-/// Resolves this coordinator's marked transactions whose callers are gone or could not learn the outcome.
-pub(crate) async fn run_resolutions(shared: Arc<Shared>, mut receiver: mpsc::UnboundedReceiver<Resolution>) {
-    let resolutions = stream::poll_fn(|context| receiver.poll_recv(context));
-    resolutions.for_each_concurrent(None, |resolution| shared.resolve_transaction(resolution)).await;
 }
 
 pub(crate) async fn run_takeover(shared: Arc<Shared>, takeover_timeout: Duration) {
@@ -136,7 +84,7 @@ impl BranchSet {
             drop(transaction.roll_back_as_owner(shared));
         }
         let mut shard = shared.table.lock_shard(self.id);
-        shard.entries.insert(self.id, shared.start_resolution(self.id, transaction));
+        shard.entries.insert(self.id, shared.start_resolution(self.id, Resolution::Marked(transaction)));
     }
 
     /// Tries to roll back after `error`, when every vote has been requested. Returns the decision that holds.
@@ -164,28 +112,5 @@ impl BranchSet {
             shorten_retry_delay(error, start_time.elapsed());
         }
         Ok(decision)
-    }
-
-    /// Returns `error`, which promises a rollback, only if no process can commit the transaction.
-    pub async fn settle_failure(mut self: Box<Self>, mut error: TransactionError) -> TransactionError {
-        if error.is_outcome_unknown() {
-            return error;
-        }
-        let is_vote_excluded =
-            matches!(&error, TransactionError::Node { source, .. } if excludes_vote(source));
-        if self.may_be_committed() && !is_vote_excluded {
-            match self.withdraw_votes(&mut error).await {
-                Ok(Decision::Rollback) => {}
-                Ok(Decision::Commit) => {
-                    let xid = self.describe_transaction().xid;
-                    return TransactionError::OutcomeUnknown(format!(
-                        "another process commits {xid}, whose results are lost after: {error}"
-                    ));
-                }
-                Err(error) => return error,
-            }
-        }
-        self.is_marked = false;
-        error
     }
 }

@@ -15,13 +15,16 @@ use xalog_proto::{
     RollbackRequest, Xid,
 };
 
-pub use crate::id::{Voter, encode_marked_context};
 use crate::{
     Decision, FORMAT_ID, StoreKey,
     id::decode_marked_context,
-    inquiry::{CommitRule, Evidence, infer_decision},
+    inquiry::{Answer, CommitRule, Evidence, MissingAnswer, collect_decision, weigh_evidence},
     messages::{Acknowledgement, build_decision_request},
     tuning::ROLLBACK_RETRY_DELAY,
+};
+pub use crate::{
+    id::{Voter, encode_marked_context},
+    inquiry::Undecided,
 };
 
 pub type ResponseResult = Result<Response, ClientError>;
@@ -46,32 +49,20 @@ pub(crate) fn call_store(
     })
 }
 
-/// What the response to a conditional rollback proves. None of these changes afterwards.
-#[derive(Clone, Copy, PartialEq)]
-enum Proof {
-    /// Of the whole transaction.
-    Outcome(Decision),
-    /// The participant has voted yes, and the owner can no longer withdraw that vote.
-    Vote,
-    /// A commit is released only when no branch is in doubt, so one that still is must roll back. The
-    /// outcome itself is unknown: a later process of a paused owner may have committed and released.
-    Release,
-}
-
-fn extract_proof(result: &ResponseResult) -> Option<Proof> {
+/// What the response to a conditional rollback shows. A vote in it is final: the owner can no longer withdraw it.
+fn extract_answer(result: &ResponseResult) -> Option<Answer> {
     let (state, is_heuristic) = match result {
         Ok(Response::Rollback(response)) => (response.state(), response.heuristic),
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => return Some(Proof::Release),
+        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => {
+            return Some(Evidence::Released.into());
+        }
         Err(ClientError::Node(error)) => (error.state(), error.heuristic),
         _ => return None,
     };
-    match state {
-        _ if is_heuristic => Some(Proof::Vote),
-        BranchState::Committed => Some(Proof::Outcome(Decision::Commit)),
-        BranchState::RolledBack => Some(Proof::Outcome(Decision::Rollback)),
-        BranchState::Prepared | BranchState::ReadOnly => Some(Proof::Vote),
-        BranchState::Unspecified | BranchState::Active => None,
-    }
+    let evidence = Evidence::from_state(state, is_heuristic);
+    // A branch that the request has not rolled back can still vote.
+    (evidence != Evidence::NotVoted)
+        .then(|| Answer { is_listed: state == BranchState::Prepared, ..evidence.into() })
 }
 
 /// Whether this failure of a request for a vote shows that the branch never votes. After a refusal that
@@ -94,6 +85,10 @@ impl MarkedTransaction {
     pub fn from_branch(xid: &Xid, coordinator_context: &[u8]) -> Option<Self> {
         let voters = decode_marked_context(coordinator_context).filter(|_| xid.format_id == FORMAT_ID)?;
         Some(Self { xid: xid.clone(), voters })
+    }
+
+    pub(crate) fn list_stores(&self) -> Vec<StoreKey> {
+        self.voters.iter().map(|voter| voter.store).collect()
     }
 
     fn send_rollback(
@@ -120,7 +115,7 @@ impl MarkedTransaction {
     /// every vote final, and otherwise `None`. It retries for as long as a participant is unreachable.
     pub fn roll_back_as_owner<'a>(&'a self, transport: &'a dyn Transport) -> BoxFuture<'a, Option<Decision>> {
         let mut attempts = FuturesUnordered::new();
-        for &voter in &self.voters {
+        for (index, &voter) in self.voters.iter().enumerate() {
             let send_rollback = move || self.send_rollback(transport, voter, RollbackCondition::UnlessFenced);
             let first_response = send_rollback();
             attempts.push(async move {
@@ -129,66 +124,70 @@ impl MarkedTransaction {
                     sleep(ROLLBACK_RETRY_DELAY).await;
                     result = send_rollback().await;
                 }
-                extract_proof(&result)
+                // These answers have no order, so none shows a branch in doubt after a release.
+                (index, extract_answer(&result).map(|answer| Answer::from(answer.evidence)))
             });
         }
         Box::pin(async move {
-            let mut vote_count = 0;
-            while let Some(proof) = attempts.next().await {
-                match proof {
-                    Some(Proof::Outcome(decision)) => return Some(decision),
-                    Some(Proof::Vote) => vote_count += 1,
-                    Some(Proof::Release) | None => {}
+            let mut answers = vec![None; self.voters.len()];
+            while let Some((index, answer)) = attempts.next().await {
+                answers[index] = answer;
+                if let Some(decision) = weigh_evidence(CommitRule::AllVotes, &answers).get_decision() {
+                    return Some(decision);
                 }
             }
-            (vote_count == self.voters.len()).then_some(Decision::Commit)
+            None
         })
     }
 
-    /// Every call that succeeds, in any process, finds the same decision, unless the transaction has
-    /// finished everywhere. The error has the stores whose answers are missing.
-    pub async fn find_decision(&self, transport: &dyn Transport) -> Result<Decision, Vec<StoreKey>> {
-        let mut probes = Vec::new();
-        for voter in &self.voters {
-            let request = Request::GetBranch(GetBranchRequest { xid: Some(self.xid.clone()) });
-            probes.push(call_store(transport, voter.store, request).map(extract_state).shared());
-        }
-        let may_have_voted = |state| {
-            std::future::ready(!matches!(state, None | Some(BranchState::Unspecified | BranchState::Active)))
+    /// Every call that succeeds, in any process, finds the same decision, unless every branch has one already.
+    pub async fn find_decision(&self, transport: &dyn Transport) -> Result<Decision, Undecided> {
+        let ask_voters = |has_seen_release: bool| {
+            let send_probe = |voter: &Voter| {
+                let request = Request::GetBranch(GetBranchRequest { xid: Some(self.xid.clone()) });
+                call_store(transport, voter.store, request).map(Answer::from_branch_result).shared()
+            };
+            let probes: Vec<_> = self.voters.iter().map(send_probe).collect();
+            let may_have_voted =
+                |probe: Option<Answer>| {
+                    std::future::ready(probe.is_some_and(|probe| {
+                        probe.evidence != Evidence::NotVoted || probe.may_have_lost_records
+                    }))
+                };
+            let may_commit = FuturesUnordered::from_iter(probes.clone()).all(may_have_voted).boxed().shared();
+            let mut answers = Vec::new();
+            for (&voter, probe) in self.voters.iter().zip(probes) {
+                let may_commit = may_commit.clone();
+                answers.push(async move {
+                    let probe = probe.await.ok_or(MissingAnswer::Unanswered)?;
+                    // A fence would keep a live owner from rolling back for as long as a sibling is unreachable.
+                    let is_prepared = probe.is_listed && probe.evidence == Evidence::Inconclusive;
+                    if is_prepared && !has_seen_release && !may_commit.await {
+                        return Err(MissingAnswer::Withheld);
+                    }
+                    self.ask_voter(transport, voter, probe).await.ok_or(MissingAnswer::Unanswered)
+                });
+            }
+            answers
         };
-        let may_commit = FuturesUnordered::from_iter(probes.clone()).all(may_have_voted).boxed().shared();
-        let mut answers = FuturesUnordered::new();
-        for (&voter, state) in self.voters.iter().zip(probes) {
-            let may_commit = may_commit.clone();
-            answers.push(async move {
-                // A fence would keep a live owner from rolling back for as long as a sibling is unreachable.
-                if state.await.ok_or(Some(voter.store))? == BranchState::Prepared && !may_commit.await {
-                    return Err(None);
-                }
-                let result = self.send_rollback(transport, voter, RollbackCondition::UnlessVoted).await;
-                extract_proof(&result).ok_or(Some(voter.store))
-            });
+        collect_decision(CommitRule::AllVotes, &self.list_stores(), ask_voters).await
+    }
+
+    /// Makes the state that `probe` has shown final.
+    async fn ask_voter(&self, transport: &dyn Transport, voter: Voter, probe: Answer) -> Option<Answer> {
+        let result = self.send_rollback(transport, voter, RollbackCondition::UnlessVoted).await;
+        if result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::StaleStore)) {
+            // Without an accepted loss it is an old disk, and the current one may return.
+            return probe.may_have_lost_records.then_some(probe);
         }
-        let (mut evidence, mut missing_stores) = (Vec::new(), Vec::new());
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(Proof::Outcome(Decision::Commit)) => evidence.push(Evidence::Committed),
-                Ok(Proof::Outcome(Decision::Rollback) | Proof::Release) => {
-                    evidence.push(Evidence::NotCommitted)
-                }
-                Ok(Proof::Vote) => evidence.push(Evidence::Inconclusive),
-                Err(store) => missing_stores.extend(store),
-            }
-            let padded_evidence = (0..self.voters.len()).map(|index| evidence.get(index).copied());
-            if let Some(decision) = infer_decision(CommitRule::AllVotes, padded_evidence) {
-                return Ok(decision);
-            }
-        }
-        Err(missing_stores)
+        let mut answer = extract_answer(&result)?;
+        // Only `GetBranch` tells a listed heuristic decision from a forgotten one.
+        answer.is_listed |= matches!(probe.evidence, Evidence::Heuristic(_)) && probe.is_listed;
+        Some(answer)
     }
 
     /// Sends `decision` once to every participant. A branch that it misses is found by the next scan.
-    /// Returns whether one has confirmed it. None confirms the rollback that follows a released commit.
+    /// Returns whether one has confirmed it.
     pub(crate) async fn send_decision(&self, transport: &dyn Transport, decision: Decision) -> bool {
         let mut responses = Vec::new();
         for voter in &self.voters {
@@ -208,15 +207,6 @@ impl MarkedTransaction {
             }
         }
         is_confirmed
-    }
-}
-
-/// Returns `None` if `GetBranch` got no answer.
-fn extract_state(result: ResponseResult) -> Option<BranchState> {
-    match result {
-        Ok(Response::GetBranch(branch)) => Some(branch.state()),
-        Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => Some(BranchState::Unspecified),
-        _ => None,
     }
 }
 

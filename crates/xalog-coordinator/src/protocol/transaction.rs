@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
+use xalog_proto::{BranchState, Completion, ErrorCode, Operation, OperationResult, Xid};
 
 use crate::{
     Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
@@ -168,6 +168,8 @@ impl Transaction {
     /// is durable. The commits are sent by then, and a later read waits for them. Only if `branches` is empty
     /// can a branch of an earlier call vote read-only.
     ///
+    /// If a branch's response is lost but the transaction turns out to have committed, its results are empty.
+    ///
     /// If the future is dropped, the transaction either commits or rolls back, as a whole.
     pub async fn execute_and_decide(
         mut self,
@@ -181,15 +183,11 @@ impl Transaction {
             |branch: &&Branch| branch_set.handles.iter().all(|handle| handle.node_index != branch.node_index);
         branch_set.is_marked =
             branch_set.handles.len() + branches.iter().filter(is_new).count() <= MAX_VOTER_COUNT;
-        let votes = match branches.is_empty() {
-            true => branch_set.prepare_branches().await.map(|()| Vec::new()),
-            false => self.collect_votes(&mut branch_set, branches).await,
+        let results = match branches.is_empty() {
+            true => branch_set.prepare_branches().await.map(|()| Vec::new())?,
+            false => self.collect_votes(&mut branch_set, branches).await?,
         };
-        match votes {
-            Ok(results) => Ok((PreparedTransaction::new(branch_set).log_commit().await?, results)),
-            // Boxed because it would enlarge every transaction's future.
-            Err(error) => Err(Box::pin(branch_set.settle_failure(error)).await),
-        }
+        Ok((PreparedTransaction::new(branch_set).log_commit().await?, results))
     }
 
     /// `execute_and_decide`, and then the wait for every acknowledgement.
@@ -258,15 +256,19 @@ async fn settle_one_phase_commit(
     let query_outcome = async {
         loop {
             let request = build_decision_request(Decision::Rollback, shared.id.encode_xid(branch_set.id));
-            match Acknowledgement::from_response(branch_set.get_stream(0).client.send_request(request).await)
-            {
-                Ok(Acknowledgement::Contrary { state, .. }) => return state == BranchState::Committed,
-                Ok(_) => return false,
+            let response = branch_set.get_stream(0).client.send_request(request).await;
+            // A later epoch has released the outcome, whichever it was.
+            if response.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::OutcomeReleased)) {
+                return None;
+            }
+            match Acknowledgement::from_response(response) {
+                Ok(Acknowledgement::Contrary { state, .. }) => return Some(state == BranchState::Committed),
+                Ok(_) => return Some(false),
                 Err(_) => sleep(OUTCOME_QUERY_INTERVAL).await,
             }
         }
     };
-    timeout(shared.options.delivery_timeout, query_outcome)
-        .await
-        .map_err(|_| TransactionError::OutcomeUnknown(format!("the one-phase commit failed: {cause}")))
+    let is_committed = timeout(shared.options.delivery_timeout, query_outcome).await.ok().flatten();
+    is_committed
+        .ok_or_else(|| TransactionError::OutcomeUnknown(format!("the one-phase commit failed: {cause}")))
 }

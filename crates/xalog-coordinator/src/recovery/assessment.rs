@@ -1,13 +1,13 @@
 //! The decision that the stores' states support, for a transaction of any manager.
 //!
-//! It turns each store's answer into [`Evidence`], and applies the rule of the coordinator's recovery.
+//! It turns each store's response into an [`Answer`], and applies the rule of the coordinator's recovery.
 
 use xalog_proto::{BranchState, GetTransactionResponse, InDoubtBranch, TransactionBranch, Xid};
 
 use crate::{
     Decision, FORMAT_ID, StoreKey,
     id::{LEGACY_FORMAT_ID, Voter, decode_context, decode_marked_context},
-    inquiry::{CommitRule, Evidence, infer_decision},
+    inquiry::{Answer, CommitRule, Evidence, Verdict, weigh_evidence},
 };
 
 /// The name of a store, and its response unless it gave none.
@@ -24,6 +24,29 @@ pub struct Assessment {
     /// A decided branch contradicts `decision`.
     pub is_split: bool,
     pub reason: String,
+    /// `decision` only follows an operator's decision of a branch.
+    #[serde(default)]
+    pub is_heuristic: bool,
+    /// What operators have decided for single branches.
+    #[serde(default)]
+    pub heuristic_decisions: Vec<Decision>,
+}
+
+impl Assessment {
+    /// Adopts the manager's `decision`, which an operator has looked up. Fails with the decision that the stores
+    /// show, if that is the other one.
+    pub fn override_decision(&mut self, decision: Decision, reason: String) -> Result<(), Decision> {
+        match self.decision.filter(|_| !self.is_presumed_abort && !self.is_heuristic) {
+            Some(shown_decision) if shown_decision == decision => {}
+            Some(shown_decision) => return Err(shown_decision),
+            None => {
+                self.is_split = self.heuristic_decisions.iter().any(|&heuristic| heuristic != decision);
+                (self.decision, self.reason) = (Some(decision), reason);
+                (self.is_presumed_abort, self.is_heuristic) = (false, false);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// What the XID and the oldest vote tell about the transaction.
@@ -75,44 +98,51 @@ impl TransactionDescription {
             Some(voter) => !response.intact_history.iter().any(|point| {
                 point.incarnation == voter.incarnation && point.synced_position >= voter.synced_position
             }),
-            None => self.may_precede(response.loss_time_unix_s),
+            // Only the clocks order a loss and a branch that it has taken entirely.
+            None => {
+                response.branches.iter().any(|branch| branch.precedes_accepted_loss)
+                    || self.may_precede(response.loss_time_unix_s)
+            }
         }
     }
 
-    /// Returns the store's evidence, each with a predicate that describes it. `None` is lost evidence.
-    fn list_evidence(
-        &self,
-        response: &GetTransactionResponse,
-        does_release_prove_rollback: bool,
-    ) -> Vec<(Option<Evidence>, &'static str)> {
-        const LOST: (Option<Evidence>, &str) =
-            (None, "is an old or restored copy, and may have lost records");
+    /// Returns the store's answers, each with a predicate that describes it.
+    fn list_answers(&self, response: &GetTransactionResponse) -> Vec<(Answer, &'static str)> {
+        const LOSS_PREDICATE: &str = "is an old or restored copy, and may have lost records";
         let may_have_lost_records = self.may_have_lost_records(response);
         let convert_branch = |branch: &TransactionBranch| {
+            let evidence = Evidence::from_state(branch.state(), branch.is_heuristic);
+            let may_have_lost_records = may_have_lost_records && self.prepare_time_unix_ms.is_some();
             let predicate = match branch.state() {
+                _ if may_have_lost_records && evidence != Evidence::Committed => LOSS_PREDICATE,
                 BranchState::Committed => "has committed",
-                _ if may_have_lost_records && self.prepare_time_unix_ms.is_some() => return LOST,
                 BranchState::RolledBack => "has rolled back",
                 BranchState::Prepared | BranchState::ReadOnly => "has voted",
                 BranchState::Active | BranchState::Unspecified => "has not voted",
             };
-            (Some(Evidence::from_state(branch.state(), branch.is_heuristic)), predicate)
+            (Answer { evidence, is_listed: branch.in_doubt.is_some(), may_have_lost_records }, predicate)
         };
-        let mut evidence: Vec<_> = list_started_branches(response).map(convert_branch).collect();
-        if evidence.is_empty() {
-            evidence.push(if response.is_released {
-                (does_release_prove_rollback.then_some(Evidence::NotCommitted), "has released the outcome")
+        let mut answers: Vec<_> = list_started_branches(response).map(convert_branch).collect();
+        if answers.is_empty() {
+            let lost_answer = Answer { may_have_lost_records: true, ..Evidence::Inconclusive.into() };
+            let are_participants_known = !self.participants.is_empty();
+            answers.push(if response.is_released {
+                // xalog's coordinator releases a commit only after every acknowledgement. Others may not wait.
+                (
+                    if are_participants_known { Evidence::Released.into() } else { lost_answer },
+                    "has released the outcome",
+                )
             } else if may_have_lost_records {
-                LOST
+                (lost_answer, LOSS_PREDICATE)
             } else if self.format_id != FORMAT_ID && self.may_precede(response.outcome_horizon_unix_s) {
-                (None, "may have discarded an expired outcome")
-            } else if self.participants.is_empty() {
-                (Some(Evidence::Inconclusive), "has no branch")
+                (lost_answer, "may have discarded an expired outcome")
+            } else if are_participants_known {
+                (Evidence::NotVoted.into(), "has not voted")
             } else {
-                (Some(Evidence::NotCommitted), "has not voted")
+                (Evidence::Inconclusive.into(), "has no branch")
             });
         }
-        evidence
+        answers
     }
 }
 
@@ -122,71 +152,88 @@ fn list_started_branches(response: &GetTransactionResponse) -> impl Iterator<Ite
     response.branches.iter().filter(|branch| !branch.was_unknown)
 }
 
-/// `answers` must cover every store that the transaction may have used.
+/// Whether `answer` is a cause of `verdict`.
+fn explains_verdict(answer: Option<Answer>, verdict: Verdict) -> bool {
+    let Some(answer) = answer else { return verdict == Verdict::Unanswered };
+    match (verdict, answer.evidence) {
+        (Verdict::Proven(Decision::Commit), evidence) => evidence == Evidence::Committed,
+        (Verdict::Proven(_), Evidence::RolledBack | Evidence::Released)
+        | (Verdict::Implied(_), Evidence::NotVoted) => !answer.may_have_lost_records,
+        _ => verdict.get_decision().is_none() && answer.may_hide_decision(),
+    }
+}
+
+/// `answers` must cover every store that the transaction may have used. If one of them shows a release, they must
+/// be simultaneous, or all have been requested after some release was seen.
 pub fn assess_transaction(xid: &Xid, answers: &[StoreAnswer<'_>]) -> Assessment {
     let list_responses = || answers.iter().filter_map(|(_, response)| *response);
     let votes =
         list_responses().flat_map(list_started_branches).filter_map(|branch| branch.in_doubt.as_ref());
     let description =
         TransactionDescription::new(xid.format_id, votes.min_by_key(|vote| vote.prepare_time_unix_ms));
-    // xalog's coordinator releases a commit only after every acknowledgement. Other managers may not wait.
-    let does_release_prove_rollback = !description.participants.is_empty()
-        && list_responses().any(|response| {
-            response.branches.iter().any(|branch| branch.in_doubt.is_some())
-                && !description.may_have_lost_records(response)
-        });
 
-    let mut store_evidence: Vec<(Option<Evidence>, String)> = Vec::new();
+    let mut described_answers: Vec<(Option<Answer>, String)> = Vec::new();
     for &(name, response) in answers {
-        let evidence = match response {
+        match response {
             Some(response) if description.may_use_store(response) => {
-                description.list_evidence(response, does_release_prove_rollback)
+                let add_name = |(answer, predicate)| (Some(answer), format!("{name} {predicate}"));
+                described_answers.extend(description.list_answers(response).into_iter().map(add_name));
             }
-            None if description.participants.is_empty() => vec![(None, "has not answered")],
-            _ => continue,
-        };
-        store_evidence.extend(
-            evidence.into_iter().map(|(evidence, predicate)| (evidence, format!("{name} {predicate}"))),
-        );
+            None if description.participants.is_empty() => {
+                described_answers.push((None, format!("{name} has not answered")));
+            }
+            _ => {}
+        }
     }
     for &key in &description.participants {
         if !list_responses().any(|response| get_store_key(response) == Some(key)) {
-            store_evidence.push((None, format!("participant {key} has not answered")));
+            described_answers.push((None, format!("participant {key} has not answered")));
         }
     }
 
     let commit_rule =
-        if description.voters.is_empty() { CommitRule::LoggedDecision } else { CommitRule::AllVotes };
-    let decision = infer_decision(commit_rule, store_evidence.iter().map(|(evidence, _)| *evidence));
-    let describe_evidence = |expected: Option<Evidence>| {
-        let texts =
-            store_evidence.iter().filter(|(evidence, _)| *evidence == expected).map(|(_, text)| &text[..]);
-        Some(texts.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty())
+        if description.voters.is_empty() { CommitRule::UnreadLog } else { CommitRule::AllVotes };
+    let verdict =
+        weigh_evidence(commit_rule, &Vec::from_iter(described_answers.iter().map(|(answer, _)| *answer)));
+    let causes = described_answers.iter().filter(|(answer, _)| explains_verdict(*answer, verdict));
+    let reason = match verdict {
+        Verdict::Implied(Decision::Commit) => {
+            "every participant of this one-sync transaction has voted".into()
+        }
+        Verdict::Heuristic(Decision::Commit) => {
+            "an operator has committed a branch, and none is rolled back".into()
+        }
+        Verdict::Heuristic(_) | Verdict::PresumedAbort => {
+            "its manager has committed no branch on these stores".into()
+        }
+        _ => causes.map(|(_, text)| &text[..]).collect::<Vec<_>>().join("; "),
     };
-    let default_reason = match (commit_rule, decision) {
-        (CommitRule::AllVotes, _) => "every participant of this one-sync transaction has voted",
-        (_, Some(Decision::Commit)) => "an operator has committed a branch, and none is rolled back",
-        _ => "its manager has committed no branch on these stores",
-    };
-    let reason = [Some(Evidence::Committed), Some(Evidence::NotCommitted), None]
-        .into_iter()
-        .find_map(describe_evidence);
 
-    let list_used_stores = || list_responses().filter(|response| description.may_use_store(response));
-    let list_branches = || list_used_stores().flat_map(list_started_branches);
-    let (decided_state, contrary_state) = match decision {
-        Some(Decision::Commit) => (BranchState::Committed, BranchState::RolledBack),
-        _ => (BranchState::RolledBack, BranchState::Committed),
+    let list_branches = || {
+        list_responses()
+            .filter(|response| description.may_use_store(response))
+            .flat_map(list_started_branches)
     };
-    let is_proven = list_branches().any(|branch| branch.state() == decided_state && !branch.is_heuristic)
-        || (does_release_prove_rollback && list_used_stores().any(|response| response.is_released));
+    let has_branch_against = |decision| {
+        let state =
+            if decision == Decision::Commit { BranchState::RolledBack } else { BranchState::Committed };
+        list_branches().any(|branch| branch.state() == state)
+    };
+    let has_operator_decided = |&decision: &Decision| {
+        let evidence = Evidence::Heuristic(decision);
+        described_answers.iter().any(|(answer, _)| answer.is_some_and(|answer| answer.evidence == evidence))
+    };
     Assessment {
-        decision,
-        is_proven: decision.is_some() && is_proven,
-        is_presumed_abort: decision == Some(Decision::Rollback)
-            && store_evidence.iter().all(|(evidence, _)| *evidence == Some(Evidence::Inconclusive)),
-        is_split: decision.is_some() && list_branches().any(|branch| branch.state() == contrary_state),
-        reason: reason.unwrap_or_else(|| default_reason.into()),
+        decision: verdict.get_decision(),
+        is_proven: matches!(verdict, Verdict::Proven(_)),
+        is_presumed_abort: verdict == Verdict::PresumedAbort,
+        is_split: verdict.get_decision().is_some_and(has_branch_against),
+        reason,
+        is_heuristic: matches!(verdict, Verdict::Heuristic(_)),
+        heuristic_decisions: [Decision::Commit, Decision::Rollback]
+            .into_iter()
+            .filter(has_operator_decided)
+            .collect(),
     }
 }
 
@@ -215,13 +262,14 @@ mod tests {
                 state: state.into(),
                 is_heuristic: has_word("heuristic"),
                 was_unknown: has_word("was_unknown"),
+                precedes_accepted_loss: has_word("restored_by_a_slow_clock"),
                 in_doubt: has_word("prepared").then(|| InDoubtBranch {
                     xid: None,
                     prepare_time_unix_ms: PREPARE_TIME_UNIX_S * 1000,
                     coordinator_context: context.into(),
                 }),
             });
-        let synced_position = if has_word("restored") { 4 } else { 5 };
+        let synced_position = if words.contains("restored") { 4 } else { 5 };
         (!has_word("down")).then(|| GetTransactionResponse {
             store_id: vec![store_index as u8; 16],
             branches: branches.collect(),
@@ -255,6 +303,8 @@ mod tests {
             (["prepared", "prepared", "released"], ["", "rollback?", "commit?"]),
             (["prepared", "released", ""], ["", "rollback", "rollback"]),
             (["prepared restored", "released", ""], ["", "", ""]),
+            (["prepared restored_by_a_slow_clock", "released", ""], ["", "", ""]),
+            (["prepared restored_by_a_slow_clock", "prepared", ""], ["", "", ""]),
             (["prepared", "restored", ""], ["", "", ""]),
             (["prepared", "committed restored", ""], ["commit", "commit", "commit"]),
             (["prepared", "expired", ""], ["", "rollback?", "rollback?"]),

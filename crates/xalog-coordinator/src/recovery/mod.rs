@@ -1,11 +1,13 @@
-//! The background work for one store: scans, inquiries, resent decisions and releases.
+//! The background work for one store: scans, resent decisions and releases.
 //!
 //! Each store has its own worker, so a store that is down delays no other. A worker takes its steps
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
 pub mod assessment;
+mod epoch_gaps;
 pub(crate) mod release;
 pub(crate) mod report;
+pub(crate) mod resolution;
 pub mod resolver;
 pub(crate) mod results;
 
@@ -13,18 +15,15 @@ use std::{collections::hash_map, sync::atomic::Ordering};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{
-    BranchState, ErrorCode, ForgetRequest, GetBranchRequest, RecoverRequest, Request, Response, Xid,
-};
+use xalog_proto::{BranchState, ForgetRequest, RecoverRequest, Xid};
 
 use crate::{
     Decision,
     decision_log::Record,
     id::{TransactionId, decode_context},
-    inquiry::{CommitRule, Evidence, infer_decision},
-    messages::{Acknowledgement, build_decision_request, create_unexpected_response_error},
+    messages::{Acknowledgement, build_decision_request},
     one_sync::MarkedTransaction,
-    recovery::release::ReleasedRanges,
+    recovery::{release::ReleasedRanges, resolution::Resolution},
     shared::Shared,
     store::Store,
     table::{Entry, Participant, Phase, Progress},
@@ -98,6 +97,7 @@ impl<'a> RecoveryWorker<'a> {
 
     async fn run_round(&mut self) -> Result<(), ClientError> {
         if let Some(scan_count) = self.store.get_unserved_scan_count() {
+            self.store.get_foreign_ranges(self.shared).await?;
             self.scan_branches().await?;
             std::mem::take(&mut self.conflicting_ids).into_iter().for_each(|id| self.enqueue_here(id));
             self.store.served_scan_count.store(scan_count, Ordering::SeqCst);
@@ -126,22 +126,12 @@ impl<'a> RecoveryWorker<'a> {
         loop {
             let page_size = if self.is_scan_periodic() { PERIODIC_PAGE_SIZE } else { SCAN_PAGE_SIZE };
             let page = client.recover(RecoverRequest { page_size, page_token, filter: None }).await?;
-            let prepared = page
-                .branches
-                .into_iter()
-                .map(|branch| (branch.xid, Evidence::Inconclusive, branch.coordinator_context));
-            let heuristic = page.heuristic_branches.into_iter().map(|branch| {
-                let evidence = Evidence::from_state(branch.state(), true);
-                (branch.xid, evidence, branch.coordinator_context)
-            });
-            for (xid, evidence, context) in prepared.chain(heuristic) {
+            let prepared = page.branches.into_iter().map(|branch| (branch.xid, branch.coordinator_context));
+            let heuristic =
+                page.heuristic_branches.into_iter().map(|branch| (branch.xid, branch.coordinator_context));
+            for (xid, context) in prepared.chain(heuristic) {
                 let xid = xid.unwrap_or_default();
-                if self
-                    .shared
-                    .id
-                    .decode_xid(&xid)
-                    .is_some_and(|id| !self.adopt_branch(id, evidence, &context))
-                {
+                if self.shared.id.decode_xid(&xid).is_some_and(|id| !self.adopt_branch(id, &context)) {
                     unadopted_xids.push(xid);
                 }
             }
@@ -158,27 +148,18 @@ impl<'a> RecoveryWorker<'a> {
 
     /// Takes over a listed branch unless its transaction is running. Returns `false` for a branch
     /// that must be left alone: one of a later epoch, or without a list of participants.
-    fn adopt_branch(&self, id: TransactionId, evidence: Evidence, context: &[u8]) -> bool {
+    fn adopt_branch(&self, id: TransactionId, context: &[u8]) -> bool {
         let (shared, key) = (self.shared, self.store.key);
         let mut shard = shared.table.lock_shard(id);
-        let (entry, is_new) = match shard.entries.entry(id) {
-            hash_map::Entry::Occupied(occupied) => (occupied.into_mut(), false),
+        let entry = match shard.entries.entry(id) {
+            hash_map::Entry::Occupied(occupied) => occupied.into_mut(),
             hash_map::Entry::Vacant(_) if id >= shared.table.get_next_id() => return false,
             hash_map::Entry::Vacant(vacant) if id.epoch == shared.table.epoch => {
-                (vacant.insert(Entry::new(Phase::RollingBack, Default::default())), true)
-            }
-            hash_map::Entry::Vacant(vacant)
-                if let Some(transaction) =
-                    MarkedTransaction::from_branch(&shared.id.encode_xid(id), context) =>
-            {
-                (vacant.insert(shared.start_resolution(id, transaction)), true)
+                vacant.insert(Entry::new(Phase::RollingBack, Default::default()))
             }
             hash_map::Entry::Vacant(vacant) => {
-                let Some(siblings) = decode_context(context) else { return false };
-                let participants =
-                    siblings.into_iter().filter(|key| !shared.stores.retired_keys.contains(key));
-                let participants = participants.map(|key| Participant::new(key, false)).collect();
-                (vacant.insert(Entry::new(Phase::Inquiring, participants)), true)
+                let Some(resolution) = self.create_resolution(id, context) else { return false };
+                vacant.insert(shared.start_resolution(id, resolution))
             }
         };
         let phase = entry.phase;
@@ -190,38 +171,22 @@ impl<'a> RecoveryWorker<'a> {
         }
         let participant = entry.find_participant(key).expect("the participant was just added");
         participant.is_listed = true;
-        match phase {
-            Phase::RollingBack if participant.progress == Progress::Done => {
-                participant.progress = Progress::Pending;
-                self.enqueue_here(id);
-            }
-            Phase::Inquiring => {
-                let is_decided = self.record_evidence(id, entry, evidence);
-                if is_new && !is_decided {
-                    entry.list_pending_stores().for_each(|key| shared.stores.enqueue_transaction(key, id));
-                }
-            }
-            _ => {}
+        if phase == Phase::RollingBack && participant.progress == Progress::Done {
+            participant.progress = Progress::Pending;
+            self.enqueue_here(id);
         }
         true
     }
 
-    /// Records this store's answer to an inquiry. Returns whether that decided the transaction.
-    fn record_evidence(&self, id: TransactionId, entry: &mut Entry, evidence: Evidence) -> bool {
-        if let Some(participant) = entry.find_participant(self.store.key) {
-            participant.progress = Progress::Answered(evidence);
+    /// Returns `None` if `context` is malformed.
+    fn create_resolution(&self, id: TransactionId, context: &[u8]) -> Option<Resolution> {
+        let (shared, own_key) = (self.shared, self.store.key);
+        if let Some(transaction) = MarkedTransaction::from_branch(&shared.id.encode_xid(id), context) {
+            return Some(Resolution::Marked(transaction));
         }
-        let answers = entry.participants.iter().map(|participant| match participant.progress {
-            Progress::Answered(evidence) => Some(evidence),
-            _ => None,
-        });
-        let Some(decision) = infer_decision(CommitRule::LoggedDecision, answers) else { return false };
-        if decision == Decision::Commit {
-            let xid = self.shared.id.encode_xid(id);
-            tracing::warn!(%xid, "the log has no decision, but a participant has committed; committing");
-        }
-        self.shared.start_delivery(id, entry, decision);
-        true
+        let mut siblings = decode_context(context)?;
+        siblings.retain(|key| *key != own_key && !shared.stores.retired_keys.contains(key));
+        Some(Resolution::Unmarked([&[own_key], &siblings[..]].concat()))
     }
 
     /// The phase of `id`, if it needs a request to this store.
@@ -242,32 +207,23 @@ impl<'a> RecoveryWorker<'a> {
         for id in ids {
             let xid = self.shared.id.encode_xid(id);
             let decision = match self.get_unanswered_phase(id) {
-                Some(Phase::Inquiring) => None,
-                Some(Phase::RollingBack) => Some(Decision::Rollback),
+                Some(Phase::RollingBack) => Decision::Rollback,
                 Some(Phase::Committing { log_sequence }) => {
                     // If the log has failed, only the next epoch can tell whether the record is durable.
                     if self.shared.log.wait_until_durable(log_sequence).await.is_err() {
                         continue;
                     }
-                    Some(Decision::Commit)
+                    Decision::Commit
                 }
                 _ => continue,
             };
-            let request = match decision {
-                Some(decision) => build_decision_request(decision, xid),
-                None => Request::GetBranch(GetBranchRequest { xid: Some(xid) }),
-            };
+            let request = build_decision_request(decision, xid);
             requests.push((id, decision, self.store.get_stream(id).client.send_request(request)));
         }
         let mut failures = Vec::new();
         let mut forget_requests = Vec::new();
         for (id, decision, response) in requests {
-            let response = response.await;
-            let Some(decision) = decision else {
-                failures.extend(self.handle_answer(id, response).err().map(|error| (id, error)));
-                continue;
-            };
-            match Acknowledgement::from_response(response) {
+            match Acknowledgement::from_response(response.await) {
                 Ok(Acknowledgement::Plain) => self.record_acknowledgement(id, decision),
                 Ok(Acknowledgement::Heuristic) => {
                     let xid = self.shared.id.encode_xid(id);
@@ -294,26 +250,6 @@ impl<'a> RecoveryWorker<'a> {
         failures.iter().for_each(|&(id, _)| self.enqueue_here(id));
         self.shared.stores.queued_count.fetch_sub(queued_count, Ordering::SeqCst);
         failures.pop().map_or(Ok(()), |(_, error)| Err(error))
-    }
-
-    fn handle_answer(
-        &self,
-        id: TransactionId,
-        response: Result<Response, ClientError>,
-    ) -> Result<(), ClientError> {
-        let evidence = match response {
-            Ok(Response::GetBranch(branch)) => {
-                Evidence::from_state(branch.state(), branch.heuristic.is_some())
-            }
-            Ok(_) => return Err(create_unexpected_response_error()),
-            Err(error) if error.get_code() == Some(ErrorCode::OutcomeReleased) => Evidence::NotCommitted,
-            Err(error) => return Err(error),
-        };
-        let mut shard = self.shared.table.lock_shard(id);
-        if let Some(entry) = shard.entries.get_mut(&id).filter(|entry| entry.phase == Phase::Inquiring) {
-            self.record_evidence(id, entry, evidence);
-        }
-        Ok(())
     }
 
     fn record_acknowledgement(&self, id: TransactionId, decision: Decision) {

@@ -2,7 +2,8 @@
 //!
 //! A transaction is released on a participant only when it is finished: rolled back, or committed
 //! and acknowledged by *every* participant. A branch in doubt whose sibling's outcome is released
-//! therefore was not committed.
+//! therefore was not committed. That takes a scan of every participant, so the outcomes of an epoch that the
+//! log lacks are never released.
 
 use std::{
     collections::VecDeque,
@@ -12,8 +13,9 @@ use std::{
 };
 
 use foldhash::HashMap;
-use xalog_client::ClientError;
-use xalog_proto::{ErrorCode, ReleaseOutcomesRequest};
+use futures::future::{OptionFuture, join_all};
+use xalog_client::{ClientError, ResponseFuture};
+use xalog_proto::{ErrorCode, ReleaseOutcomesRequest, ReleaseOutcomesResponse};
 
 use crate::{
     CoordinatorId, StoreKey,
@@ -38,6 +40,31 @@ fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> V
     ranges
 }
 
+/// The parts of `ranges` outside `excluded`.
+fn subtract_range(
+    ranges: Vec<Range<TransactionId>>,
+    excluded: &Range<TransactionId>,
+) -> Vec<Range<TransactionId>> {
+    let split = |range: Range<TransactionId>| {
+        [range.start..range.end.min(excluded.start), range.start.max(excluded.end)..range.end]
+    };
+    ranges.into_iter().flat_map(split).filter(|range| !range.is_empty()).collect()
+}
+
+impl Store {
+    pub fn send_release(
+        &self,
+        owner: CoordinatorId,
+        range: &Range<TransactionId>,
+    ) -> ResponseFuture<ReleaseOutcomesResponse> {
+        self.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
+            format_id: range.start.get_format_id(),
+            start_id: owner.encode_global_id(range.start),
+            end_id: owner.encode_global_id(range.end),
+        })
+    }
+}
+
 /// Whether every unfinished transaction of an earlier epoch is in the table. The log alone cannot
 /// tell, because it may be an old copy: each store must have listed its branches in this epoch.
 fn are_earlier_epochs_known(shared: &Shared) -> bool {
@@ -57,7 +84,10 @@ fn list_releasable_ranges(
     end: TransactionId,
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
-    let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
+    let start = match are_earlier_epochs_known(shared) {
+        true => shared.epochs.get_first_id(),
+        false => TransactionId { epoch: shared.table.epoch, sequence: 0 },
+    };
     // A range has one format ID, so none may span the boundary.
     let mut running_ids = vec![FORMAT_BOUNDARY];
     let mut ids_by_store: HashMap<StoreKey, Vec<TransactionId>> = HashMap::default();
@@ -68,13 +98,15 @@ fn list_releasable_ranges(
     });
     // A backlog is running transactions, so those are sorted and filtered once, and not for each store.
     running_ids.sort_unstable();
-    let mut common_ranges = split_range(TransactionId { epoch: first_epoch, sequence: 0 }..end, &running_ids);
+    let mut common_ranges = split_range(start..end, &running_ids);
     filter_ranges(&mut common_ranges);
     let add_ranges = |store: Arc<Store>| {
         let mut excluded_ids = ids_by_store.remove(&store.key).unwrap_or_default();
         excluded_ids.sort_unstable();
-        let mut ranges =
+        let ranges =
             common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
+        // A scan follows `get_foreign_ranges`, so they are known if `start` is in an earlier epoch.
+        let mut ranges = store.foreign_ranges.get().into_iter().flatten().fold(ranges, subtract_range);
         filter_ranges(&mut ranges);
         (store, ranges)
     };
@@ -90,7 +122,7 @@ pub(crate) async fn release_earlier_epochs(shared: &Shared) {
                 tracing::warn!(store = %store.key, %error, "cannot release the outcomes of earlier epochs");
             }
         });
-    futures::future::join_all(releases).await;
+    join_all(releases).await;
 }
 
 /// Stays one interval behind the newest ID, so that only slow transactions split a range.
@@ -147,18 +179,13 @@ impl ReleasedRanges {
         store: &Store,
         ranges: Vec<Range<TransactionId>>,
     ) -> Result<(), ClientError> {
-        let send_request = |range: &Range<TransactionId>| {
-            store.get_streams()[0].client.release_outcomes(ReleaseOutcomesRequest {
-                format_id: range.start.get_format_id(),
-                start_id: owner.encode_global_id(range.start),
-                end_id: owner.encode_global_id(range.end),
-            })
-        };
-        let responses: Vec<_> =
-            ranges.iter().map(|range| (!self.contains_range(range)).then(|| send_request(range))).collect();
+        let responses: Vec<_> = ranges
+            .iter()
+            .map(|range| (!self.contains_range(range)).then(|| store.send_release(owner, range)))
+            .collect();
         let mut released_ranges = Vec::with_capacity(ranges.len());
         for (range, response) in ranges.into_iter().zip(responses) {
-            match futures::future::OptionFuture::from(response).await {
+            match OptionFuture::from(response).await {
                 None | Some(Ok(_)) => released_ranges.push(range),
                 // The range holds a late prepare or a heuristic decision, which a scan will find.
                 Some(Err(error)) if error.get_code() == Some(ErrorCode::InvalidState) => {

@@ -39,6 +39,9 @@ pub struct UnresolvedTransaction {
     /// The participants that have not responded. Empty for a branch that this process must leave
     /// alone: its epoch is later than this one, or its `coordinator_context` is malformed.
     pub pending_stores: Vec<StoreKey>,
+    /// Waiting does not help: `pending_stores`, or else the decision log, have lost the evidence of the
+    /// decision. An operator must decide the branches, and then forget them.
+    pub is_unprovable: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -107,13 +110,19 @@ impl Shared {
                 Phase::Committing { .. } if id.epoch == self.table.epoch && entry.waiter.is_none() => return,
                 Phase::Committing { .. } => Some(Decision::Commit),
                 Phase::RollingBack => Some(Decision::Rollback),
-                Phase::Inquiring | Phase::Resolving => None,
+                Phase::Resolving { .. } => None,
             };
             let pending_stores: Vec<StoreKey> = entry.list_pending_stores().collect();
-            if !pending_stores.is_empty() {
+            let is_unprovable = entry.phase == Phase::Resolving { is_unprovable: true };
+            if is_unprovable || !pending_stores.is_empty() {
                 unresolved.insert(
                     id,
-                    UnresolvedTransaction { xid: self.id.encode_xid(id), decision, pending_stores },
+                    UnresolvedTransaction {
+                        xid: self.id.encode_xid(id),
+                        decision,
+                        pending_stores,
+                        is_unprovable,
+                    },
                 );
             }
         });
@@ -122,6 +131,7 @@ impl Shared {
             xid: xid.clone(),
             decision: None,
             pending_stores: Vec::new(),
+            is_unprovable: false,
         });
         unresolved.into_values().chain(unadopted).collect()
     }

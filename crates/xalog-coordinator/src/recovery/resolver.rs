@@ -15,7 +15,8 @@ use crate::{
     CoordinatorId, CoordinatorOptions, Decision, FORMAT_ID, OpenError, StoreKey,
     id::MARKED_CONTEXT_VERSION,
     messages::{create_unexpected_response_error, send_probe},
-    one_sync::{MarkedTransaction, ResponseResult, Transport, call_store},
+    one_sync::{MarkedTransaction, ResponseResult, Transport, Undecided, call_store},
+    recovery::resolution::report_unprovable_transaction,
     store::build_client_options,
     tuning::{MIN_SCAN_INTERVAL, SCANS_PER_TIMEOUT},
 };
@@ -65,18 +66,23 @@ pub async fn run_resolver(
     let scan_store =
         |store| async move { (store, list_marked_transactions(transport, store, takeover_timeout).await) };
     let resolve_transaction = |transaction: MarkedTransaction| async move {
-        if let Ok(decision) = transaction.find_decision(transport).await
+        let result = transaction.find_decision(transport).await;
+        if let Ok(decision) = result
             && transaction.send_decision(transport, decision).await
         {
             report_decision(&transaction.xid, decision);
         }
-        transaction.xid
+        (transaction.xid, matches!(result, Err(Undecided::Unprovable(_))))
     };
+    let mut unprovable_xids = HashSet::<Xid>::default();
     loop {
         tokio::select! {
             biased;
-            Some(xid) = resolutions.next() => {
+            Some((xid, is_unprovable)) = resolutions.next() => {
                 pending_xids.remove(&xid);
+                if is_unprovable && unprovable_xids.insert(Xid::clone(&xid)) {
+                    report_unprovable_transaction(&xid);
+                }
             }
             _ = ticks.tick() => {
                 let idle_stores = transport.list_stores().into_iter().filter(|&store| scanned_stores.insert(store));
@@ -113,7 +119,13 @@ impl Transport for WatchedNodes {
     }
 
     fn send_request(&self, store: StoreKey, request: Request) -> Option<BoxFuture<'static, ResponseResult>> {
-        Some(self.0.iter().find(|client| get_store_key(client) == Some(store))?.send_request(request).boxed())
+        let mut clients = self.0.iter().filter(|client| get_store_key(client) == Some(store));
+        let client = clients.next()?;
+        let Some(other_client) = clients.next() else { return Some(client.send_request(request).boxed()) };
+        // Either may be a copy, whose missing vote would roll back a commit.
+        let message =
+            format!("{} and {} both serve store {store}", client.get_endpoint(), other_client.get_endpoint());
+        Some(std::future::ready(Err(ClientError::InvalidArgument(message))).boxed())
     }
 }
 

@@ -20,7 +20,7 @@ use xalog_log::MANIFEST_FILE_NAME;
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, RollbackRequest, Xid};
 use xalog_server::{ServerOptions, run_server};
 
-use crate::proxy::Proxy;
+use crate::proxy::{Flow, Proxy};
 
 /// For what must happen.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -110,6 +110,27 @@ pub async fn commit_puts(
     xid
 }
 
+pub type Booking = JoinHandle<Result<Delivery, TransactionError>>;
+
+/// Returns once the booking has voted on both nodes, or with `Flow::RequestsHeld` on node 0 only. The
+/// owner has not received the vote of node 1.
+pub async fn start_stalled_booking(cluster: &Cluster, owner: &Coordinator, flow: Flow) -> (Xid, Booking) {
+    cluster.nodes[1].proxy.set_flow(flow);
+    let transaction = owner.begin();
+    let xid = transaction.get_xid();
+    let booking = tokio::spawn(async { Ok(transaction.execute_and_commit(build_puts(0..2, "k")).await?.0) });
+    let second_state =
+        if flow == Flow::RequestsHeld { BranchState::Unspecified } else { BranchState::Prepared };
+    cluster.wait_for_states(&xid, &[BranchState::Prepared, second_state]).await;
+    (xid, booking)
+}
+
+pub async fn open_survivor(cluster: &Cluster) -> Coordinator {
+    let options =
+        CoordinatorOptions { takeover_timeout: Some(Duration::from_millis(10)), ..build_release_options() };
+    Coordinator::open(&cluster.get_path("survivor"), &cluster.get_endpoints(), options).await.unwrap()
+}
+
 struct Server {
     address: SocketAddr,
     shutdown: oneshot::Sender<()>,
@@ -171,6 +192,22 @@ impl Node {
 
     pub fn create_client(&self) -> Client {
         Client::new(&self.server.as_ref().unwrap().address.to_string(), ClientOptions::default()).unwrap()
+    }
+
+    pub async fn get_store_key(&self) -> StoreKey {
+        let point = self.create_client().get_store_info(Default::default()).await.unwrap().point.unwrap();
+        StoreKey::from_store_id(&point.store_id.try_into().unwrap())
+    }
+
+    /// Restarts the node on another data directory, and returns the previous one.
+    pub async fn replace_directory(&mut self, directory: PathBuf) -> PathBuf {
+        self.stop().await;
+        let previous_directory = std::mem::replace(&mut self.directory, directory);
+        if !self.directory.exists() {
+            self.create_store();
+        }
+        self.start().await;
+        previous_directory
     }
 
     /// Returns `None` if the outcome is released.
@@ -276,8 +313,23 @@ impl Cluster {
         Backup { original: original.into(), copy }
     }
 
+    /// Returns a data directory with the log that a node has now. A copy of its index could be newer.
+    pub fn copy_disk(&self, node_index: usize) -> PathBuf {
+        let directory = self.get_path(&format!("disk-{}", self.backup_count.fetch_add(1, Ordering::Relaxed)));
+        copy_directory(&self.nodes[node_index].directory.join("log"), &directory.join("log"));
+        directory
+    }
+
+    /// For a cluster of two nodes.
+    pub async fn exchange_disks(&mut self) {
+        let [left, right] = &mut self.nodes[..] else { unreachable!() };
+        tokio::join!(left.stop(), right.stop());
+        std::mem::swap(&mut left.directory, &mut right.directory);
+        tokio::join!(left.start(), right.start());
+    }
+
     pub async fn open_without_waiting(&self, options: CoordinatorOptions) -> Coordinator {
-        Coordinator::open(&self.get_coordinator_directory(), &self.get_endpoints(), options).await.unwrap()
+        self.open_at(&self.get_endpoints(), options).await
     }
 
     /// Returns when recovery is complete.
@@ -286,6 +338,10 @@ impl Cluster {
         let report = coordinator.recover(TIMEOUT).await;
         assert!(report.is_complete(), "{report:?}");
         coordinator
+    }
+
+    pub async fn open_at(&self, endpoints: &[String], options: CoordinatorOptions) -> Coordinator {
+        Coordinator::open(&self.get_coordinator_directory(), endpoints, options).await.unwrap()
     }
 
     pub async fn open_coordinator(&self) -> Coordinator {

@@ -3,14 +3,18 @@
 
 mod cluster;
 mod contention;
+mod evidence;
 mod heuristics;
 mod log_faults;
 mod old_disks;
 mod one_sync;
+mod open_bugs;
 mod overload;
+mod pins;
 mod proxy;
 mod recovery;
 mod release;
+mod reported_outcomes;
 mod silence;
 mod slow_start;
 mod transactions;

@@ -84,9 +84,9 @@ async fn rolled_back_or_released_sibling_decides_without_the_one_that_is_down() 
 #[tokio::test(flavor = "multi_thread")]
 async fn commit_in_flight_from_the_previous_process_cannot_split_the_transaction() {
     let mut cluster = Cluster::start(2).await;
-    cluster.open_coordinator().await.close().await;
-    let backup = cluster.back_up(&cluster.get_coordinator_directory());
     let first = cluster.open_with(build_short_delivery_options()).await;
+    // Of the same epoch, so that recovery takes it for a current log.
+    let backup = cluster.back_up(&cluster.get_coordinator_directory());
     let prepared = prepare_puts(&first, 0..2, "k").await;
     let xid = prepared.get_xid();
     cluster.nodes[0].proxy.set_flow(Flow::RequestsHeld);
@@ -189,22 +189,21 @@ async fn reinitialized_node_is_refused_until_its_store_is_retired() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn exchanged_disks_are_recovered_but_take_no_transaction_until_repinned() {
+async fn exchanged_disks_get_no_request_until_repinned() {
     let mut cluster = Cluster::start(2).await;
     let first = cluster.open_coordinator().await;
     let decided = prepare_puts(&first, [0], "k").await.log_commit().await.unwrap();
     first.close().await;
-    let [left, right] = &mut cluster.nodes[..] else { unreachable!() };
-    tokio::join!(left.stop(), right.stop());
-    std::mem::swap(&mut left.directory, &mut right.directory);
-    tokio::join!(left.start(), right.start());
+    cluster.exchange_disks().await;
 
     let second = cluster.open_without_waiting(build_options()).await;
-    cluster.wait_for_states(&decided.get_xid(), &[Unspecified, Committed]).await;
     let result = second.begin().execute_and_commit(build_puts([0], "x")).await;
     assert!(matches!(result, Err(TransactionError::Unavailable { .. })), "{result:?}");
+    second.recover(SHORT_WAIT).await;
     second.close().await;
+    assert_eq!(cluster.list_states(&decided.get_xid()).await, [Unspecified, Prepared]);
 
     cluster.open_with(CoordinatorOptions { repin_endpoints: true, ..build_options() }).await.close().await;
+    assert_eq!(cluster.list_states(&decided.get_xid()).await, [Unspecified, Committed]);
     commit_puts(&cluster.open_coordinator().await, 0..2, "x").await;
 }

@@ -13,7 +13,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
-use tokio::{sync::RwLock, task::JoinHandle};
+use tokio::sync::RwLock;
 use xalog_client::{Client, operation};
 use xalog_coordinator::{
     one_sync::{ResponseResult, Transport},
@@ -22,27 +22,6 @@ use xalog_coordinator::{
 use xalog_proto::{BranchState::*, Request, Xid};
 
 use crate::{cluster::*, proxy::Flow};
-
-type Booking = JoinHandle<Result<Delivery, TransactionError>>;
-
-/// Returns once the booking has voted on both nodes, or with `Flow::RequestsHeld` on node 0 only. The
-/// owner has not received the vote of node 1.
-async fn start_stalled_booking(cluster: &Cluster, owner: &Coordinator, flow: Flow) -> (Xid, Booking) {
-    cluster.nodes[1].proxy.set_flow(flow);
-    let transaction = owner.begin();
-    let xid = transaction.get_xid();
-    let booking = tokio::spawn(async { Ok(transaction.execute_and_commit(build_puts(0..2, "k")).await?.0) });
-    cluster
-        .wait_for_states(&xid, &[Prepared, if flow == Flow::RequestsHeld { Unspecified } else { Prepared }])
-        .await;
-    (xid, booking)
-}
-
-async fn open_survivor(cluster: &Cluster) -> Coordinator {
-    let options =
-        CoordinatorOptions { takeover_timeout: Some(Duration::from_millis(10)), ..build_release_options() };
-    Coordinator::open(&cluster.get_path("survivor"), &cluster.get_endpoints(), options).await.unwrap()
-}
 
 /// On one thread, so that no commit is written between the caller's answer and `set_flow`.
 #[tokio::test]
@@ -106,14 +85,14 @@ async fn survivor_lets_a_slow_branch_finish() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn owner_that_lost_a_vote_reports_no_rollback_after_a_survivor_has_committed() {
+async fn owner_that_lost_a_vote_reports_the_commit_of_a_survivor() {
     let cluster = Cluster::start(2).await;
     let owner = cluster.open_coordinator().await;
     let (xid, booking) = start_stalled_booking(&cluster, &owner, Flow::ResponsesHeld).await;
     let _survivor = open_survivor(&cluster).await;
     cluster.wait_for_states(&xid, &[Committed; 2]).await;
     cluster.nodes[1].proxy.set_flow(Flow::Closed);
-    assert!(booking.await.unwrap().unwrap_err().is_outcome_unknown());
+    assert_eq!(booking.await.unwrap().unwrap(), Delivery::Complete);
     let report = owner.recover(TIMEOUT).await;
     assert!(report.is_complete() && report.conflicts.is_empty(), "{report:?}");
 }
@@ -205,9 +184,7 @@ async fn store_that_may_have_lost_a_vote_is_no_evidence() {
             commit_puts(&first, [1], "after the backup").await;
         }
         let (xid, _booking) = start_stalled_booking(&cluster, &first, Flow::ResponsesHeld).await;
-        let client = cluster.nodes[1].create_client();
-        let store_id = client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
-        let store = StoreKey::from_store_id(&store_id.try_into().unwrap());
+        let store = cluster.nodes[1].get_store_key().await;
         first.close().await;
         cluster.nodes[1].stop().await;
         // No client that remembers the lost records may reach the node, because it would mark the store stale.

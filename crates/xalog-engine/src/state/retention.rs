@@ -17,7 +17,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use xalog_log::{Log, Manifest};
+use xalog_log::{CREATION_VERSION_PROPERTY, Log, Manifest};
 use xalog_platform::scheduler::Scheduler;
 
 use crate::options::EngineOptions;
@@ -75,6 +75,8 @@ pub(crate) struct RetentionClock {
     last_sample: Mutex<Sample>,
     /// The part of the time from `start_time` to `last_sample` in which the store could not answer.
     outage_us: AtomicU64,
+    /// The time of this start, if release 0.1.0 may have served the store last. It recorded no horizon.
+    upgrade_horizon: u32,
     /// Its `uptime_ms` is that of the last save.
     state: Mutex<ClockState>,
     /// A copy that requests read without the lock.
@@ -92,7 +94,10 @@ impl RetentionClock {
             period_start_ms: 0,
             expiry_offset_ms: 0,
         });
+        let later_release_properties = [CREATION_VERSION_PROPERTY, CLOCK_PROPERTY, HORIZON_PROPERTY];
+        let has_horizon = later_release_properties.iter().any(|&name| manifest.properties.contains_key(name));
         let clock = Self {
+            upgrade_horizon: if has_horizon { 0 } else { to_timestamp(get_wall_time_ms(&*scheduler) + 1000) },
             scheduler,
             retention_ms: retention.and_then(|period| period.as_millis().try_into().ok()).unwrap_or(u64::MAX),
             start_time,
@@ -146,7 +151,7 @@ impl RetentionClock {
     /// A Unix time in seconds that no expired outcome reaches. Half of the retention period is a margin for
     /// the clocks of other nodes and for the age of the saved value.
     pub fn get_outcome_horizon(&self) -> u32 {
-        self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2))
+        self.get_timestamp().saturating_sub(to_timestamp(self.retention_ms / 2)).max(self.upgrade_horizon)
     }
 
     /// The age below which no outcome has expired. `None` if no outcome of any age has.

@@ -21,6 +21,7 @@ use crate::{
     tuning::{
         DEFAULT_RECOVER_PAGE_SIZE, MAX_RECOVER_PAGE_BYTES, MAX_RECOVER_PAGE_SIZE, RECOVER_ENTRY_OVERHEAD,
     },
+    xa::transaction_lookup::precedes_accepted_loss,
 };
 
 /// The manifest property that marks a store as stale. Its value is the reason.
@@ -87,12 +88,20 @@ impl Node {
 
     pub async fn get_branch(self: &Arc<Self>, request: GetBranchRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
+        let manifest = self.log.get_manifest();
+        let has_accepted_loss = manifest.get_accepted_loss_bound() > 0;
         let response = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
             BranchLookup::Released => Err(RequestError::from_state("report", &id, &lookup)),
             lookup if self.is_unproven_rollback(&lookup) => {
-                Ok(GetBranchResponse { has_unproven_rollback: true, ..Default::default() })
+                Ok(GetBranchResponse { has_unproven_rollback: true, may_have_lost_records: has_accepted_loss, ..Default::default() })
             }
             lookup => Ok(GetBranchResponse {
+                was_heuristic: matches!(lookup, BranchLookup::Decided { outcome, is_heuristic, .. } if is_heuristic || outcome.is_heuristic()),
+                may_have_lost_records: match lookup {
+                    BranchLookup::Active(_) => false,
+                    BranchLookup::Prepared { sequence } => precedes_accepted_loss(&manifest, sequence),
+                    _ => has_accepted_loss,
+                },
                 state: lookup.get_state().into(),
                 has_unproven_rollback: false,
                 in_doubt: shard.prepared.get(&id).map(|branch| branch.vote.to_message()),

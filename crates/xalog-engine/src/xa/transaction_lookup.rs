@@ -72,6 +72,13 @@ fn list_intact_history(manifest: &Manifest, last_sequence: u64) -> Vec<HistoryPo
     points.filter(|point| point.incarnation >= manifest.get_accepted_loss_bound()).collect()
 }
 
+/// Whether an accepted loss of data may have taken records that followed the one at `sequence`.
+pub(crate) fn precedes_accepted_loss(manifest: &Manifest, sequence: u64) -> bool {
+    let loss_bound = manifest.get_accepted_loss_bound();
+    let first_incarnation = manifest.incarnations.iter().find(|incarnation| incarnation.id >= loss_bound);
+    loss_bound > 0 && first_incarnation.is_none_or(|incarnation| sequence < incarnation.first_sequence)
+}
+
 /// `first_id` has an empty qualifier. Blocks.
 ///
 /// A branch moves from the branch table to the index, and from there into a released range. They are read
@@ -85,20 +92,28 @@ pub(crate) fn find_transaction(
     let transaction_key = first_id.get_transaction_key();
     let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
     let bounds = (Bound::Included(first_id), Bound::Unbounded);
-    let mut branches = BTreeMap::new();
+    let (mut branches, mut heuristic_branches) = (BTreeMap::new(), BTreeMap::new());
     for shard in state.branches.lock_each_shard() {
         for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             branches.insert(id.clone(), create_branch(id, BranchState::Active));
         }
         for (id, prepared) in shard.prepared.range(bounds).take_while(|(id, _)| is_sibling(id)) {
-            let in_doubt = Some(prepared.vote.to_message());
-            branches.insert(
-                id.clone(),
-                TransactionBranch { in_doubt, ..create_branch(id, BranchState::Prepared) },
-            );
+            let branch = TransactionBranch {
+                in_doubt: Some(prepared.vote.to_message()),
+                precedes_accepted_loss: precedes_accepted_loss(manifest, prepared.sequence),
+                ..create_branch(id, BranchState::Prepared)
+            };
+            branches.insert(id.clone(), branch);
+        }
+        for (id, heuristic) in shard.heuristics.range(bounds).take_while(|(id, _)| is_sibling(id)) {
+            let branch =
+                TransactionBranch { is_heuristic: true, ..create_branch(id, heuristic.outcome.to_state()) };
+            heuristic_branches.insert(id.clone(), branch);
         }
     }
     let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
+    // A listed decision outlives its outcome, and release 0.1.0 did not mark that outcome as heuristic.
+    branches.extend(heuristic_branches);
     let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),

@@ -5,13 +5,13 @@
 //! counted is never withdrawn. It is a row, so it survives whatever the vote survives.
 
 use xalog_index::Key;
-use xalog_proto::{BranchState, ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
+use xalog_proto::{ErrorCode, HistoryPoint, RollbackCondition, RollbackRequest};
 
 use crate::{
     format::{
         branch_id::BranchId,
         keys::HEURISTIC_SPACE,
-        records::{Access, LockedKey},
+        records::{Access, LockedKey, Outcome},
     },
     node::Node,
     request_error::RequestError,
@@ -64,8 +64,10 @@ impl Node {
         lookup: &mut BranchLookup,
         ConditionalRollback { condition, known_point }: ConditionalRollback,
     ) -> Result<(), RequestError> {
-        let is_final =
-            matches!(lookup, BranchLookup::Released) || lookup.get_state() == BranchState::Committed;
+        let is_final = matches!(
+            lookup,
+            BranchLookup::Released | BranchLookup::Decided { outcome: Outcome::Committed, .. }
+        );
         if !is_final && known_point.is_some_and(|point| self.may_lack_records_after(&point)) {
             let message = format!(
                 "store {} is an old or restored copy, and may have lost the vote or \

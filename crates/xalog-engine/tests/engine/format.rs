@@ -150,3 +150,20 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
         }
     }
 }
+
+/// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
+#[tokio::test(start_paused = true)]
+async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {
+    let look_up = async |node: &TestNode| {
+        node.engine.get_transaction(Some("1:old/heuristic:".parse().unwrap())).await.unwrap()
+    };
+    let node = open_fixture(1);
+    let response = look_up(&node).await;
+    assert!(response.branches[0].is_heuristic, "{response:?}");
+    let vote_time_unix_ms = node.recover(0, Vec::new()).await.branches[0].prepare_time_unix_ms;
+    assert!(response.outcome_horizon_unix_s * 1000 > vote_time_unix_ms, "{response:?}");
+
+    tokio::time::sleep(std::time::Duration::from_secs(700)).await;
+    assert_eq!(look_up(&node.rebuild().await).await.outcome_horizon_unix_s, response.outcome_horizon_unix_s);
+    assert_eq!(look_up(&TestNode::create(get_options())).await.outcome_horizon_unix_s, 0);
+}

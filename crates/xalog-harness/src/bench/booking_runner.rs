@@ -64,7 +64,9 @@ async fn attempt_booking(
         let (decided, results) = transaction.execute_and_decide(last_branches).await?;
         (Instant::now(), decided.deliver().await?, results)
     };
-    let mut unverified_results = plans.iter().zip(results).filter(|_| mode == Mode::OneShot);
+    // A committed branch whose response was lost has no results.
+    let mut unverified_results =
+        plans.iter().zip(results).filter(|(_, results)| mode == Mode::OneShot && !results.is_empty());
     let verification =
         unverified_results.try_for_each(|(plan, results)| plan.verify_one_shot_results(workload, &results));
     Ok(verification.map(|()| FinishedBooking { delivery, decided_time }))

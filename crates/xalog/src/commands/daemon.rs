@@ -24,7 +24,7 @@ use crate::{
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum LogFormat {
+pub enum LogFormat {
     Text,
     Json,
 }
@@ -81,20 +81,20 @@ pub struct ListenOptions {
     pub tls: Option<TlsContext>,
 }
 
-impl DaemonArguments {
-    fn start_logging(&self) {
-        // By default a failed write is reported with `eprintln!`, which panics when the log's disk is full.
-        let subscriber = tracing_subscriber::fmt()
-            .with_writer(io::stderr)
-            .with_max_level(self.log_level)
-            .with_target(false)
-            .log_internal_errors(false);
-        match self.log_format {
-            LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
-            LogFormat::Json => subscriber.json().flatten_event(true).init(),
-        }
+pub fn start_logging(log_level: Level, log_format: LogFormat) {
+    // By default a failed write is reported with `eprintln!`, which panics when the log's disk is full.
+    let subscriber = tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_max_level(log_level)
+        .with_target(false)
+        .log_internal_errors(false);
+    match log_format {
+        LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
     }
+}
 
+impl DaemonArguments {
     /// Fails if `listen` or the metrics address would be open to the network without permission.
     pub fn build_listen_options(&self, listen: &ListenAddress) -> anyhow::Result<ListenOptions> {
         let listen_address = listen.resolve_host("--listen")?;
@@ -123,7 +123,7 @@ impl DaemonArguments {
 
         serve: impl AsyncFnOnce(fn(SocketAddr), LocalBoxFuture<'static, ()>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.start_logging();
+        start_logging(self.log_level, self.log_format);
         raise_open_file_limit();
         let runtime =
             xalog_server::create_runtime_builder().max_blocking_threads(MAX_BLOCKING_THREAD_COUNT).build()?;

@@ -2,10 +2,15 @@
 
 use clap::Args;
 use serde_json::json;
-use xalog_proto::{BranchState, CommitRequest, ForgetRequest, GetBranchRequest, RollbackRequest, Xid};
+use xalog_client::Client;
+use xalog_coordinator::{FORMAT_ID, one_sync::MarkedTransaction};
+use xalog_proto::{
+    BranchState, CommitRequest, ForgetRequest, GetBranchRequest, RollbackCondition, RollbackRequest, Xid,
+};
 
 use crate::{
     arguments::ConnectionArguments,
+    exit_status::ExitStatus,
     output::{format_state, print_line},
 };
 
@@ -59,14 +64,59 @@ pub async fn run_commit(arguments: DecisionArguments) -> anyhow::Result<()> {
     arguments.print_outcome(response.state(), response.heuristic, false)
 }
 
-pub async fn run_rollback(arguments: DecisionArguments) -> anyhow::Result<()> {
+#[derive(Args)]
+pub struct RollbackArguments {
+    /// Also roll back a prepared branch of a one-sync transaction, whose other branches may still commit
+    #[arg(long)]
+    accept_split_risk: bool,
+    #[command(flatten)]
+    decision: DecisionArguments,
+}
+
+/// Returns the condition that keeps a rollback from withdrawing the vote of a one-sync transaction. Fails if
+/// `xid` has cast one: its caller may have been told of a commit, so every resolver commits the other branches.
+async fn protect_marked_vote(client: &Client, xid: &Xid) -> anyhow::Result<RollbackCondition> {
+    let request = GetBranchRequest { xid: Some(xid.clone()) };
+    let branch = client.resend_after_failover(|| client.get_branch(request.clone())).await?;
+    match &branch.in_doubt {
+        Some(vote) if MarkedTransaction::from_branch(xid, &vote.coordinator_context).is_some() => {
+            Err(ExitStatus::Refused.with_message(format!(
+                "{xid} has voted in a one-sync transaction, which is committed if all of its branches have. \
+                 `xalog resolve --watch --endpoints ...` decides it on every store; pass --accept-split-risk \
+                 only if that cannot"
+            )))
+        }
+        None if matches!(branch.state(), BranchState::Active | BranchState::Unspecified) => {
+            Ok(RollbackCondition::UnlessVoted)
+        }
+        _ => Ok(RollbackCondition::Unspecified),
+    }
+}
+
+pub async fn run_rollback(
+    RollbackArguments { accept_split_risk, decision: arguments }: RollbackArguments,
+) -> anyhow::Result<()> {
+    let client = arguments.connection.create_client()?;
+    let condition = match arguments.xid.format_id == FORMAT_ID && !accept_split_risk {
+        true => protect_marked_vote(&client, &arguments.xid).await?,
+        false => RollbackCondition::Unspecified,
+    };
     let request = RollbackRequest {
         xid: Some(arguments.xid.clone()),
         heuristic_reason: Some(arguments.reason.clone()),
-        ..Default::default()
+        condition: condition.into(),
+        known_point: None,
     };
-    let client = arguments.connection.create_client()?;
     let response = client.resend_after_failover(|| client.rollback(request.clone())).await?;
+    // The outcomes of xalog's coordinator never expire.
+    if let Some(retained_age_ms) = response.retained_age_ms.filter(|_| arguments.xid.format_id != FORMAT_ID) {
+        return Err(ExitStatus::OutcomeUnknown.with_message(format!(
+            "the node has no record of {}, and now refuses it. It is rolled back if it began in the last {} s; \
+             an earlier commit may have expired",
+            arguments.xid,
+            retained_age_ms / 1000
+        )));
+    }
     arguments.print_outcome(response.state(), response.heuristic, response.was_unknown)
 }
 

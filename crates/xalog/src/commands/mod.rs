@@ -46,7 +46,7 @@ pub enum Command {
     ///
     /// This decides one branch in place of its transaction manager. If another branch of the same
     /// transaction is committed, the transaction is split.
-    Rollback(decisions::DecisionArguments),
+    Rollback(decisions::RollbackArguments),
     Forget(decisions::ForgetArguments),
     /// Write a checkpoint now, which shortens the next restart
     Checkpoint(maintenance::Arguments),

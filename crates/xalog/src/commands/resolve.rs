@@ -5,6 +5,7 @@ use std::{
 
 use clap::Args;
 use serde_json::{Value, json};
+use tracing::Level;
 use xalog_coordinator::{
     Coordinator, CoordinatorId, CoordinatorOptions, Decision, OpenError, RecoveryReport, StoreKey,
     resolver::watch_nodes,
@@ -13,6 +14,7 @@ use xalog_proto::Xid;
 
 use crate::{
     arguments::{TlsArguments, parse_duration, split_endpoint_list},
+    commands::daemon::{LogFormat, start_logging},
     exit_status::ExitStatus,
     output::{escape_bytes, format_state, print_line, print_table},
 };
@@ -23,7 +25,8 @@ const MAX_UNRESOLVED_ROW_COUNT: usize = 20;
 /// Run a stopped coordinator's recovery from its directory
 ///
 /// Commits what the decision log or a participant says is committed, and rolls back the
-/// coordinator's other branches. Branches of other transaction managers are left alone.
+/// coordinator's other branches. Branches of other transaction managers are left alone, and so are
+/// those whose decision is lost with a store's data or with the log.
 /// With --watch, keeps finishing the one-sync transactions that any coordinator has left in doubt.
 #[derive(Args)]
 pub struct Arguments {
@@ -77,6 +80,8 @@ async fn run_watcher(arguments: &Arguments) -> anyhow::Result<()> {
         );
     }
     let options = CoordinatorOptions { tls: arguments.tls.read_files()?, ..CoordinatorOptions::default() };
+    // Nothing else reports a node that is down, or a transaction that needs an operator.
+    start_logging(Level::WARN, LogFormat::Text);
     // A closed standard output is no reason to leave keys locked.
     let print_decision = |xid: &Xid, decision: Decision| {
         let _ = print_line(match is_json {
@@ -107,6 +112,7 @@ fn format_json(coordinator_id: CoordinatorId, report: &RecoveryReport) -> Value 
             "xid": transaction.xid.to_string(),
             "decision": transaction.decision.map(|decision| decision.to_string()),
             "pending_stores": Value::from_iter(transaction.pending_stores.iter().map(StoreKey::to_string)),
+            "is_unprovable": transaction.is_unprovable,
         })
     });
     let unreachable = report.unreachable.iter().map(|node| {
@@ -158,8 +164,12 @@ fn print_report(coordinator_id: CoordinatorId, report: &RecoveryReport) -> std::
     let rows = report.unresolved.iter().take(MAX_UNRESOLVED_ROW_COUNT).map(|transaction| {
         let decision = transaction.decision.map_or("unknown".into(), |decision| decision.to_string());
         let stores: Vec<String> = transaction.pending_stores.iter().map(StoreKey::to_string).collect();
-        let cause =
-            if stores.is_empty() { "nothing: left alone, of a later epoch".into() } else { stores.join(",") };
+        let cause = match (transaction.is_unprovable, stores.join(",")) {
+            (true, stores) if stores.is_empty() => "an operator: the decision log lacks its epoch".into(),
+            (true, stores) => format!("an operator: no evidence is left on {stores}"),
+            (false, stores) if stores.is_empty() => "nothing: left alone, of a later epoch".into(),
+            (false, stores) => stores,
+        };
         [transaction.xid.to_string(), decision, cause]
     });
     let rows: Vec<_> = rows.collect();
@@ -204,6 +214,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Err(ExitStatus::NotAtomic.with_message(format!(
             "branches that contradict their transaction's decision: {}; repair their rows, then run `xalog forget` for each that is heuristic",
             report.conflicts.len()
+        )));
+    }
+    let unprovable_count = report.unresolved.iter().filter(|transaction| transaction.is_unprovable).count();
+    if unprovable_count > 0 {
+        return Err(ExitStatus::NotAtomic.with_message(format!(
+            "transactions whose decision is lost: {unprovable_count}; look each up in the application's records, run \
+             `xalog commit` or `xalog rollback` for its branches in doubt, and then `xalog forget`"
         )));
     }
     if !report.is_complete() {

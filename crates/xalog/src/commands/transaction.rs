@@ -95,7 +95,11 @@ pub async fn run(Arguments { xid, json, fleet }: Arguments) -> Result<()> {
     let query = async |endpoint: &str, options| {
         AdminClient::new(endpoint, options)?.get_transaction(xid.clone()).await
     };
-    let results = fleet.query_stores(query).await?;
+    let mut results = fleet.query_stores(&query).await?;
+    // A branch may have been in doubt when its store answered, and committed before another store's release.
+    if results.list_responses().any(|(_, response)| response.is_released) {
+        results = fleet.query_stores(&query).await?;
+    }
     let is_absent = |response: &GetTransactionResponse| response.branches.is_empty() && !response.is_released;
     if results.0.iter().all(|(_, result)| result.as_ref().is_ok_and(is_absent)) {
         let message = format!(

@@ -408,16 +408,20 @@ class GetBranchRequest(_message.Message):
     def __init__(self, xid: _Optional[_Union[Xid, _Mapping]] = ...) -> None: ...
 
 class GetBranchResponse(_message.Message):
-    __slots__ = ("state", "in_doubt", "heuristic", "has_unproven_rollback")
+    __slots__ = ("state", "in_doubt", "heuristic", "was_heuristic", "may_have_lost_records", "has_unproven_rollback")
     STATE_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
     HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    WAS_HEURISTIC_FIELD_NUMBER: _ClassVar[int]
+    MAY_HAVE_LOST_RECORDS_FIELD_NUMBER: _ClassVar[int]
     HAS_UNPROVEN_ROLLBACK_FIELD_NUMBER: _ClassVar[int]
     state: BranchState
     in_doubt: InDoubtBranch
     heuristic: HeuristicBranch
+    was_heuristic: bool
+    may_have_lost_records: bool
     has_unproven_rollback: bool
-    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., has_unproven_rollback: _Optional[bool] = ...) -> None: ...
+    def __init__(self, state: _Optional[_Union[BranchState, str]] = ..., in_doubt: _Optional[_Union[InDoubtBranch, _Mapping]] = ..., heuristic: _Optional[_Union[HeuristicBranch, _Mapping]] = ..., was_heuristic: _Optional[bool] = ..., may_have_lost_records: _Optional[bool] = ..., has_unproven_rollback: _Optional[bool] = ...) -> None: ...
 
 class ForgetRequest(_message.Message):
     __slots__ = ("xid",)

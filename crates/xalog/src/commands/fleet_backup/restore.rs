@@ -51,18 +51,10 @@ impl FleetRestoreArguments {
                 let transaction =
                     transaction.ok_or_else(|| refuse("it is not in doubt in this backup".into()))?;
                 let assessment = &mut transaction.assessment;
-                match assessment.decision.filter(|_| !assessment.is_presumed_abort) {
-                    None => {
-                        (assessment.decision, assessment.is_presumed_abort) = (Some(decision), false);
-                        assessment.reason = format!("the operator passed --{decision}");
-                    }
-                    Some(other) if other == decision => {}
-                    Some(other) => {
-                        return Err(refuse(format!(
-                            "its decision is {other}, because {}",
-                            assessment.reason
-                        )));
-                    }
+                if let Err(other) =
+                    assessment.override_decision(decision, format!("the operator passed --{decision}"))
+                {
+                    return Err(refuse(format!("its decision is {other}, because {}", assessment.reason)));
                 }
             }
         }

@@ -1,4 +1,6 @@
 use serde_json::{Value, json};
+use xalog_coordinator::Coordinator;
+use xalog_proto::GetBranchRequest;
 
 use super::*;
 
@@ -73,4 +75,98 @@ async fn transaction_shows_every_branch_and_the_supported_decision() {
     );
     fleet.run_command(&["transaction", "1:booking:"]).assert_failure(3, "no store has a record");
     run_xalog(&["transaction", "1:booking-7:"]).assert_failure(2, "--endpoints");
+}
+
+/// Returns once no checkpoint of the node has the outcome of `xid`, which is released or may expire.
+async fn wait_until_outcome_is_discarded(fleet: &Fleet, node_index: usize, xid: &str) {
+    let (client, endpoint) = (fleet.create_client(node_index), fleet.get_endpoint(node_index));
+    wait_until("the outcome has been discarded", async || {
+        for index in 0..20 {
+            try_put(&client, &format!("row-{index}"), vec![0; 10_000]).await.unwrap();
+        }
+        for subcommand in ["clean", "checkpoint"] {
+            run_xalog(&[subcommand, "--endpoint", &endpoint]).assert_success();
+        }
+        !run_xalog(&["transaction", xid, "--endpoints", &endpoint]).stdout.contains(" committed ")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn listed_heuristic_decision_outlives_its_outcome_and_an_expired_commit_is_not_called_rolled_back() {
+    let fleet = Fleet::start(2, &["--outcome-retention=1s"]).await;
+    for node_index in 0..2 {
+        fleet.prepare_branch("booking", node_index).await;
+    }
+    fleet.decide_branch("commit", "booking", 0);
+    fleet.prepare_branch("later", 0).await.commit().await.unwrap();
+    wait_until_outcome_is_discarded(&fleet, 0, "1:later:").await;
+    let report = fleet.run_command(&["transaction", "--json", "1:booking:"]).parse_json();
+    assert_eq!(
+        list_branch_fields(&report["stores"], "state"),
+        json!([["heuristically_committed"], ["prepared"]])
+    );
+    assert_eq!((&report["decision"], &report["is_proven"]), (&json!("commit"), &json!(false)));
+
+    run_xalog(&["rollback", "1:later:branch-0", "--endpoint", &fleet.get_endpoint(0)])
+        .assert_failure(7, "may have expired");
+}
+
+#[tokio::test]
+async fn restore_follows_the_manager_against_a_heuristic_decision_and_reports_the_split() {
+    for (heuristic, flag, expected_node_index) in [("rollback", "--commit", 1), ("commit", "--rollback", 0)] {
+        let mut fleet = Fleet::start(2, &[]).await;
+        for node_index in 0..2 {
+            fleet.prepare_branch("booking", node_index).await;
+        }
+        fleet.decide_branch(heuristic, "booking", 0);
+        fleet.back_up().assert_success();
+        fleet.restore_backup("restored", &[flag, "1:booking:"]).assert_failure(9, "has split");
+        fleet.serve_restored_stores().await;
+        assert_eq!(fleet.find_key("booking").await, [expected_node_index]);
+    }
+}
+
+/// Forwards the next connection of `listener` until its client closes it.
+async fn forward_connection(listener: &tokio::net::TcpListener, endpoint: &str) {
+    let mut client = listener.accept().await.unwrap().0;
+    let mut node = tokio::net::TcpStream::connect(endpoint).await.unwrap();
+    let _ = tokio::io::copy_bidirectional(&mut client, &mut node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_is_released_between_the_answers_of_two_stores_is_no_rollback() {
+    let fleet = Fleet::start(2, &[]).await;
+    let endpoints = fleet.cluster.get_endpoints();
+    let coordinator =
+        Coordinator::open(&fleet.get_path("coordinator"), &endpoints, Default::default()).await.unwrap();
+    let build_branch =
+        |node_index| xalog_coordinator::Branch { node_index, operations: vec![operation::put("k", "v")] };
+    let prepare = coordinator
+        .run_with_retries(|transaction| transaction.execute_and_prepare([0, 1].map(build_branch).into()));
+    let prepared = prepare.await.result.unwrap().0;
+    let xid = prepared.get_xid();
+
+    let bind = async || tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listeners = [bind().await, bind().await];
+    let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+    let arguments = [xid.to_string(), addresses.join(",")];
+    let lookup = tokio::task::spawn_blocking(move || {
+        run_xalog(&["transaction", "--json", &arguments[0], "--endpoints", &arguments[1]]).stdout
+    });
+    forward_connection(&listeners[0], &endpoints[0]).await;
+    prepared.commit().await.unwrap();
+    let client = fleet.create_client(1);
+    let is_released = async || client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await.is_err();
+    wait_until("the outcome is released", is_released).await;
+    wait_until_outcome_is_discarded(&fleet, 1, &xid.to_string()).await;
+    for (listener, endpoint) in listeners.into_iter().zip(endpoints) {
+        tokio::spawn(async move {
+            loop {
+                forward_connection(&listener, &endpoint).await;
+            }
+        });
+    }
+    let report: Value = serde_json::from_str(&lookup.await.unwrap()).unwrap();
+    assert_ne!(report["decision"], "rollback", "{report}");
 }

@@ -1,0 +1,125 @@
+//! Finds the decisions of this coordinator's transactions that have neither a caller nor a commit record.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use futures::{FutureExt, StreamExt, stream};
+use tokio::{sync::mpsc, time::sleep};
+use xalog_proto::{GetBranchRequest, Request};
+
+use crate::{
+    Decision, StoreKey,
+    id::TransactionId,
+    inquiry::{Answer, CommitRule, MissingAnswer, Undecided, collect_decision},
+    one_sync::{MarkedTransaction, call_store},
+    shared::Shared,
+    table::{Entry, Participant, Phase, Progress},
+    tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
+};
+
+pub(crate) enum Resolution {
+    Marked(MarkedTransaction),
+    /// Of an earlier epoch, with its participants. The session fence keeps their answers from changing.
+    Unmarked(Vec<StoreKey>),
+}
+
+impl Shared {
+    /// Returns the transaction's table entry. The caller holds the lock of its shard.
+    pub fn start_resolution(&self, id: TransactionId, resolution: Resolution) -> Entry {
+        let stores = match &resolution {
+            Resolution::Marked(transaction) => &transaction.list_stores(),
+            Resolution::Unmarked(stores) => stores,
+        };
+        // A participant that the log lacks must be scanned too, before an earlier epoch is released.
+        for &store in stores.iter().filter(|store| !self.stores.retired_keys.contains(store)) {
+            self.stores.get_or_create_store(store);
+        }
+        let participants = stores.iter().map(|&store| Participant::new(store, false)).collect();
+        self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
+        // After `close`, the next epoch finds the branches.
+        let _ = self.resolution_sender.send((id, resolution));
+        Entry::new(Phase::Resolving { is_unprovable: false }, participants)
+    }
+
+    async fn find_unmarked_decision(
+        &self,
+        id: TransactionId,
+        stores: &[StoreKey],
+    ) -> Result<Decision, Undecided> {
+        let ask_store = |&store: &StoreKey| {
+            let request = Request::GetBranch(GetBranchRequest { xid: Some(self.id.encode_xid(id)) });
+            call_store(self, store, request)
+                .map(|result| Answer::from_branch_result(result).ok_or(MissingAnswer::Unanswered))
+        };
+        let commit_rule = if self.epochs.contains_epoch(id.epoch) {
+            CommitRule::LogWithoutCommit
+        } else {
+            CommitRule::LostLog
+        };
+        collect_decision(commit_rule, stores, |_| stores.iter().map(ask_store).collect()).await
+    }
+
+    fn is_store_down(&self, key: StoreKey) -> bool {
+        self.stores.stores.read().get(&key).is_none_or(|store| !store.is_connected() || !store.is_available())
+    }
+
+    async fn resolve_transaction(&self, id: TransactionId, resolution: Resolution) {
+        let (mut backoff, mut is_queued) = (MIN_RESOLUTION_BACKOFF, true);
+        loop {
+            let result = match &resolution {
+                Resolution::Marked(transaction) => transaction.find_decision(self).await,
+                Resolution::Unmarked(stores) => self.find_unmarked_decision(id, stores).await,
+            };
+            self.record_resolution(id, &result);
+            // Nobody waits for an operator's decision, which a later attempt finds.
+            if !matches!(result, Err(Undecided::Unanswered(_))) && std::mem::take(&mut is_queued) {
+                self.stores.queued_count.fetch_sub(1, Ordering::SeqCst);
+            }
+            let awaited_stores = match (result, &resolution) {
+                (Ok(_) | Err(Undecided::Finished), _) => return,
+                (Err(Undecided::Unanswered(stores)), Resolution::Unmarked(_)) => stores,
+                _ => Vec::new(),
+            };
+            loop {
+                sleep(backoff).await;
+                backoff = (backoff * 2).min(MAX_RESOLUTION_BACKOFF);
+                if awaited_stores.is_empty() || !awaited_stores.iter().all(|&store| self.is_store_down(store))
+                {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn record_resolution(&self, id: TransactionId, result: &Result<Decision, Undecided>) {
+        let mut shard = self.table.lock_shard(id);
+        let entry = shard.entries.get_mut(&id).expect("an entry stays until its resolution has ended");
+        let (pending_stores, is_unprovable) = match result {
+            Ok(decision) => return self.start_delivery(id, entry, *decision),
+            Err(Undecided::Finished) => return shard.finish_transaction(id),
+            Err(Undecided::Unanswered(stores)) => (stores, false),
+            Err(Undecided::Unprovable(stores)) => (stores, true),
+        };
+        let phase = Phase::Resolving { is_unprovable };
+        if std::mem::replace(&mut entry.phase, phase) != phase && is_unprovable {
+            report_unprovable_transaction(&self.id.encode_xid(id));
+        }
+        for participant in &mut entry.participants {
+            let is_pending = pending_stores.contains(&participant.store);
+            participant.progress = if is_pending { Progress::Pending } else { Progress::Answered };
+        }
+    }
+}
+
+pub(crate) fn report_unprovable_transaction(xid: &xalog_proto::Xid) {
+    tracing::error!(%xid, "the evidence of the transaction's decision is lost; an operator must decide its branches");
+}
+
+pub(crate) async fn run_resolutions(
+    shared: Arc<Shared>,
+    mut receiver: mpsc::UnboundedReceiver<(TransactionId, Resolution)>,
+) {
+    let resolutions = stream::poll_fn(|context| receiver.poll_recv(context));
+    resolutions
+        .for_each_concurrent(None, |(id, resolution)| shared.resolve_transaction(id, resolution))
+        .await;
+}

@@ -1,0 +1,62 @@
+//! What the caller is told when responses are lost or late.
+
+use xalog_client::operation;
+use xalog_coordinator::*;
+use xalog_proto::BranchState::*;
+
+use crate::{cluster::*, proxy::Flow};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_phase_commit_whose_outcome_a_successor_has_released_is_not_reported_as_rolled_back() {
+    let cluster = Cluster::start(1).await;
+    let (first, node) = (cluster.open_coordinator().await, &cluster.nodes[0]);
+    node.proxy.set_flow(Flow::ResponsesHeld);
+    let transaction = first.begin();
+    let xid = transaction.get_xid();
+    let commit = tokio::spawn(transaction.commit_one_phase(build_puts([0], "k").remove(0)));
+    cluster.wait_for_states(&xid, &[Committed]).await;
+    first.close().await;
+    let second = cluster.open_with(build_release_options()).await;
+    node.wait_for_release(&xid).await;
+    second.close().await;
+    drop(second);
+
+    node.proxy.set_flow(Flow::Closed);
+    let error = commit.await.unwrap().unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proven_commit_returns_every_result_that_is_not_lost() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+    let transaction = owner.begin();
+    let xid = transaction.get_xid();
+    let build_branch = |node_index| Branch { node_index, operations: vec![operation::add("n", 7, None)] };
+    let booking = tokio::spawn(transaction.execute_and_commit([0, 1].map(build_branch).into()));
+    let _survivor = open_survivor(&cluster).await;
+    cluster.wait_for_states(&xid, &[Committed; 2]).await;
+    cluster.nodes[1].proxy.set_flow(Flow::Closed);
+    let (_, results) = booking.await.unwrap().unwrap();
+    assert_eq!(results[0][0].value.as_deref(), Some(&7i64.to_be_bytes()[..]));
+    assert_eq!(results[1], []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_committed_get_runs_after_the_lock_that_precedes_it() {
+    let cluster = Cluster::start(1).await;
+    let reader = cluster.open_coordinator().await;
+    let client = cluster.nodes[0].create_client();
+    let mut writer = xalog_client::Branch::new(&client, "1:writer:".parse().unwrap());
+    writer.execute(vec![operation::put("lock", VALUE)]).await.unwrap();
+
+    let mut transaction = reader.begin();
+    let operations = vec![operation::get_for_update("lock"), operation::get_committed("balance")];
+    let xid = transaction.get_xid();
+    let read = tokio::spawn(async move { transaction.execute(0, operations).await });
+    cluster.wait_for_states(&xid, &[Active]).await;
+    writer.execute_and_commit(vec![operation::put("balance", VALUE)]).await.unwrap();
+    let values: Vec<_> = read.await.unwrap().unwrap().into_iter().map(|result| result.value).collect();
+    assert_eq!(values, [Some(VALUE.into()), Some(VALUE.into())]);
+}

@@ -1,0 +1,69 @@
+//! What the commands do with a branch whose decision they cannot prove.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use xalog_client::{Branch, Client, ClientOptions, operation};
+use xalog_coordinator::{
+    FORMAT_ID, StoreKey,
+    one_sync::{Voter, encode_marked_context},
+};
+use xalog_harness::process::spawn_dependent_child;
+
+use crate::{EXECUTABLE, NOT_ATOMIC, Setup, child::Step, run_xalog};
+
+#[tokio::test]
+async fn rollback_refuses_a_vote_of_a_one_sync_transaction_unless_the_risk_is_accepted() {
+    let setup = Setup::start();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let client = Client::new(&endpoint, ClientOptions::default()).unwrap();
+    client.wait_until_ready(Duration::from_secs(60)).await.unwrap();
+    let voter = Voter { store: StoreKey::from_store_id(&[1; 16]), incarnation: 1, synced_position: 1 };
+    let xid = format!("{FORMAT_ID}:booking:");
+    let mut branch = Branch::new(&client, xid.parse().unwrap());
+    branch
+        .execute_and_prepare(vec![operation::put("k", "v")], encode_marked_context([voter].into_iter()))
+        .await
+        .unwrap();
+
+    let output = run_xalog(&["rollback", &xid, "--endpoint", &endpoint]);
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert_eq!(client.recover_all().await.unwrap().branches.len(), 1);
+    assert!(run_xalog(&["rollback", &xid, "--endpoint", &endpoint, "--accept-split-risk"]).status.success());
+    assert_eq!(client.recover_all().await.unwrap().heuristic_branches.len(), 1);
+}
+
+#[test]
+fn resolve_names_a_transaction_whose_decision_is_lost_with_the_log_and_then_follows_the_operator() {
+    let setup = Setup::start();
+    let xid = setup.start_coordinator(Some("booking")).advance_to(Step::Logged);
+    fs::remove_dir_all(&setup.coordinator_directory).unwrap();
+    let (global_id, endpoints) = (xid.split(':').nth(1).unwrap(), setup.cluster.get_endpoints());
+    let report =
+        setup.resolve(NOT_ATOMIC, &["--coordinator-id", global_id, "--endpoints", &endpoints.join(",")]);
+    assert_eq!(report["unresolved"][0]["xid"], xid);
+    assert_eq!(report["unresolved"][0]["is_unprovable"], true);
+
+    assert!(run_xalog(&["commit", &xid, "--endpoint", &endpoints[0]]).status.success());
+    setup.resolve(0, &[]);
+    setup.assert_presence("booking", true);
+}
+
+#[test]
+fn watcher_reports_a_node_that_is_down() {
+    let mut setup = Setup::start();
+    setup.cluster.nodes[0].kill().unwrap();
+    let endpoint = setup.cluster.nodes[0].get_endpoint();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["resolve", "--watch", "--endpoints", &endpoint]).stderr(Stdio::piped());
+    let mut watcher = spawn_dependent_child(command).unwrap();
+    let (stderr, (sender, receiver)) = (watcher.stderr.take().unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || sender.send(BufReader::new(stderr).lines().next()));
+    let line = receiver.recv_timeout(Duration::from_secs(60));
+    watcher.kill().and_then(|()| watcher.wait()).unwrap();
+    assert!(line.unwrap().unwrap().unwrap().contains(&endpoint));
+}

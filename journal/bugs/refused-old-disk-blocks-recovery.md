@@ -1,0 +1,10 @@
+# The point of a refused old disk enters later votes, which nobody can then resolve
+
+Status: fixed
+Scripts: coordinator/refused-old-disk-blocks-recovery
+
+- **Found by:** a model tester.
+- **Symptom:** A coordinator opened beside an old disk, and worked on after the right one returned. When it died, its marked transactions stayed in doubt for good.
+- **Cause:** A voter's point could come from the first probe, which presents no known point and so accepts any disk.
+- **Fix:** Only a stream's handshake supplies the point, and the first transactions wait for it. Every stream now connects at once, so each also learns its group's members. Cost: one round trip after `open`.
+- **Test:** `crates/xalog-coordinator/tests/in_process/pins.rs`, `refused_old_disk_leaves_no_point_in_later_votes`.

@@ -1,7 +1,7 @@
 # Recovery rolls back a committed branch on a restored store, because its sibling is released
 
 Status: fixed
-Scripts: known/known-k19-resolve-rolls-back-released-commit (K19)
+Scripts: known/known-k19-resolve-rolls-back-released-commit, operator1/watcher-rolls-back-restored-commit (K19)
 
 - **Found by:** a model tester.
 - **Symptom:** A backup had branches in doubt that later committed. After the restore, `xalog resolve --accept-data-loss` or any takeover rolled them back, and exited with 0.

@@ -20,6 +20,8 @@ mtype state[NODE_COUNT] = UNKNOWN;
 mtype durable_state[NODE_COUNT] = UNKNOWN;
 bit is_fenced[NODE_COUNT];
 bit is_restored[NODE_COUNT];
+/* Node 1, the one that can be restored, may have a backup with its vote. */
+bit has_backup_with_vote;
 /* Nodes on which a restart would find the branch prepared. A restored store has lost its guarantees. */
 byte in_doubt_nodes;
 
@@ -32,15 +34,15 @@ bit is_commit_logged;
 
 #ifdef WITHOUT_HEURISTIC_OUTCOMES
 #define PROVES_COMMIT(n) (state[n] == COMMITTED || state[n] == HEURISTIC_COMMIT)
-#define PROVES_ROLLBACK(n) (state[n] == ROLLED_BACK || state[n] == RELEASED || state[n] == HEURISTIC_ROLLBACK)
+#define PROVES_ROLLBACK(n) (state[n] == ROLLED_BACK || state[n] == HEURISTIC_ROLLBACK)
 #else
 #define PROVES_COMMIT(n) (state[n] == COMMITTED)
-#define PROVES_ROLLBACK(n) (state[n] == ROLLED_BACK || state[n] == RELEASED)
+#define PROVES_ROLLBACK(n) (state[n] == ROLLED_BACK)
 #endif
 #ifdef WITHOUT_OWNER_IGNORING_RELEASES
-#define MAY_REPORT_ROLLBACK(n) PROVES_ROLLBACK(n)
+#define MAY_REPORT_ROLLBACK(n) (PROVES_ROLLBACK(n) || state[n] == RELEASED)
 #else
-#define MAY_REPORT_ROLLBACK(n) (PROVES_ROLLBACK(n) && state[n] != RELEASED)
+#define MAY_REPORT_ROLLBACK(n) PROVES_ROLLBACK(n)
 #endif
 #ifdef WITHOUT_RESTORE_CHECK
 #define CAN_ANSWER(n) true
@@ -58,6 +60,7 @@ inline choose_node() {
 
 inline sync_node() {
   durable_state[node] = state[node];
+  has_backup_with_vote = has_backup_with_vote || (node == 1 && state[node] == PREPARED);
   in_doubt_nodes =
     (state[node] == PREPARED && !is_restored[node] -> in_doubt_nodes | (1 << node) : in_doubt_nodes & ~(1 << node))
 }
@@ -74,12 +77,9 @@ inline decide_commit() {
   is_commit_decided = 1
 }
 
-/* Once a commit is acknowledged everywhere and released, a rollback finds nothing to act on. */
 inline decide_rollback() {
-  if
-  :: is_commit_decided -> assert(state[node] == RELEASED && in_doubt_nodes == 0)
-  :: else -> is_rollback_decided = 1
-  fi
+  assert(!is_commit_decided);
+  is_rollback_decided = 1
 }
 
 inline release_outcomes() {
@@ -126,7 +126,7 @@ active proctype run_owner() {
           roll_back_unless_fenced();
           sync_node();
           if
-          :: MAY_REPORT_ROLLBACK(node) -> assert(!is_commit_decided); is_rollback_decided = 1; node = 0; break
+          :: MAY_REPORT_ROLLBACK(node) -> decide_rollback(); node = 0; break
           :: else
           fi
        :: else
@@ -142,15 +142,28 @@ release:
   release_outcomes()
 }
 
+inline end_resolution() {
+  node = 0; voted_nodes = 0; unlisted_nodes = 0; has_seen_release = 0
+}
+
 active [2] proctype run_resolver() {
-  byte node, voted_nodes;
+  /* unlisted_nodes have shown that their branches need no decision. Only the owner's process tracks them. */
+  byte node, voted_nodes, unlisted_nodes;
+  bit has_seen_release;
   do
-  :: atomic { _pid == 2 && is_commit_logged -> decide_commit(); break }
+  :: atomic { _pid == 2 && is_commit_logged -> decide_commit(); end_resolution(); break }
+  :: atomic { unlisted_nodes == ALL_NODES -> is_release_sent = 1; end_resolution(); break }
   :: atomic {
        choose_node();
        if
 #ifdef WITHOUT_PREVENTING_LATE_VOTES
        :: CAN_ANSWER(node) && state[node] == UNKNOWN -> decide_rollback(); break
+#endif
+#ifdef WITHOUT_INTACT_WITNESS
+       :: has_seen_release && state[node] == PREPARED -> decide_rollback(); break
+#endif
+#ifdef WITHOUT_ASKING_AGAIN
+       :: state[node] == RELEASED && voted_nodes != 0 -> decide_rollback(); break
 #endif
        :: CAN_ANSWER(node) ->
           if
@@ -161,13 +174,21 @@ active [2] proctype run_resolver() {
           :: else
           fi;
           sync_node();
-          voted_nodes = voted_nodes | (1 << node);
           if
-          :: PROVES_ROLLBACK(node) -> decide_rollback(); node = 0; voted_nodes = 0; break
+          :: state[node] == RELEASED -> has_seen_release = 1; voted_nodes = 0
+          :: else -> voted_nodes = voted_nodes | (1 << node)
+          fi;
+          if
+          :: PROVES_ROLLBACK(node) || (has_seen_release && state[node] == PREPARED) ->
+             decide_rollback(); end_resolution(); break
           :: !PROVES_ROLLBACK(node) && (PROVES_COMMIT(node) || voted_nodes == ALL_NODES) ->
-             decide_commit(); node = 0; voted_nodes = 0; break
+             decide_commit(); end_resolution(); break
           :: else
           fi
+       :: else
+       fi;
+       if
+       :: _pid == 2 && state[node] != PREPARED -> unlisted_nodes = unlisted_nodes | (1 << node)
        :: else
        fi;
        node = 0
@@ -198,8 +219,12 @@ active proctype run_nodes() {
 #ifdef WITHOUT_DURABLE_FENCE
           is_fenced[node] = 0
 #endif
-       :: node == 1 && !is_restored[node] && !is_release_sent ->
-          is_restored[node] = 1; is_fenced[node] = 0; state[node] = UNKNOWN; sync_node()
+       :: node == 1 && !is_restored[node] ->
+          if
+          :: state[node] = UNKNOWN
+          :: has_backup_with_vote -> state[node] = PREPARED
+          fi;
+          is_restored[node] = 1; is_fenced[node] = 0; sync_node()
        fi;
        assert(!is_commit_decided || is_restored[node] || state[node] != ROLLED_BACK);
        assert(!is_rollback_decided || state[node] != COMMITTED);

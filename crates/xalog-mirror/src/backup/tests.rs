@@ -182,3 +182,26 @@ async fn a_dump_continues_after_an_unreadable_block() {
     assert!(keys.last().unwrap().starts_with(b"second/"));
     assert!(errors.last().unwrap().contains("cannot be read"), "{errors:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_torn_group_of_batches_is_no_damage() {
+    let (source_disk, disk) = (create_source(1).await, SimulatedDisk::new(2));
+    back_up_to_disk(&open_source(&source_disk), &disk).await.unwrap();
+    write_rows(&source_disk, "second", 1).await;
+    let (environment, path) = (create_environment(&disk), Path::new(BACKUP_DIRECTORY));
+    let replica = Replica::open(&environment, path).unwrap();
+    let tip = replica.get_tip().unwrap();
+    let batches = open_source(&source_disk).0.connect().call(Request::ReadAfter { tip }).await.unwrap();
+    replica.connect().append_batches(tip, xalog_log::MIN_SEGMENT_SIZE, batches).await.unwrap();
+    disk.crash_process();
+    // A power loss during their sync may keep the later batches only.
+    let segment_path = format!("/backup/log/{}", tip.next_batch.segment);
+    let mut bytes = disk.read_file(&segment_path);
+    bytes[tip.next_batch.offset as usize..][..xalog_log::batch::BLOCK_SIZE].fill(0);
+    disk.write_file(segment_path, &bytes);
+
+    let (files, overlay) = (read_backup_files(&disk), create_overlay(&create_environment(&disk)));
+    check_replica(&overlay, path).unwrap();
+    OfflineStore::open(&overlay, path).unwrap().verify(1, &|_| {}, &|fault| panic!("{fault:?}")).unwrap();
+    assert!(read_backup_files(&disk) == files);
+}

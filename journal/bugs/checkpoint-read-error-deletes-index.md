@@ -11,5 +11,8 @@ Scripts: replication/checkpoint-read-error-deletes-index
 - **Fix:** Only bytes that were read and are wrong cause a rebuild. Any other error ends the start, and names the file.
   A table counts as damaged after two failed attempts. Cost: a checkpoint on a bad sector must be deleted by the
   operator.
+- **Also found,** by the simulation's errors at every read: two failed reads of the table of heuristic decisions still
+  caused a rebuild, so that recovery is now repeated first. Two failed reads of such a decision's details listed it
+  with the error as its reason; they now end the start.
 - **Test:** `xalog-engine/tests/engine/read_errors.rs`:
   `no_failed_open_or_read_of_a_start_causes_a_rebuild_or_a_report_of_corruption`.

@@ -31,6 +31,7 @@ pub struct LogContents {
     /// The segments and horizons of live lists.
     pub live_lists: BTreeSet<(SegmentId, u64)>,
     pub has_torn_tail: bool,
+    pub last_batch: Option<xalog_log::Location>,
 }
 
 impl LogContents {
@@ -41,7 +42,9 @@ impl LogContents {
         let path = Path::new(DATA_DIRECTORY).join(LOG_DIRECTORY_NAME);
         let mut log = RecoveringLog::open(&environment, &path, LogOptions::default())?;
         let mut contents = Self::default();
-        contents.has_torn_tail = log.replay(None, |record| contents.add_record(&record))?.torn_tail.is_some();
+        let end = log.replay(None, |record| contents.add_record(&record))?;
+        (contents.has_torn_tail, contents.last_batch) =
+            (end.torn_tail.is_some(), end.tip.map(|tip| tip.last_batch));
         for segment in log.get_directory().get_manifest().segments.keys().filter(|segment| !segment.is_head())
         {
             let mut reader = log.get_directory().open_reader(*segment)?;

@@ -106,6 +106,8 @@ impl Stall {
 pub struct Plan {
     pub action_count: usize,
     pub fault: Option<Fault>,
+    /// If the fault is a failed open or read, so is the next one, which is usually its repetition.
+    pub repeats_read_error: bool,
     pub full_disk: Option<FullDisk>,
     pub stall: Option<Stall>,
     pub table_damage: Option<TableDamage>,
@@ -128,7 +130,10 @@ fn choose_fault(random: &mut SmallRng, effect: FaultEffect) -> Fault {
     let path_substring = choose_one(random, &["", "", "", "head", "sealed", "manifest", "index"]);
     let is_rare = kind != Some(Read) && (kind.is_some() || !path_substring.is_empty());
     let max_skip_count = if is_rare { 12 } else { choose_one(random, &[12, 200]) };
-    Fault { effect, kind, path_substring, skip_count: random.random_range(0..max_skip_count) }
+    let skip_count = random.random_range(0..max_skip_count);
+    // From a copy of the generator, so that recorded seeds keep their workloads.
+    let kind = if kind == Some(Read) && random.clone().random_bool(0.3) { Some(IoKind::Open) } else { kind };
+    Fault { effect, kind, path_substring, skip_count }
 }
 
 impl Plan {
@@ -138,6 +143,7 @@ impl Plan {
             action_count: choose_one(random, &[0, 5, 20, 50, 50, 120]),
             fault: choose_one(random, &[None, Some(Error), Some(Crash), Some(Crash)])
                 .map(|effect| choose_fault(random, effect)),
+            repeats_read_error: random.clone().random_bool(0.8),
             full_disk: random.random_bool(0.12).then(|| FullDisk {
                 free_bytes: choose_one(random, &[0, 0, 1, 5, 20]) * BLOCK_SIZE as u64,
                 start_delay: random
@@ -154,9 +160,9 @@ impl Plan {
     }
 
     fn has_read_error(&self) -> bool {
-        self.fault
-            .as_ref()
-            .is_some_and(|fault| fault.effect == FaultEffect::Error && fault.kind == Some(IoKind::Read))
+        self.fault.as_ref().is_some_and(|fault| {
+            fault.effect == FaultEffect::Error && matches!(fault.kind, Some(IoKind::Open | IoKind::Read))
+        })
     }
 
     fn list_tolerated_codes(&self) -> Vec<ErrorCode> {
@@ -183,7 +189,6 @@ impl World {
         let can_start_when_full =
             get_file_length(&disk, "reserve") >= 2 * BLOCK_SIZE && has_file(&disk, "checkpoint");
         self.model.tolerated_codes = plan.list_tolerated_codes();
-        self.is_index_damaged = plan.has_read_error();
         // Damage outlasts the process, and a read error does not.
         let has_damaged_files = self.model.may_have_damaged_tables || plan.table_damage.is_some();
         self.model.may_have_damaged_tables = has_damaged_files || plan.has_read_error();
@@ -198,7 +203,8 @@ impl World {
             .iter()
             .filter(|damage| damage.delay.is_none())
             .for_each(|damage| damage.damage_tables(&disk));
-        plan.fault.iter().for_each(|fault| disk.schedule_fault(fault.clone()));
+        let fault_count = if plan.has_read_error() && plan.repeats_read_error { 2 } else { 1 };
+        plan.fault.iter().cycle().take(fault_count).for_each(|fault| disk.schedule_fault(fault.clone()));
         if let Some(full_disk) = plan.full_disk {
             full_disk.start_delay.is_none().then(|| full_disk.fill_disk(&disk));
             self.coverage.add_count("process", "with a full disk", 1);
@@ -243,7 +249,7 @@ impl World {
         })?;
         disk.set_capacity(UNLIMITED_CAPACITY);
         self.model.tolerated_codes.clear();
-        (self.is_index_damaged, self.full_disk_timeout) = (false, None);
+        self.full_disk_timeout = None;
         self.model.may_have_damaged_tables = has_damaged_files;
         self.options.limits = limits;
 
@@ -261,7 +267,6 @@ impl World {
                 Stop::OpenFailed(StoreError::Log(LogError::Io { .. }))
                 | Stop::Failed(Failure::Storage(LogError::Io { .. })),
             ) if !faults.is_empty() => {}
-            Err(_) if plan.has_read_error() && !faults.is_empty() => {}
             Err(stop) => bail!("the faults {faults:?} do not justify {stop:?}"),
         }
         Ok(!faults.is_empty())

@@ -1,14 +1,16 @@
 //! Crash schedules. One schedule is a history of requests and faults that ends in a crash, followed
 //! by a checked recovery and by a checked rebuild from the log alone.
 
+mod log_damage;
+
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use xalog_platform::simulated_disk::{Fault, FaultEffect};
+use xalog_platform::simulated_disk::{Fault, FaultEffect, IoKind};
 
 use crate::{inspection::LogContents, plan::Plan, world::World};
 
 const RANDOM_PROCESS_COUNT: usize = 12;
-/// A copy of the disk gets damaged index tables after this many processes.
+/// A copy of the disk gets damaged index tables after this many processes, and another a damaged log.
 const INDEX_DAMAGE_INTERVAL: usize = 4;
 
 impl World {
@@ -101,6 +103,9 @@ impl World {
                     .verify_index_repair()
                     .with_context(|| format!("index damage after process {index}"))?;
                 self.coverage.merge_counts(&damaged.coverage);
+                let mut damaged = self.fork(self.random.clone().random());
+                damaged.verify_log_damage().with_context(|| format!("log damage after process {index}"))?;
+                self.coverage.merge_counts(&damaged.coverage);
             }
         }
         Ok(())
@@ -145,10 +150,39 @@ impl World {
         Ok(())
     }
 
+    /// Repeats the life of one more process, with two consecutive errors at each of its opens and reads in turn.
+    fn run_read_error_schedules(&mut self) -> Result<()> {
+        let seed = self.random.random();
+        for kind in [IoKind::Open, IoKind::Read] {
+            for skip_count in 0.. {
+                let mut world = self.fork(seed);
+                let fault = Some(Fault { skip_count, ..Fault::fail_next(kind, "") });
+                let plan = Plan { action_count: 10, fault, repeats_read_error: true, ..Plan::default() };
+                let mut run_schedule = || -> Result<bool> {
+                    let has_fault_occurred = world.run_plan(&plan)?;
+                    world.run_process(async |process, workload| process.check_rows(workload).await)?;
+                    Ok(has_fault_occurred)
+                };
+                let has_fault_occurred = run_schedule()
+                    .with_context(|| format!("errors after {skip_count} operations of kind {kind:?}"))?;
+                self.coverage.merge_counts(&world.coverage);
+                if !has_fault_occurred {
+                    break;
+                }
+            }
+        }
+        self.coverage.add_count("total", "processes with an error at every open and read", 1);
+        Ok(())
+    }
+
     /// The schedules of one seed. One seed in 32 is exhaustive, which gives about a third of all schedules.
     pub fn run_schedules(&mut self, seed: u64) -> Result<()> {
         self.print_trace(format_args!("{:?}, {:?}", self.options, self.delays));
         self.coverage.add_count("total", "seeds", 1);
-        if seed % 32 == 31 { self.run_exhaustive_schedules() } else { self.run_random_schedules() }
+        if seed % 32 == 31 {
+            return self.run_exhaustive_schedules();
+        }
+        self.run_random_schedules()?;
+        if seed % 32 == 15 { self.run_read_error_schedules() } else { Ok(()) }
     }
 }

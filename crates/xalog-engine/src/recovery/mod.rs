@@ -140,7 +140,7 @@ pub(crate) fn recover_node(
         Some(promotion) => (promotion.environment.clone(), promotion.reserve.clone()),
         None => attach_reserve(environment, data_directory),
     };
-    let mut must_rebuild = false;
+    let (mut must_rebuild, mut has_table_failed) = (false, false);
     loop {
         let log_options = LogOptions {
             segment_size: options.segment_size,
@@ -164,6 +164,11 @@ pub(crate) fn recover_node(
             Ok(mut node) => {
                 node.recovery_report.duration = start_time.elapsed();
                 return Ok(node);
+            }
+            // The table may only have been unreadable for a moment, and a rebuild deletes the checkpoint.
+            Err(StoreError::TableDamaged(reason)) if !has_table_failed => {
+                tracing::warn!(reason, "repeating the recovery");
+                has_table_failed = true;
             }
             Err(StoreError::IndexDamaged(reason) | StoreError::TableDamaged(reason)) if !must_rebuild => {
                 tracing::warn!(reason, "the index is damaged; rebuilding it from the log");
@@ -344,10 +349,10 @@ fn restore_heuristics(
             .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
         let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {
             Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
-            Err(ReadFailure::DamagedValue(error)) if options.has_mirrors => return Err(error.into()),
-            Err(ReadFailure::DamagedValue(error)) => {
+            Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) if !options.has_mirrors => {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }
+            Err(ReadFailure::DamagedValue(error)) => return Err(error.into()),
             Err(ReadFailure::Store(error)) => return Err(error),
             Err(_) => {
                 return Err(StoreError::IndexDamaged(format!(

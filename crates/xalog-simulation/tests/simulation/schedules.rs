@@ -19,7 +19,7 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
         panic!("repeat with `cargo run -p xalog-simulation -- --trace {seed}`: {error:#}");
     }
     #[rustfmt::skip]
-    let required_paths: [(_, &[_]); 8] = [
+    let required_paths: [(_, &[_]); 10] = [
         ("log", &["relocated prepares", "prepares with two copies", "dropped tombstones", "dropped decisions", "torn tails"]),
         ("log", &["live lists of head segments", "dropped live lists"]),
         ("engine", &["checkpoints", "index sweeps", "cleaner lookups", "cleaned segments", "lock waits", "escrow waits", "rebuilds", "index repairs"]),
@@ -31,6 +31,8 @@ fn promises_hold_in_crash_schedules_that_reach_every_path() {
             "Write table", "Sync table", "Remove table", "Rename checkpoint", "SyncDirectory index",
         ]),
         ("error in", &["Write head.segment", "Sync head.segment", "Sync sealed.segment", "Sync table", "Sync manifest.tmp"]),
+        ("error in", &["Open checkpoint", "Read checkpoint", "Open head.segment", "Read head.segment", "Read sealed.segment", "Read table"]),
+        ("log damage", &["served after a misplaced block", "refused after a misplaced block", "refused after an erased end"]),
         ("reply", &[
             "dropped", "ERROR_CODE_LOCK_CONFLICT", "ERROR_CODE_STORAGE_FULL", "ERROR_CODE_CONDITION_FAILED",
             "ERROR_CODE_UNKNOWN_XID", "ERROR_CODE_DUPLICATE_XID", "ERROR_CODE_ALREADY_DECIDED", "ERROR_CODE_INVALID_STATE",

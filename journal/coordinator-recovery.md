@@ -56,10 +56,11 @@ The log is in `decisions/` under the coordinator's directory, and uses the node'
 
 | Record | Content | Durable before |
 |---|---|---|
-| `Epoch` | Coordinator ID and epoch | The epoch's first XID |
-| `Store` | Store ID and endpoint | The store's first transaction |
+| `Epochs` | Coordinator ID and its last 1,000 epochs | The last epoch's first XID |
+| `Store` | Store ID and its latest endpoint | The store's first transaction |
+| `Pins` | The store of each endpoint, and the endpoints that have not answered | The store's first transaction |
 | `Commit` | Transaction, participants, and a history point that covers each vote | Any `Commit` request, unless it is marked |
-| `Delivered` | Commits that need no resending, and points that cover their acknowledgements; every 50 ms | |
+| `Delivered` | Commits that need no resending, and points that cover every response; every 50 ms | |
 | `Retired` | A store that is gone for good | |
 
 Rollbacks are not logged. When a segment is full, the coordinator appends its stores and undelivered commits again and removes the older segments. If the log fails or its disk is full, new commits are rolled back.
@@ -86,10 +87,15 @@ The log may be an old copy, and nothing in it can tell. So a missing commit reco
 | Answers | Decision |
 |---|---|
 | One has committed, not heuristically | Commit |
-| One has no record, is active, is rolled back (not heuristically), or has its outcome released | Rollback |
+| One has no record, is active, or is rolled back (not heuristically), on a store that has lost nothing | Rollback |
+| One has its outcome released, and a store that has lost nothing lists its branch after that | Rollback |
 | One has not answered | Wait |
-| An operator has committed one, and rolled back none | Commit, the only atomic choice |
+| One is released or has lost records, unless the log has the epoch and an intact store lists its branch | Wait for an operator |
+| An operator has decided one | Rollback if any is rolled back, otherwise commit |
+| The log lacks the epoch | Wait for an operator |
 | Otherwise | Rollback |
+
+`bugs/k19-resolve-rolls-back-released-commit.md`, `bugs/second-resolve-splits-commit.md` and `bugs/k4-lost-log-rolls-back-pending-commit.md` explain the conditions.
 
 **Claim: whatever part of the log is lost, recovery never rolls back a branch whose sibling has committed.**
 
@@ -103,10 +109,10 @@ The log may be an old copy, and nothing in it can tell. So a missing commit reco
 The claim assumes that:
 
 - One process at a time uses the coordinator's ID. The directory lock cannot see a copy.
-- After restoring an old log, you list every node that the coordinator has used, and do not return to the newer log.
+- After restoring an old log, you do not return to the newer one.
 - A node's disk is not rolled back together with the log.
 
-A commit that is not marked, and that no participant has received, is lost with its record: it is rolled back everywhere, even if its caller saw `Delivery::Pending`. If the clock is behind a lost epoch, nodes may refuse the new one; open the coordinator again once the clock has passed it.
+A commit that is not marked, and that no participant has received, is lost if the log is replaced by a copy from its own epoch: it is rolled back everywhere, even if its caller saw `Delivery::Pending`. If the clock is behind a lost epoch, nodes may refuse the new one; open the coordinator again once the clock has passed it.
 
 ## Releasing outcomes
 
@@ -119,8 +125,8 @@ Every handshake presents the store ID and the newest history point in the log or
 | The endpoint serves | Result |
 |---|---|
 | An old copy of its store | The node marks itself stale, and answers `STALE_STORE`. |
-| A new store, or another endpoint's | It takes no transaction until the logged store is retired or found elsewhere, or the endpoints are repinned. A known store is still recovered. |
-| A known store, at a new address | Accepted. |
+| A new store, or another endpoint's | It gets no request until the logged store is retired, or the endpoints are repinned. |
+| A known store, at a new address | Accepted, unless its previous address is listed too. |
 
 ## Heuristic decisions
 

@@ -254,11 +254,12 @@ pub async fn restore_store(
     data_directory: &Path,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    restore_snapshot(environment, backup_directory, data_directory, None, progress).await
+    let source = open_backup(&create_overlay(environment), backup_directory, None)?;
+    restore_snapshot(environment, source, data_directory, progress).await
 }
 
 /// Opens a backup as the source of a restore. `overlay` is from [`create_overlay`].
-fn open_backup(
+pub(crate) fn open_backup(
     overlay: &Environment,
     backup_directory: &Path,
     expected_tip: Option<BackupTip>,
@@ -297,15 +298,13 @@ pub fn check_replica(overlay: &Environment, directory: &Path) -> Result<()> {
     Ok(state.map(drop)?)
 }
 
-/// [`restore_store`], of a backup that must end at `expected_tip`.
+/// [`restore_store`], from the result of [`open_backup`].
 pub(crate) async fn restore_snapshot(
     environment: &Environment,
-    backup_directory: &Path,
+    (source, mut snapshot): (Arc<Replica>, Snapshot),
     data_directory: &Path,
-    expected_tip: Option<BackupTip>,
     progress: &TransferProgress,
 ) -> Result<CopyReport> {
-    let (source, mut snapshot) = open_backup(&create_overlay(environment), backup_directory, expected_tip)?;
     let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &snapshot)?;
     // There is no other source, and a node serves the intact rows of a damaged segment.

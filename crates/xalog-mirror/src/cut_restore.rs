@@ -5,13 +5,13 @@
 use std::{path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress};
+use xalog_engine::{Engine, EngineOptions, RecoveryProgress, offline::create_overlay};
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response};
 
 use crate::{
-    backup::{find_damaged_files, restore_snapshot},
+    backup::{find_damaged_files, open_backup, restore_snapshot},
     error::{MirrorError, Result, fail},
     operator::accept_data_loss,
     protocol::run_blocking,
@@ -40,10 +40,17 @@ pub struct StoreCut {
     pub decisions: Vec<Request>,
 }
 
-pub(crate) fn has_unresolved_cut(manifest: &Manifest) -> bool {
+/// Fails for a copy that lacks the decisions of its cut. Neither an accepted loss nor a mirror can supply them.
+pub(crate) fn check_cut_resolved(replica: &Replica) -> Result<()> {
+    let Some(manifest) = replica.get_manifest() else { return Ok(()) };
     let resolution = manifest.properties.get(RESOLVED_CUT_PROPERTY).and_then(|value| value.split_once('/'));
-    manifest.properties.get(COPIED_CUT_PROPERTY).map(String::as_str)
+    if manifest.properties.get(COPIED_CUT_PROPERTY).map(String::as_str)
         != resolution.map(|(cut_name, _)| cut_name)
+    {
+        let directory = &replica.files.data_directory;
+        fail!(Refused, "{directory:?} is part of an unfinished fleet restore; run `xalog restore` again");
+    }
+    Ok(())
 }
 
 /// The words of [`RESTORED_CUT_PROPERTY`], or `None` for a store that has never been restored.
@@ -129,8 +136,7 @@ pub async fn restore_cut(
         let job = move || {
             let replica = Replica::open(&job_environment, &path)?;
             let (directory, _) = replica.require_log()?;
-            directory.set_property(property, Some(&value))?;
-            Ok(directory.get_manifest())
+            Ok(directory.set_property(property, Some(&value))?)
         };
         run_blocking(environment, job).await
     };
@@ -154,10 +160,16 @@ pub async fn restore_cut(
         }
         None => {
             let expected_tip = Some((store_id, incarnation, last_sequence));
-            let report =
-                restore_snapshot(environment, backup_directory, data_directory, expected_tip, progress)
-                    .await?;
-            (set_property(COPIED_CUT_PROPERTY, &cut_name).await?, report.damage)
+            let (source, mut snapshot) =
+                open_backup(&create_overlay(environment), backup_directory, expected_tip)?;
+            // Installed together with the copy, which is thus never taken for the backup of a single store.
+            snapshot.manifest.properties.insert(COPIED_CUT_PROPERTY.into(), cut_name);
+            snapshot.manifest.properties.remove(RESOLVED_CUT_PROPERTY);
+            let manifest = Arc::new(snapshot.manifest.clone());
+            (
+                manifest,
+                restore_snapshot(environment, (source, snapshot), data_directory, progress).await?.damage,
+            )
         }
     };
     let random = environment.scheduler.generate_random();

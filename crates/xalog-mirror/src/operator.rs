@@ -7,7 +7,7 @@ use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId, get_epoch_cou
 use xalog_platform::Environment;
 
 use crate::{
-    cut_restore::has_unresolved_cut,
+    cut_restore::check_cut_resolved,
     error::{Result, fail},
     mirror::open_in_role,
     replica::Replica,
@@ -109,12 +109,7 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
         fail!(Refused, "{data_directory:?} holds a backup; `xalog restore` makes a data directory from it");
     }
     let (directory, tip) = replica.require_log()?;
-    if has_unresolved_cut(&directory.get_manifest()) {
-        fail!(
-            Refused,
-            "{data_directory:?} is part of an unfinished fleet restore; run `xalog restore` again"
-        );
-    }
+    check_cut_resolved(&replica)?;
     let clock_counter =
         (environment.scheduler.get_unix_time_ms() / 1000 - ACCEPTED_LOSS_ORIGIN_UNIX_S).max(0) as u64;
     let counter = clock_counter.max(get_epoch_counter(directory.get_manifest().get_incarnation_floor()) + 1);

@@ -10,6 +10,7 @@ use xalog_log::{Incarnation, LogError, LogTip, StoreId};
 
 use crate::{
     adoption::{adopt_latest_log, save_intact_tail},
+    cut_restore::check_cut_resolved,
     error::{MirrorError, Result, fail},
     former_mirror::check_former_members,
     history::check_histories,
@@ -67,6 +68,7 @@ pub struct Startup<'a> {
 impl Startup<'_> {
     /// Retries while a mirror is unreachable or incomplete. The operator may drop it meanwhile.
     pub async fn reach_agreement(mut self) -> Result<Agreement> {
+        check_cut_resolved(&self.replica)?;
         let mut next_warning_time = Instant::now() + FIRST_STARTUP_WARNING_DELAY;
         loop {
             match self.attempt_startup().await {

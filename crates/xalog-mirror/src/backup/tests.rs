@@ -29,8 +29,13 @@ fn create_environment(disk: &SimulatedDisk) -> Environment {
     SimulatedScheduler::new(1).create_environment(disk)
 }
 
-/// Commits `row_count` rows in a new incarnation, and writes a checkpoint.
 async fn write_rows(disk: &SimulatedDisk, prefix: &str, row_count: u32) {
+    execute_branch(disk, prefix, row_count, Completion::Commit).await;
+}
+
+/// Puts `row_count` rows in a new incarnation, and writes a checkpoint.
+async fn execute_branch(disk: &SimulatedDisk, prefix: &str, row_count: u32, completion: Completion) -> Xid {
+    let xid = Xid { format_id: 1, global_transaction_id: prefix.into(), branch_qualifier: Vec::new() };
     let (options, progress) = (EngineOptions::default(), RecoveryProgress::default());
     let engine =
         Engine::open(create_environment(disk), Path::new(DATA_DIRECTORY), options, &progress).unwrap();
@@ -38,9 +43,9 @@ async fn write_rows(disk: &SimulatedDisk, prefix: &str, row_count: u32) {
         xalog_client::operation::put(format!("{prefix}/{:x}", crc32c::crc32c(&index.to_le_bytes())), "value")
     };
     let request = ExecuteRequest {
-        xid: Some(Xid { format_id: 1, global_transaction_id: prefix.into(), branch_qualifier: Vec::new() }),
+        xid: Some(xid.clone()),
         operations: (0..row_count).map(create_put).collect(),
-        completion: Completion::Commit.into(),
+        completion: completion.into(),
         ..Default::default()
     };
     let response =
@@ -48,6 +53,7 @@ async fn write_rows(disk: &SimulatedDisk, prefix: &str, row_count: u32) {
     assert!(matches!(response, xalog_proto::Response::Execute(_)), "{response:?}");
     engine.write_checkpoint().await.unwrap();
     engine.close().await;
+    xid
 }
 
 async fn create_source(row_count: u32) -> SimulatedDisk {
@@ -204,4 +210,38 @@ async fn a_torn_group_of_batches_is_no_damage() {
     check_replica(&overlay, path).unwrap();
     OfflineStore::open(&overlay, path).unwrap().verify(1, &|_| {}, &|fault| panic!("{fault:?}")).unwrap();
     assert!(read_backup_files(&disk) == files);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_decisions() {
+    let (source_disk, initial_disk) = (create_source(1).await, SimulatedDisk::new(2));
+    let xid = execute_branch(&source_disk, "in-doubt", 1, Completion::Prepare).await;
+    let summary = back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap().summary;
+    let path = Path::new(DATA_DIRECTORY);
+    let restore_to_disk = async |disk: &SimulatedDisk| {
+        let commit = xalog_proto::CommitRequest { xid: Some(xid.clone()), ..Default::default() };
+        let cut = crate::StoreCut {
+            name: "cut".into(),
+            fleet_store_ids: vec![summary.store_id],
+            store_id: summary.store_id,
+            incarnation: summary.incarnation,
+            last_sequence: summary.last_sequence,
+            decisions: vec![xalog_proto::Request::Commit(commit)],
+        };
+        let (environment, progress) = (create_environment(disk), TransferProgress::default());
+        crate::restore_cut(&environment, Path::new(BACKUP_DIRECTORY), path, cut, &progress).await
+    };
+    for skip_count in 0.. {
+        let disk = initial_disk.fork(skip_count);
+        disk.schedule_fault(Fault::crash_after(skip_count));
+        if restore_to_disk(&disk).await.is_ok() {
+            break;
+        }
+        if crate::accept_data_loss(&create_environment(&disk), path).is_err() {
+            restore_to_disk(&disk).await.unwrap();
+        }
+        disk.crash_process();
+        let store = OfflineStore::open(&create_environment(&disk), path).unwrap();
+        assert_eq!(store.list_in_doubt_xids().unwrap(), [], "{skip_count}");
+    }
 }

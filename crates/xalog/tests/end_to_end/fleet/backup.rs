@@ -214,6 +214,8 @@ async fn an_unfinished_restore_cannot_serve_and_resumes() {
     let destination = fleet.get_path("restored").join(fleet.get_store_id(0));
     run_xalog(&["accept-data-loss", "--data-directory", destination.to_str().unwrap()])
         .assert_failure(4, "unfinished fleet restore");
+    run_xalog(&["serve", "--listen=127.0.0.1:0", "--data-directory", destination.to_str().unwrap()])
+        .assert_failure(4, "unfinished fleet restore");
     fs::write(&manifest_path, manifest).unwrap();
     fleet.restore_backup("restored", &[]).assert_success();
     fleet.serve_restored_stores().await;

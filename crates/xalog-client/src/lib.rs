@@ -40,4 +40,4 @@ pub use response_set::ResponseSet;
 pub use retry::{Attempt, run_with_retries};
 pub use transport::Transport;
 pub use xalog_proto as proto;
-pub use xalog_tls::{TlsContext, TlsFiles, TlsOptions};
+pub use xalog_tls::{Role, TlsContext, TlsFiles, TlsOptions};

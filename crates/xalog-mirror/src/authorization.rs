@@ -26,10 +26,12 @@ pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
 pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<(), PermissionDenied> {
     let roles = get_permitted_roles(request);
     caller.require_any_role(roles, "this replication request")?;
-    // One command polls the list, or reads thousands of chunks, after a request that is logged.
-    let is_repeated = matches!(request, Request::ListMirrors | Request::ReadFile { .. });
-    if roles.contains(&Role::Operator) && !is_repeated {
-        caller.log_operator_call(&format!("{request:?}"));
+    match request {
+        // One command polls the list, or reads thousands of chunks.
+        Request::ListMirrors => caller.log_repeated_operator_call("ListMirrors"),
+        Request::ReadFile { .. } => caller.log_repeated_operator_call("ReadFile"),
+        _ if roles.contains(&Role::Operator) => caller.log_operator_call(&format!("{request:?}")),
+        _ => {}
     }
     Ok(())
 }

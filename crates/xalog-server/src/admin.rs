@@ -8,7 +8,7 @@ use xalog_proto::{admin_server::Admin, lock_summary::Target, *};
 
 use crate::{
     metrics::Snapshot,
-    node::ServerState,
+    node::{ServerState, check_metadata},
     status_code::{convert_to_status, create_error, create_stopping_error},
     tuning::DEFAULT_BRANCH_LIMIT,
 };
@@ -67,7 +67,9 @@ fn convert_branch(branch: xalog_engine::BranchSummary) -> BranchSummary {
 #[tonic::async_trait]
 impl Admin for AdminService {
     async fn get_status(&self, call: Request<GetStatusRequest>) -> Result<Response<NodeStatus>, Status> {
-        self.0.get_phase().check_metadata(call.metadata())?;
+        if call.metadata().contains_key(xalog_proto::STORE_ID_METADATA) {
+            check_metadata(self.0.find_store_id().await?, call.metadata())?;
+        }
         Ok(self.collect_status().await)
     }
 

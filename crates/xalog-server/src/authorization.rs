@@ -9,7 +9,7 @@ use axum::http;
 use futures::future::{Either, Ready, ok};
 use tonic::{body::Body, service::Routes};
 use tower::{Layer, Service};
-use xalog_proto::{CommitRequest, Error, ErrorCode, Request, RollbackRequest};
+use xalog_proto::{CommitRequest, Error, ErrorCode, ForgetRequest, Request, RollbackRequest, Xid};
 use xalog_tls::{Caller, PermissionDenied, Role};
 
 use crate::{
@@ -48,13 +48,21 @@ pub(crate) fn authorize_request(caller: &Caller, request: &Request) -> Result<()
         Request::Rollback(RollbackRequest { xid, heuristic_reason: Some(reason), .. }) => {
             ("heuristic Rollback", xid, reason)
         }
+        // A transaction manager calls it too, but it removes the only listing of an operator's decision.
+        Request::Forget(ForgetRequest { xid }) => {
+            caller.log_operator_call(&format!("Forget of {}", describe_xid(xid)));
+            return Ok(());
+        }
         _ => return Ok(()),
     };
     caller.require_any_role(&[Role::Operator], call_name).map_err(convert_denial)?;
-    // The engine has not yet checked their lengths.
-    let xid = xid.as_ref().map(ToString::to_string).unwrap_or_default();
-    caller.log_operator_call(&format!("{call_name} of {xid:.1024}: {reason:.1024}"));
+    caller.log_operator_call(&format!("{call_name} of {}: {reason:.1024}", describe_xid(xid)));
     Ok(())
+}
+
+/// The engine has not yet checked the lengths in a request.
+fn describe_xid(xid: &Option<Xid>) -> String {
+    format!("{:.1024}", xid.as_ref().map(ToString::to_string).unwrap_or_default())
 }
 
 #[derive(Clone)]

@@ -1,12 +1,17 @@
 //! The state that all services share.
 
-use std::{ops::Deref, sync::Arc};
+use std::{
+    ops::Deref,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use futures::future::OptionFuture;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::{Status, metadata::MetadataMap};
-use xalog_engine::{Engine, RecoveryProgress, check_expected_store_id};
+use xalog_engine::{Engine, Environment, LOG_DIRECTORY_NAME, RecoveryProgress, check_expected_store_id};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_mirror::{
     MirroredNode,
     group::{GroupMember, MemberReport, MemberRole},
@@ -48,25 +53,13 @@ pub(crate) enum Phase {
 }
 
 impl Phase {
-    /// A follower checks too: its `NOT_LEADER` would send the caller to the leader of another store.
-    pub fn check_store_id(&self, expected_id: &[u8]) -> Result<(), Status> {
-        let store_id = match self {
+    /// A follower has one too. Unchecked, its `NOT_LEADER` would send a caller to another store's leader.
+    pub fn get_store_id(&self) -> Option<StoreId> {
+        match self {
             Self::Serving(engine) => Some(engine.get_store_id()),
             Self::Following(report) => report.store_id,
             Self::Recovering(_) | Self::Stopping => None,
-        };
-        let check = |store_id| check_expected_store_id(store_id, expected_id);
-        store_id.map_or(Ok(()), check).map_err(|error| convert_to_status(*error))
-    }
-
-    pub fn check_metadata(&self, metadata: &MetadataMap) -> Result<(), Status> {
-        metadata.get_all(STORE_ID_METADATA).iter().try_for_each(|value| {
-            let expected_id = <[u8; 16] as hex::FromHex>::from_hex(value.as_bytes()).map_err(|error| {
-                let message = format!("metadata {STORE_ID_METADATA} is not 32 hexadecimal digits: {error}");
-                convert_to_status(create_error(ErrorCode::InvalidArgument, message))
-            })?;
-            self.check_store_id(&expected_id)
-        })
+        }
     }
 
     pub fn into_engine(self) -> Result<Arc<OpenEngine>, Status> {
@@ -80,6 +73,7 @@ impl Phase {
 }
 
 pub(crate) struct ServerState {
+    identity_path: PathBuf,
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
     pub mirroring: Arc<MirroredNode>,
@@ -91,11 +85,13 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub fn new(
+        data_directory: &Path,
         mirroring: Arc<MirroredNode>,
         member: Option<Arc<GroupMember>>,
         tls: Option<TlsContext>,
     ) -> Self {
         Self {
+            identity_path: data_directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME),
             mirroring,
             member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
@@ -138,6 +134,22 @@ impl ServerState {
         }
     }
 
+    /// In any phase, because a starting node already obeys commands. `None` for an empty directory.
+    pub async fn find_store_id(&self) -> Result<Option<StoreId>, Status> {
+        if let Some(store_id) = self.get_phase().get_store_id() {
+            return Ok(Some(store_id));
+        }
+        let path = self.identity_path.clone();
+        let read_identity =
+            move || metadata_file::read::<Identity>(&*Environment::from_os().file_system, &path);
+        let result = tokio::task::spawn_blocking(read_identity)
+            .await
+            .map_err(|_| convert_to_status(create_stopping_error()))?;
+        let identity = result
+            .map_err(|error| convert_to_status(create_error(ErrorCode::Unavailable, error.to_string())))?;
+        Ok(identity.map(|identity| identity.store_id))
+    }
+
     /// Returns the engine for a call, after checking the store ID in its `metadata`.
     pub async fn wait_for_engine(&self, metadata: &MetadataMap) -> Result<Arc<OpenEngine>, Status> {
         self.wait_for_phase(metadata).await?.into_engine()
@@ -153,6 +165,21 @@ impl ServerState {
             }
         }
         let phase = self.get_phase();
-        phase.check_metadata(metadata).map(|()| phase)
+        check_metadata(phase.get_store_id(), metadata).map(|()| phase)
     }
+}
+
+pub(crate) fn check_store_id(store_id: Option<StoreId>, expected_id: &[u8]) -> Result<(), Status> {
+    let check = |store_id| check_expected_store_id(store_id, expected_id);
+    store_id.map_or(Ok(()), check).map_err(|error| convert_to_status(*error))
+}
+
+pub(crate) fn check_metadata(store_id: Option<StoreId>, metadata: &MetadataMap) -> Result<(), Status> {
+    metadata.get_all(STORE_ID_METADATA).iter().try_for_each(|value| {
+        let expected_id = <[u8; 16] as hex::FromHex>::from_hex(value.as_bytes()).map_err(|error| {
+            let message = format!("metadata {STORE_ID_METADATA} is not 32 hexadecimal digits: {error}");
+            convert_to_status(create_error(ErrorCode::InvalidArgument, message))
+        })?;
+        check_store_id(store_id, &expected_id)
+    })
 }

@@ -9,7 +9,7 @@ use crate::{
     authorization::authorize_request,
     connection::ConnectionInfo,
     group::add_member_addresses,
-    node::ServerState,
+    node::{ServerState, check_store_id},
     pools::PendingBudgets,
     replies::{copy_read, reserve_reply, wait_for_reply_capacity},
     request_metrics::Call,
@@ -37,7 +37,9 @@ impl ResourceManagerService {
                 let message = "session requires a Multiplex stream";
                 return Err(convert_to_status(create_error(ErrorCode::InvalidArgument, message)));
             }
-            request.list_expected_store_ids().try_for_each(|store_id| phase.check_store_id(store_id))?;
+            request
+                .list_expected_store_ids()
+                .try_for_each(|expected_id| check_store_id(phase.get_store_id(), expected_id))?;
         }
         let engine = phase.into_engine()?;
         let mut request = call.into_inner();

@@ -197,7 +197,8 @@ pub async fn run_server(
         let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
         GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
     });
-    let node = Arc::new(ServerState::new(mirroring, member.clone(), options.tls.clone()));
+    let node =
+        Arc::new(ServerState::new(&options.data_directory, mirroring, member.clone(), options.tls.clone()));
     let router = build_router(&node);
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {

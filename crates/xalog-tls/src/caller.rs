@@ -76,6 +76,24 @@ impl Caller {
         Err(PermissionDenied(reason))
     }
 
+    /// For the certificate of a server that this process has connected to.
+    pub(crate) fn require_server_role(&self, role: Role) -> Result<(), PermissionDenied> {
+        self.roles.contains(&role).then_some(()).ok_or_else(|| {
+            PermissionDenied(format!(
+                "the server needs a certificate with OU={}, but its subject is {:?}",
+                role.get_organizational_unit(),
+                self.subject.as_deref().unwrap_or_default()
+            ))
+        })
+    }
+
+    /// [`Self::log_operator_call`] for a call that one command repeats many times, at the rate of warnings.
+    pub fn log_repeated_operator_call(&self, call_name: &str) {
+        if is_warning_due(self.address.ip(), &format!("{call_name} {:?}", self.subject)) {
+            self.log_operator_call(call_name);
+        }
+    }
+
     /// Logs `call` before it runs, so that a call that crashes the process is attributed too.
     pub fn log_operator_call(&self, call: &str) {
         tracing::info!(call, subject = self.subject, client = %self.address, "operator call");

@@ -5,14 +5,17 @@ use std::{fmt, io, path::PathBuf, sync::Arc};
 use parking_lot::RwLock;
 use tokio_rustls::rustls::{
     self, ClientConfig, RootCertStore, ServerConfig,
+    client::verify_server_cert_signed_by_trust_anchor,
     crypto::ring,
     pki_types::{
-        CertificateDer, PrivateKeyDer,
+        CertificateDer, PrivateKeyDer, UnixTime,
         pem::{self, PemObject},
     },
-    server::{NoServerSessionStorage, WebPkiClientVerifier},
+    server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
 };
 use x509_parser::parse_x509_certificate;
+
+use crate::Role;
 
 const ALPN_HTTP2: &[u8] = b"h2";
 
@@ -59,6 +62,9 @@ pub(crate) struct Credentials {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub status: TlsStatus,
+    chain: Vec<CertificateDer<'static>>,
+    /// Whether this side's own authorities accepted `chain` as a server's when it was parsed.
+    is_trusted: bool,
 }
 
 /// Windows tools save PEM with a byte order mark, or as UTF-16.
@@ -115,6 +121,17 @@ impl Credentials {
         let authorities = Arc::new(authorities);
         #[expect(deprecated, reason = "it only lacks post-quantum key exchange")]
         let provider = Arc::new(ring::default_provider());
+        let is_trusted = ParsedCertificate::try_from(&chain[0]).is_ok_and(|certificate| {
+            let algorithms = provider.signature_verification_algorithms.all;
+            verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                &authorities,
+                &chain[1..],
+                UnixTime::now(),
+                algorithms,
+            )
+            .is_ok()
+        });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()
@@ -129,7 +146,7 @@ impl Credentials {
             .with_safe_default_protocol_versions()
             .expect("the provider supports the default versions")
             .with_client_cert_verifier(verifier.map_err(|error| create_invalid_error("ca", error))?)
-            .with_single_cert(chain, key)
+            .with_single_cert(chain.clone(), key)
             .map_err(convert_identity_error)?;
         server.alpn_protocols = vec![ALPN_HTTP2.into()];
         // A resumed session skips verification, and so would outlive the client's certificate.
@@ -137,21 +154,52 @@ impl Credentials {
         server.send_tls13_tickets = 0;
 
         let status = TlsStatus { certificate_expiry_time, ca_expiry_time, has_reload_failed: false };
-        Ok(Self { client: client.into(), server: server.into(), status })
+        Ok(Self { client: client.into(), server: server.into(), status, chain, is_trusted })
+    }
+
+    /// Refuses a new certificate that the other side would reject. Rustls checks only the other side's.
+    pub fn check_replacement_of(&self, previous: &Self) -> Result<(), TlsError> {
+        if self.chain == previous.chain {
+            return Ok(());
+        }
+        let (_, certificate) = parse_x509_certificate(&self.chain[0]).expect("it has been parsed before");
+        let validity = certificate.validity();
+        if !validity.is_valid() {
+            let reason = format!("it is valid only from {} to {}", validity.not_before, validity.not_after);
+            return Err(create_invalid_error("certificate", reason));
+        }
+        // Servers and clients may have separate authorities, and then neither certificate is trusted here.
+        if previous.is_trusted && !self.is_trusted {
+            let reason =
+                "unlike the previous one, it is no server certificate of an authority in the CA file";
+            return Err(create_invalid_error("certificate", reason));
+        }
+        Ok(())
     }
 }
 
 /// The credentials for both directions. Clones share them, and each handshake uses the latest.
 #[derive(Clone)]
-pub struct TlsContext(pub(crate) Arc<RwLock<Credentials>>);
+pub struct TlsContext {
+    pub(crate) credentials: Arc<RwLock<Credentials>>,
+    pub(crate) required_server_role: Option<Role>,
+}
 
 impl TlsContext {
     pub fn new(options: &TlsOptions) -> Result<Self, TlsError> {
-        Ok(Self(Arc::new(RwLock::new(Credentials::parse(options)?))))
+        Ok(Self {
+            credentials: Arc::new(RwLock::new(Credentials::parse(options)?)),
+            required_server_role: None,
+        })
+    }
+
+    /// The same credentials, for connections only to servers whose certificate grants `role`.
+    pub fn with_server_role(self, role: Role) -> Self {
+        Self { required_server_role: Some(role), ..self }
     }
 
     pub fn get_status(&self) -> TlsStatus {
-        self.0.read().status
+        self.credentials.read().status
     }
 }
 

@@ -43,7 +43,9 @@ impl TlsFiles {
             thread::sleep(POLL_INTERVAL);
             let result = self.read_options().and_then(|options| {
                 if options != loaded_options {
-                    *context.0.write() = Credentials::parse(&options)?;
+                    let credentials = Credentials::parse(&options)?;
+                    credentials.check_replacement_of(&context.credentials.read())?;
+                    *context.credentials.write() = credentials;
                     loaded_options = options;
                     tracing::info!("reloaded the TLS files");
                 }
@@ -56,7 +58,7 @@ impl TlsFiles {
                     "cannot reload the TLS files; the previous ones stay in use"
                 );
             }
-            context.0.write().status.has_reload_failed = failure.is_some();
+            context.credentials.write().status.has_reload_failed = failure.is_some();
             last_failure = failure;
         }
     }

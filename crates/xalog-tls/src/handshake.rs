@@ -92,12 +92,18 @@ pub async fn connect_handshake(
     let Some(context) = context else { return Ok(Box::new(socket)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host.trim_matches(['[', ']']));
     let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    let connector = TlsConnector::from(context.0.read().client.clone());
+    let connector = TlsConnector::from(context.credentials.read().client.clone());
     let convert_error = |error| io::Error::other(describe_failure(&error, "client", "server"));
     let mut stream = connector.connect(server_name, socket).await.map_err(convert_error)?;
     // In TLS 1.3 the server verifies the client after the client's handshake has ended. HTTP/2 would lose
     // the alert of a rejection, so wait here for the server's preface, which it sends unprompted.
     stream.fill_buf().await.map_err(convert_error)?;
+    if let Some(role) = context.required_server_role {
+        let (socket, connection) = stream.get_ref();
+        let chain = connection.peer_certificates().expect("a verified server has a certificate");
+        let server = Caller::from_certificate(socket.peer_addr()?, &chain[0]).map_err(io::Error::other)?;
+        server.require_server_role(role).map_err(io::Error::other)?;
+    }
     Ok(Box::new(stream))
 }
 
@@ -116,7 +122,7 @@ pub async fn accept_handshake(
     let Some(context) = context else {
         return Ok((Box::new(socket), Caller::without_certificate(address).into()));
     };
-    let acceptor = TlsAcceptor::from(context.0.read().server.clone());
+    let acceptor = TlsAcceptor::from(context.credentials.read().server.clone());
     match acceptor.accept(socket).into_fallible().await {
         Ok(stream) => {
             let chain = stream.get_ref().1.peer_certificates().expect("the verifier requires a certificate");

@@ -11,7 +11,7 @@ use xalog_mirror::{
     protocol::{MirrorPhase, MirrorSummary, Request},
 };
 
-use super::mirror::{NodeLink, check_store_id, find_leader, list_mirrors, parse_mirror_address};
+use super::mirror::{NodeLink, find_leader, list_mirrors, parse_mirror_address};
 use crate::{arguments::ConnectionArguments, exit_status::ExitStatus, output::print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -85,7 +85,6 @@ pub struct TransferArguments {
 }
 
 pub async fn run_transfer(TransferArguments { to, connection }: TransferArguments) -> Result<()> {
-    check_store_id(&connection).await?;
     let leader = transfer_leadership(&connection, to).await?;
     Ok(print_line(format_args!("{leader} is the leader"))?)
 }
@@ -109,7 +108,6 @@ pub struct ReplaceArguments {
 
 pub async fn run_replace(arguments: ReplaceArguments) -> Result<()> {
     let ReplaceArguments { old_address, new_address, connection } = arguments;
-    check_store_id(&connection).await?;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let (mut last_success_time, mut is_requested) = (Instant::now(), false);
     loop {

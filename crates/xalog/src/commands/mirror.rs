@@ -8,10 +8,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
-use xalog_client::ClientOptions;
+use xalog_client::{AdminClient, ClientOptions};
 use xalog_engine::Environment;
 use xalog_mirror::{
-    drop_mirrors_offline,
+    MirrorError, drop_mirrors_offline,
     grpc::GrpcTransport,
     promote_mirror,
     protocol::{Link, MirrorPhase, MirrorSummary, Request, Transport},
@@ -97,12 +97,17 @@ pub(super) struct NodeLink {
     link: Link,
     pub endpoint: String,
     timeout: Duration,
+    /// Set with `--store-id`. An address may be another store's even if the endpoint's others are not.
+    pinned_client: Option<AdminClient>,
 }
 
 impl NodeLink {
     pub fn connect_to(connection: &ConnectionArguments, endpoint: &str) -> Result<Self> {
-        let peer = GrpcTransport(connection.build_client_options()?).connect(endpoint)?;
-        Ok(Self { link: Link::new(peer, 0), endpoint: endpoint.into(), timeout: connection.timeout })
+        let options = connection.build_client_options()?;
+        let pinned_client =
+            connection.store_id.map(|_| AdminClient::new(endpoint, options.clone())).transpose()?;
+        let link = Link::new(GrpcTransport(options).connect(endpoint)?, 0);
+        Ok(Self { link, endpoint: endpoint.into(), timeout: connection.timeout, pinned_client })
     }
 
     pub fn connect(connection: &ConnectionArguments) -> Result<Self> {
@@ -110,7 +115,14 @@ impl NodeLink {
     }
 
     pub async fn call(&self, request: Request) -> Result<Vec<MirrorSummary>> {
-        let Self { link, endpoint, timeout: limit } = self;
+        let Self { link, endpoint, timeout: limit, pinned_client } = self;
+        // The replication service has no store ID of its own.
+        if let Some(client) = pinned_client {
+            client.get_status().await.map_err(|error| match error.is_retryable() {
+                true => MirrorError::Unreachable(error.to_string()).into(),
+                false => anyhow::Error::from(error),
+            })?;
+        }
         let result = timeout(*limit, link.call_for_mirrors(request)).await;
         let result = result.map_err(|_| {
             ExitStatus::OutcomeUnknown.with_message(format!("{endpoint} did not answer within {limit:?}"))
@@ -176,7 +188,6 @@ pub struct ListArguments {
 }
 
 pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Result<()> {
-    check_store_id(&connection).await?;
     let mut rows = Vec::new();
     let mut mirrors = list_mirrors(&connection, &connection.endpoint).await?;
     // Only the leader knows why a member does not count.
@@ -216,7 +227,6 @@ pub struct AddArguments {
 }
 
 pub async fn run_add(AddArguments { address, connection }: AddArguments) -> Result<()> {
-    check_store_id(&connection).await?;
     let node = NodeLink::connect(&connection)?;
     node.call(Request::AddMirror { address: address.clone() }).await?;
     let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
@@ -282,7 +292,6 @@ pub async fn run_drop(arguments: DropArguments) -> Result<()> {
             remaining.map_or(String::new(), |remaining| format!("; {}", describe_remaining(&remaining)));
         return Ok(print_line(format_args!("dropped {dropped}{remaining}"))?);
     }
-    check_store_id(&connection).await?;
     let node = NodeLink::connect(&connection)?;
     for address in &addresses {
         let request = Request::DropMirror {

@@ -2,7 +2,7 @@ use std::{collections::BTreeSet, net::SocketAddr, num::NonZeroUsize, path::PathB
 
 use bytesize::ByteSize;
 use clap::Args;
-use xalog_client::ClientOptions;
+use xalog_client::{ClientOptions, Role};
 use xalog_engine::EngineOptions;
 use xalog_log::{MAX_SEGMENT_SIZE, MIN_SEGMENT_SIZE, StoreId};
 use xalog_mirror::{
@@ -169,7 +169,11 @@ fn build_server_options(arguments: &Arguments) -> anyhow::Result<ServerOptions> 
                 .map_err(|message| ExitStatus::InvalidArgument.with_message(message))?,
             vm_clock_path: Some(arguments.vm_clock.clone()),
         },
-        mirror_transport: GrpcTransport(ClientOptions { tls_context: tls, ..ClientOptions::default() }),
+        // Whatever answers at a mirror's or member's address gets the log, and confirms commits.
+        mirror_transport: GrpcTransport(ClientOptions {
+            tls_context: tls.map(|tls| tls.with_server_role(Role::Peer)),
+            ..ClientOptions::default()
+        }),
     })
 }
 

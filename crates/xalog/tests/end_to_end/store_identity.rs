@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use xalog_client::{Client, operation};
+use xalog_harness::cluster::{ClusterOptions, LocalCluster};
 use xalog_proto::{resource_manager_client::ResourceManagerClient, *};
 
 use crate::support::{group::TestGroup, *};
@@ -139,4 +140,32 @@ async fn the_advice_after_an_unanswered_write_names_the_store() {
     wait_until("the write waits", async || node.run_command(&["branches"]).stdout.contains("active")).await;
     node.process.kill().unwrap();
     write.await.unwrap().assert_failure(7, &advice);
+}
+
+#[tokio::test]
+async fn a_command_with_another_stores_id_has_no_effect_on_a_follower() {
+    let group = TestGroup::start().await;
+    let follower = (group.wait_for_leader().await + 1) % 3;
+    for arguments in
+        [&["admit-member", "--accept-data-loss-risk"][..], &["transfer-leadership"], &["mirrors"]]
+    {
+        let store_id = "07".repeat(16);
+        let arguments = [arguments, &["--store-id", &store_id]].concat();
+        group.run_command(follower, &arguments).assert_failure(8, "the caller expects store");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_waits_for_its_mirror_checks_the_store_id() {
+    let directory = create_directory();
+    let mut options = ClusterOptions::new(EXECUTABLE, directory.path(), 1);
+    options.mirror_count = 1;
+    let mut node = TestNode { process: LocalCluster::start(&options).unwrap().nodes.remove(0), directory };
+    try_put(&node.create_client(), "key", "value").await.unwrap();
+    node.process.mirrors[0].kill().unwrap();
+    node.process.restart().unwrap();
+    node.run_command(&["mirrors", "--store-id", &"07".repeat(16)])
+        .assert_failure(8, "the caller expects store");
+    let store_id = node.process.read_store_id().unwrap().to_string();
+    node.run_command(&["mirrors", "--store-id", &store_id]).assert_success();
 }

@@ -75,3 +75,23 @@ async fn pem_files_may_have_a_byte_order_mark_other_line_ends_or_utf_16() {
         create_client(&start_node(&tls), Some(tls.clone())).wait_until_ready(LONG_TIMEOUT).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_certificate_that_clients_would_reject_does_not_replace_a_working_one() {
+    let authority = Authority::generate();
+    let tls = authority.issue_certificate("127.0.0.1");
+    let (directory, flags) = write_files(&tls);
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    let set_start =
+        |parameters: &mut CertificateParams| parameters.not_before = rcgen::date_time_ymd(3000, 1, 1);
+    for (renewal, expected_reason) in [
+        (authority.issue_customized("127.0.0.1", set_start), "3000 "),
+        (authority.issue_with_expiry("127.0.0.1", 2001), "2001 "),
+        (Authority::generate().issue_certificate("127.0.0.1"), "an authority in the CA file"),
+    ] {
+        replace_files(directory.path(), &TlsOptions { ca_pem: tls.ca_pem.clone(), ..renewal });
+        wait_for_log_event(&node.process, "cannot reload", expected_reason).await;
+        run_with_tls(&node, &tls, &["status"]).assert_success();
+    }
+}

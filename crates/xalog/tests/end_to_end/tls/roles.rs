@@ -117,3 +117,29 @@ async fn a_group_of_peers_serves_applications_and_obeys_only_operators() {
     }
     assert_eq!(run_command(&application, &["get", "key", "--endpoint"]).assert_success(), "value\n");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_a_mirror_without_the_peer_role() {
+    let authority = Authority::generate();
+    let (mut node, _) = start_mirror(&authority.issue_certificate("127.0.0.1"));
+    let (_directory, flags) = write_files(&authority.issue_with_unit("127.0.0.1", "xalog-peer"));
+    node.process.serve_arguments.extend(flags.into_iter().chain(["--log-format=json".into()]));
+    node.process.start().unwrap();
+    wait_for_log_event(&node.process, "", "the server needs a certificate with OU=xalog-peer").await;
+}
+
+#[tokio::test]
+async fn forget_and_the_list_of_mirrors_are_logged() {
+    let authority = Authority::generate();
+    let node = start_node(&authority.issue_certificate("127.0.0.1"));
+    let application = authority.issue_certificate("application");
+    run_with_tls(&node, &application, &["forget", "1:stuck:"]).assert_failure(4, "OU=xalog-operator");
+    let operator = authority.issue_with_unit("alice", "xalog-operator");
+    for (arguments, expected_call) in
+        [(&["forget", "1:stuck:"][..], "Forget of 1:stuck:"), (&["mirrors"], "ListMirrors")]
+    {
+        run_with_tls(&node, &operator, arguments);
+        let events = list_log_events(&node.process, "operator call");
+        assert!(events.iter().any(|event| event["call"] == expected_call), "{events:?}");
+    }
+}

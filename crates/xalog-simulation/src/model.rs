@@ -217,7 +217,6 @@ impl Model {
                 call.locks.chunks(1).enumerate().filter(|(_, lock)| has_conflict(lock, &work.locks));
             call.blockers.extend(blocked_operations.map(|(operation_index, _)| (index, operation_index)));
             let may_conflict = call.blockers.len() > blocker_count
-                || has_conflict(&call.locks, &work.optional_locks)
                 || work.abandoned_locks.as_ref().is_some_and(|locks| {
                     has_conflict(&call.locks, locks) || has_common_counter(&call.locks, locks)
                 });

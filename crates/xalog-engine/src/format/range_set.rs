@@ -32,6 +32,13 @@ impl RangeSet {
         self.0.remove_entry(&start).map(|(start, end)| KeyRange { start, end })
     }
 
+    /// The set covers `range`.
+    pub fn remove(&mut self, range: &KeyRange) {
+        let KeyRange { start, end } = self.take_range(&range.start).expect("the set covers the range");
+        let rests = [(start, range.start.clone()), (range.end.clone(), end)];
+        self.0.extend(rests.into_iter().filter(|(start, end)| start < end));
+    }
+
     /// Returns the parts of `range` that are in the set, in ascending order. `range` is not empty.
     pub fn list_overlaps(&self, range: &KeyRange) -> impl DoubleEndedIterator<Item = KeyRange> {
         let first_start = self.find_range(&range.start).map_or(&range.start, |(start, _)| start);

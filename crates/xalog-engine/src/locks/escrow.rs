@@ -160,8 +160,13 @@ impl Counter {
     }
 
     /// Returns a channel that closes at the next release, or `None` if too many increments are waiting.
-    pub fn subscribe_to_release(&mut self) -> Option<oneshot::Receiver<()>> {
-        let (sender, receiver) = (self.waiters.len() < MAX_ESCROW_WAITER_COUNT).then(oneshot::channel)?;
+    pub fn subscribe_to_release(&mut self, is_unlimited: bool) -> Option<oneshot::Receiver<()>> {
+        // Removing those that have given up only before the vector grows keeps the cost of a call constant.
+        if self.waiters.len() == self.waiters.capacity() {
+            self.waiters.retain(|waiter| !waiter.is_closed());
+        }
+        let has_capacity = is_unlimited || self.waiters.len() < MAX_ESCROW_WAITER_COUNT;
+        let (sender, receiver) = has_capacity.then(oneshot::channel)?;
         self.waiters.push(sender);
         Some(receiver)
     }

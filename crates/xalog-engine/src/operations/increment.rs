@@ -99,7 +99,8 @@ impl OperationExecutor<'_> {
                     }
                     Err(ReserveError::Unsatisfiable) => return Err(refuse_increment(key, increment)),
                     Err(ReserveError::Undecided) => {
-                        Some(self.may_wait().then(|| counter.subscribe_to_release()).flatten())
+                        let is_unlimited = self.get_wait_limit().max_exclusive_count == usize::MAX;
+                        Some(self.may_wait().then(|| counter.subscribe_to_release(is_unlimited)).flatten())
                     }
                 }
             };
@@ -110,6 +111,7 @@ impl OperationExecutor<'_> {
             let Some(release) = release else { return Err(self.refuse_lock_conflict(key, LockMode::Escrow)) };
             self.node.counters.add_escrow_wait();
             if self.wait_for_holders(key, release).await.is_none() {
+                drop(self.lock_workspace()?);
                 return Err(self.refuse_lock_conflict(key, LockMode::Escrow));
             }
         }

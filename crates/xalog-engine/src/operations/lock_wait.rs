@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout, timeout_at},
+};
 use xalog_index::Key;
 use xalog_proto::ErrorCode;
 
 use crate::{
     format::keys::describe_key,
     locks::{Acquisition, Grant, LockMode, ReleaseSequence, WaitLimit},
-    operations::OperationExecutor,
+    operations::{OperationExecutor, restartable_read::StalledWait},
     request_error::RequestError,
     tuning::STALLED_HOLD_TIME,
 };
@@ -48,6 +51,9 @@ impl OperationExecutor<'_> {
         };
         let Some(release_sequence) = release_sequence else {
             drop(self.lock_workspace()?);
+            if self.stalled_wait.is_some() {
+                return Err(RequestError::new(ErrorCode::LockConflict, "the read starts again"));
+            }
             return Err(self.refuse_lock_conflict(key, mode));
         };
         self.durable_at = self.durable_at.max(release_sequence);
@@ -76,11 +82,32 @@ impl OperationExecutor<'_> {
         self.wait_for_holders(key, wait).await?.ok()
     }
 
-    /// `future` waits for the holders of `key`. Returns `None` at a timeout.
+    /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
-        let holder_start_time = self.node.locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
+        let hold = self.node.locks.get_oldest_hold(key);
+        let holder_start_time = hold.as_ref().and_then(|hold| hold.retry_start_time);
         let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
-        timeout_at(self.start_lock_timeout().min(Instant::now() + wait_timeout), future).await.ok()
+        let deadline = self.start_lock_timeout().min(Instant::now() + wait_timeout);
+        let (release_signal, release) = oneshot::channel();
+        let restart = {
+            let mut workspace = self.lock_workspace().ok()?;
+            workspace.release_signal = Some(release_signal);
+            let stall_time = hold.map_or_else(Instant::now, |hold| hold.grant_time) + STALLED_HOLD_TIME;
+            let has_other_lock =
+                !workspace.ranges.is_empty() || workspace.keys.keys().any(|other| other != key);
+            let takes_lock = workspace.keys.contains_key(key) || workspace.range_wait_key.is_some();
+            (self.is_restartable && has_other_lock && stall_time < deadline)
+                .then_some((stall_time, takes_lock))
+        };
+        let result = tokio::select! {
+            biased;
+            result = timeout_at(restart.map_or(deadline, |(stall_time, _)| stall_time), future) => result.ok(),
+            _ = release => return None,
+        };
+        self.stalled_wait = restart
+            .filter(|_| result.is_none())
+            .map(|(_, takes_lock)| StalledWait { key: key.clone(), takes_lock });
+        result
     }
 
     pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> RequestError {

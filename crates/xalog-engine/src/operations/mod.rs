@@ -2,6 +2,7 @@
 
 mod increment;
 mod lock_wait;
+mod restartable_read;
 mod scan;
 mod scan_locks;
 mod scan_plan;
@@ -62,6 +63,9 @@ pub struct OperationExecutor<'a> {
     pub read_priority: ReadPriority,
     /// Memory that is charged to the workspace until the request ends.
     request_memory: usize,
+    /// See [`restartable_read`].
+    is_restartable: bool,
+    stalled_wait: Option<restartable_read::StalledWait>,
 }
 
 impl<'a> OperationExecutor<'a> {
@@ -82,6 +86,8 @@ impl<'a> OperationExecutor<'a> {
             response_bytes: 0,
             read_priority,
             request_memory: 0,
+            is_restartable: false,
+            stalled_wait: None,
         }
     }
 

@@ -64,10 +64,13 @@ impl OperationExecutor<'_> {
     /// A plan is only a guess until the range that it covers was locked before it was made, or is
     /// found unchanged under the lock.
     async fn plan_locked_scan(&mut self, query: &ScanQuery) -> Result<ScanPlan, RequestError> {
+        let earlier_range_count = self.lock_workspace()?.ranges.len();
         loop {
             let mut plan = self.plan_scan(query).await?;
-            let has_new_lock = self.lock_range(&query.get_covered_range(&plan)).await?;
+            let covered_range = query.get_covered_range(&plan);
+            let has_new_lock = self.lock_range(&covered_range).await?;
             if !has_new_lock || plan.is_current(&self.node.state.index) {
+                self.trim_range_locks(earlier_range_count, &covered_range)?;
                 self.lock_workspace()?.scan_gaps.add_gaps(std::mem::take(&mut plan.new_gaps));
                 return Ok(plan);
             }

@@ -24,6 +24,37 @@ impl OperationExecutor<'_> {
         }
     }
 
+    /// Releases what the range locks from `first_index` on hold outside `covered_range`. A plan that was
+    /// discarded has locked it, and no result depends on it.
+    pub fn trim_range_locks(&self, first_index: usize, covered_range: &KeyRange) -> Result<(), RequestError> {
+        let (locks, mut workspace) = (&self.node.locks, self.lock_workspace()?);
+        let clip_range = |range: &KeyRange| KeyRange {
+            start: (&range.start).max(&covered_range.start).clone(),
+            end: (&range.end).min(&covered_range.end).clone(),
+        };
+        for index in (first_index..workspace.ranges.len()).rev() {
+            let range = &workspace.ranges[index];
+            if covered_range.start <= range.start && range.end <= covered_range.end {
+                continue;
+            }
+            let kept_range = Some(clip_range(range)).filter(|range| range.start < range.end);
+            if let Some(kept_range) = &kept_range {
+                self.charge_lock(&mut workspace, kept_range.start.len() + 2 * kept_range.end.len())?;
+            }
+            let range = workspace.ranges.swap_remove(index);
+            workspace.merged_ranges.remove(&range);
+            if let Some(kept_range) = kept_range {
+                // Every writer in it is waiting for the larger lock, which is still held.
+                let result = locks.try_acquire_range(&kept_range, self.owner, |_| true);
+                assert!(result.is_ok(), "no key prevents the lock");
+                workspace.merged_ranges.insert(kept_range.clone());
+                workspace.ranges.push(kept_range);
+            }
+            locks.release_ranges(&[range], self.owner, 0);
+        }
+        Ok(())
+    }
+
     /// Waits for the other branches that now hold a key in `range` for writing, and takes no range lock.
     pub async fn wait_for_writers(&mut self, range: &KeyRange) -> Result<(), RequestError> {
         let locks = &self.node.locks;

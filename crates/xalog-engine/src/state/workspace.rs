@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tokio::sync::oneshot;
 use xalog_index::Key;
 
 use crate::{
@@ -76,12 +77,20 @@ pub struct Workspace {
     pub token: Option<[u8; 16]>,
     /// Its locks were released or handed over, so a request that is still running must take no more.
     pub is_finished: bool,
+    /// The `Prepare` requests that are staging its record, and have not taken the token yet.
+    pub staging_request_count: usize,
+    /// Dropped with the workspace's contents, which ends a wait that no lock table entry of its owner would.
+    pub release_signal: Option<oneshot::Sender<()>>,
 }
 
 impl Workspace {
     /// Must be called whenever the branch writes a value to `key` or increments it.
     pub fn exclude_from_scan_gaps(&mut self, key: &Key) {
         self.scan_gaps.exclude_key(key, &self.keys);
+    }
+
+    pub fn has_running_request(&self) -> bool {
+        self.token.is_none() || self.staging_request_count > 0
     }
 
     pub fn has_writes(&self) -> bool {

@@ -204,6 +204,12 @@ impl Node {
             .cloned();
         let admission = match large_branch {
             Some(branch) => {
+                branch.workspace.lock().staging_request_count += 1;
+                let _guard = DropGuard(Some(|| {
+                    // The end of the branch resets the count.
+                    let count = &mut branch.workspace.lock().staging_request_count;
+                    *count = count.saturating_sub(1);
+                }));
                 let token = Some(request.branch_token[..].try_into().unwrap_or_default());
                 Box::pin(self.stage_and_admit_record(&branch, token, &request.coordinator_context)).await
             }
@@ -384,7 +390,7 @@ impl Node {
             WaitParameters::for_read(request.lock_timeout_ms),
             ReadPriority::for_new_work(client),
         );
-        let results = executor.run_operations(request.operations).await?;
+        let results = executor.run_read_operations(request.operations).await?;
         Ok(Reply::new(Response::Read(ReadResponse { results }), executor.durable_at))
     }
 }

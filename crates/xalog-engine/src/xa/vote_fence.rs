@@ -84,7 +84,8 @@ impl Node {
             // Its request ends in a vote or a failure even if the owner is dead. Rolling it back would keep
             // a live owner from ever committing a slow branch.
             BranchLookup::Active(branch)
-                if condition == RollbackCondition::UnlessVoted && branch.workspace.lock().token.is_none() =>
+                if condition == RollbackCondition::UnlessVoted
+                    && branch.workspace.lock().has_running_request() =>
             {
                 return Err(RequestError::from_state("resolve", id, lookup));
             }

@@ -12,6 +12,7 @@ mod format;
 mod full_volume;
 mod large_branch_scans;
 mod live_bytes;
+mod lock_waits;
 mod memtable_limit;
 mod misplaced_blocks;
 mod read_errors;

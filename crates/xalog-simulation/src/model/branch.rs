@@ -55,8 +55,6 @@ impl<T: Copy + PartialEq + std::fmt::Debug> Stable<T> {
 pub struct Work {
     pub token: Vec<u8>,
     pub locks: Vec<Lock>,
-    /// Locks that it may hold beyond `locks`.
-    pub optional_locks: Vec<Lock>,
     pub changes: Changes,
     /// The highest `durable_at` of its replies that carried a token.
     pub token_durable_at: u64,

@@ -159,10 +159,6 @@ impl Model {
         let branch = &mut self.branches[index];
         branch.work.dependencies.extend(observed_commits);
         branch.work.locks.extend(locks);
-        if call.start_step < self.step {
-            // Rows that were inserted while a limited scan waited can end it before what it locked.
-            branch.work.optional_locks.extend(call.locks.iter().cloned());
-        }
         branch.work.token = response.branch_token.clone();
 
         let expected_state = match request.completion() {

@@ -5,7 +5,8 @@ use serde_json::json;
 use xalog_client::Client;
 use xalog_coordinator::{FORMAT_ID, one_sync::MarkedTransaction};
 use xalog_proto::{
-    BranchState, CommitRequest, ForgetRequest, GetBranchRequest, RollbackCondition, RollbackRequest, Xid,
+    BranchState, CommitRequest, ForgetRequest, GetBranchRequest, ListBranchesRequest, RollbackCondition,
+    RollbackRequest, Xid,
 };
 
 use crate::{
@@ -136,6 +137,11 @@ pub struct ForgetArguments {
 }
 
 pub async fn run_forget(ForgetArguments { xid, json, connection }: ForgetArguments) -> anyhow::Result<()> {
+    // `Forget` needs no role, because transaction managers call it. This call needs the operator's.
+    connection
+        .create_admin_client()?
+        .list_branches(ListBranchesRequest { branch_limit: 1, lock_limit: 1 })
+        .await?;
     let client = connection.create_client()?;
     let was_heuristic =
         client.get_branch(GetBranchRequest { xid: Some(xid.clone()) }).await?.heuristic.is_some();

@@ -1,0 +1,58 @@
+//! A `Read` has no effect, so it can give up its locks and start again.
+//!
+//! It does so instead of holding them behind a stalled branch. Overlapping reads would otherwise keep keys
+//! that this branch has not locked from every writer, for as long as it is in doubt.
+
+use xalog_index::Key;
+use xalog_proto::{Operation, OperationResult};
+
+use crate::{
+    admission::MemoryCharge, format::keys::to_user_key, locks::LockMode, operations::OperationExecutor,
+    request_error::RequestError, state::workspace::Workspace,
+};
+
+/// A wait that was abandoned because the holder of `key` has stalled.
+pub struct StalledWait {
+    pub key: Key,
+    /// False for a `read_committed` operation.
+    pub takes_lock: bool,
+}
+
+impl OperationExecutor<'_> {
+    /// [`Self::run_operations`] for a `Read`. The lock timeout covers all of its attempts.
+    pub async fn run_read_operations(
+        &mut self,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<OperationResult>, RequestError> {
+        self.is_restartable = operations.len() > 1;
+        if !self.is_restartable {
+            return self.run_operations(operations).await;
+        }
+        loop {
+            let result = self.run_operations(operations.clone()).await;
+            let (Err(refusal), Some(wait)) = (&result, self.stalled_wait.take()) else { return result };
+            Box::pin(self.wait_without_other_locks(wait)).await.map_err(|mut error| {
+                error.error.operation_index = refusal.error.operation_index;
+                error
+            })?;
+        }
+    }
+
+    async fn wait_without_other_locks(&mut self, wait: StalledWait) -> Result<(), RequestError> {
+        {
+            let mut workspace = self.lock_workspace()?;
+            workspace.release(self.owner, &self.node.locks, &self.node.admission);
+            *workspace = Workspace { memory: MemoryCharge::for_read(), ..Workspace::default() };
+        }
+        (self.response_bytes, self.request_memory) = (0, 0);
+        match wait {
+            // It keeps this lock, so that the next attempt does not wait for the key again.
+            StalledWait { key, takes_lock: true } => {
+                self.lock_key(to_user_key(&key), LockMode::Shared).await.map(drop)
+            }
+            StalledWait { key, .. } => {
+                self.wait_for_lock(&key, LockMode::Shared, self.node.locks.observe_writers(&key)).await
+            }
+        }
+    }
+}

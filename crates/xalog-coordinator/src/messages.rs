@@ -27,6 +27,8 @@ pub(crate) enum Acknowledgement {
     Plain,
     /// An operator made the same decision, which remains to be forgotten.
     Heuristic,
+    /// The transaction is finished, but the node no longer tells how.
+    Released,
     Contrary {
         state: BranchState,
         is_heuristic: bool,
@@ -42,8 +44,7 @@ impl Acknowledgement {
             Ok(Response::Rollback(response)) => Ok(convert_flag(response.heuristic)),
             Ok(_) => Err(create_unexpected_response_error()),
             Err(ClientError::Node(error)) => match error.code() {
-                // Only finished transactions are released.
-                ErrorCode::OutcomeReleased => Ok(Self::Plain),
+                ErrorCode::OutcomeReleased => Ok(Self::Released),
                 ErrorCode::AlreadyDecided if error.state() == BranchState::ReadOnly => Ok(Self::Plain),
                 ErrorCode::AlreadyDecided | ErrorCode::UnknownXid => {
                     Ok(Self::Contrary { state: error.state(), is_heuristic: error.heuristic })

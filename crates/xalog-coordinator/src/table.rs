@@ -21,7 +21,8 @@ pub(crate) enum Phase {
     Running,
     /// Every participant has voted, and the caller has not decided.
     Prepared,
-    /// The commit record is appended or deferred. No `Commit` may be sent before `log_sequence` is durable.
+    /// The commit record is appended or deferred. No `Commit` may be sent before `log_sequence` is durable,
+    /// which is 0 unless this epoch has decided the commit by logging it.
     Committing { log_sequence: u64 },
     /// Without a commit record or a caller that knows its outcome; see [`crate::recovery::resolution`].
     Resolving { is_unprovable: bool },

@@ -54,7 +54,7 @@ pub(crate) async fn roll_back_branches(
             response = Box::pin(timeout(remaining_time, resend)).await.unwrap_or(response);
         }
         match Acknowledgement::from_response(response) {
-            Ok(Acknowledgement::Plain) => continue,
+            Ok(Acknowledgement::Plain | Acknowledgement::Released) => continue,
             Ok(Acknowledgement::Heuristic) => {}
             Ok(Acknowledgement::Contrary { state, is_heuristic }) => {
                 shared.report_conflict(branch_set.id, store, Decision::Rollback, state, is_heuristic);

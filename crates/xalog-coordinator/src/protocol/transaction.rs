@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use xalog_client::ClientError;
-use xalog_proto::{BranchState, Completion, ErrorCode, Operation, OperationResult, Xid};
+use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
 
 use crate::{
     Branch, BranchResults, Coordinator, CoordinatorId, DecidedTransaction, Decision, Delivery, LockPolicy,
@@ -257,12 +257,10 @@ async fn settle_one_phase_commit(
         loop {
             let request = build_decision_request(Decision::Rollback, shared.id.encode_xid(branch_set.id));
             let response = branch_set.get_stream(0).client.send_request(request).await;
-            // A later epoch has released the outcome, whichever it was.
-            if response.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::OutcomeReleased)) {
-                return None;
-            }
             match Acknowledgement::from_response(response) {
                 Ok(Acknowledgement::Contrary { state, .. }) => return Some(state == BranchState::Committed),
+                // A later epoch has released the outcome, whichever it was.
+                Ok(Acknowledgement::Released) => return None,
                 Ok(_) => return Some(false),
                 Err(_) => sleep(OUTCOME_QUERY_INTERVAL).await,
             }

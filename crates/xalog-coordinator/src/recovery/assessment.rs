@@ -328,4 +328,16 @@ mod tests {
             assert_eq!(results, expected, "{stores:?}");
         }
     }
+
+    /// See `journal/bugs/k20-unproven-decisions.md`.
+    #[test]
+    #[should_panic(expected = "the expired commit is taken for no branch")]
+    fn expired_commit_is_doubted_although_the_clock_of_the_vote_is_ahead() {
+        let mut responses =
+            [build_response(0, "prepared", &[]), build_response(1, "expired", &[])].map(Option::unwrap);
+        responses[0].branches[0].in_doubt.as_mut().unwrap().prepare_time_unix_ms += 3_600_000;
+        let answers = responses.each_ref().map(|response| ("node", Some(response)));
+        let assessment = assess_transaction(&Xid::default(), &answers);
+        assert_eq!(assessment.decision, None, "the expired commit is taken for no branch");
+    }
 }

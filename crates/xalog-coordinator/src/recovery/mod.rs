@@ -224,7 +224,12 @@ impl<'a> RecoveryWorker<'a> {
         let mut forget_requests = Vec::new();
         for (id, decision, response) in requests {
             match Acknowledgement::from_response(response.await) {
-                Ok(Acknowledgement::Plain) => self.record_acknowledgement(id, decision),
+                Ok(Acknowledgement::Released) if self.is_logged_commit_of_this_epoch(id) => {
+                    self.record_contrary_outcome(id, decision, BranchState::Unspecified, false);
+                }
+                Ok(Acknowledgement::Plain | Acknowledgement::Released) => {
+                    self.record_acknowledgement(id, decision)
+                }
                 Ok(Acknowledgement::Heuristic) => {
                     let xid = self.shared.id.encode_xid(id);
                     let request = ForgetRequest { xid: Some(xid.clone()) };
@@ -250,6 +255,11 @@ impl<'a> RecoveryWorker<'a> {
         failures.iter().for_each(|&(id, _)| self.enqueue_here(id));
         self.shared.stores.queued_count.fetch_sub(queued_count, Ordering::SeqCst);
         failures.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    /// Only a process with a copy of the log can have released such a commit, and its copy may lack the record.
+    fn is_logged_commit_of_this_epoch(&self, id: TransactionId) -> bool {
+        matches!(self.get_unanswered_phase(id), Some(Phase::Committing { log_sequence: 1.. }))
     }
 
     fn record_acknowledgement(&self, id: TransactionId, decision: Decision) {

@@ -248,7 +248,7 @@ impl Node {
 }
 
 /// Also consistent for a log that is growing: a segment is complete before the manifest lists it.
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     let copy_file = |name: &OsStr| match fs::copy(source.join(name), target.join(name)) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}

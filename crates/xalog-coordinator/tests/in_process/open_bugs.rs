@@ -1,6 +1,7 @@
 //! Expected failures: a reported commit is lost when the only durable record of it is rolled back unnoticed.
 //! `journal/bugs/` has an entry for each.
 
+use xalog_coordinator::Decision;
 use xalog_proto::BranchState::*;
 
 use crate::{cluster::*, proxy::Flow};
@@ -38,4 +39,38 @@ async fn pending_commit_survives_a_copy_of_the_log_from_its_own_epoch() {
     cluster.open_coordinator().await;
     let state = cluster.nodes[0].get_state(&decided.get_xid()).await;
     assert_ne!(state, Some(RolledBack), "the reported commit is rolled back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the transaction is split")]
+async fn transaction_stays_atomic_when_a_newer_log_returns() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
+    owner.close().await;
+    // A process with a copy of the log from before the commit has got this far with its presumed abort.
+    cluster.nodes[0].decide(&decided.get_xid(), Decision::Rollback, None).await;
+
+    cluster.open_coordinator().await;
+    let presence = cluster.list_presence("k").await;
+    assert_eq!(presence[0], presence[1], "the transaction is split");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the transaction is split")]
+async fn transaction_stays_atomic_when_a_disk_is_rolled_back_together_with_the_log() {
+    let mut cluster = Cluster::start(2).await;
+    let owner = cluster.open_with(build_release_options()).await;
+    let prepared = prepare_puts(&owner, 0..2, "k").await;
+    let (log_copy, xid) = (cluster.back_up(&cluster.get_coordinator_directory()), prepared.get_xid());
+    let image = cluster.copy_disk(1);
+    prepared.commit().await.unwrap();
+    cluster.nodes[0].wait_for_release(&xid).await;
+    owner.close().await;
+    log_copy.restore();
+    cluster.nodes[1].move_to_new_endpoint().await;
+    cluster.nodes[1].replace_directory(image).await;
+
+    let _second = cluster.open_coordinator().await;
+    assert_ne!(cluster.nodes[1].get_state(&xid).await, Some(RolledBack), "the transaction is split");
 }

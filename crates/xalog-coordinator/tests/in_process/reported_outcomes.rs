@@ -60,3 +60,23 @@ async fn read_committed_get_runs_after_the_lock_that_precedes_it() {
     let values: Vec<_> = read.await.unwrap().unwrap().into_iter().map(|result| result.value).collect();
     assert_eq!(values, [Some(VALUE.into()), Some(VALUE.into())]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_reported_as_complete() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let prepared = prepare_puts(&owner, 0..2, "k").await;
+    let directory = cluster.get_path("copy");
+    copy_directory(&cluster.get_coordinator_directory(), &directory);
+    let copy =
+        Coordinator::open(&directory, &cluster.get_endpoints(), build_release_options()).await.unwrap();
+    for node in &cluster.nodes {
+        node.wait_for_release(&prepared.get_xid()).await;
+    }
+    drop(copy);
+    cluster.nodes.iter().for_each(|node| node.proxy.set_flow(Flow::Closed));
+    assert_eq!(owner.recover(TIMEOUT).await.conflicts, []);
+
+    let result = prepared.commit().await;
+    assert!(matches!(result, Err(TransactionError::Conflict(_))), "{result:?}");
+}

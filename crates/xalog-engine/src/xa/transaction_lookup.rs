@@ -13,11 +13,15 @@ use xalog_proto::{
 use crate::{
     engine::Engine,
     error::StoreError,
-    format::{branch_id::BranchId, keys::to_successor, records::Outcome},
+    format::{
+        branch_id::BranchId,
+        keys::{HEURISTIC_SPACE, to_successor},
+        records::Outcome,
+    },
     mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S,
     node::Node,
     request_error::RequestError,
-    state::{State, retention::read_outcome_horizon},
+    state::{State, branches::Heuristic, retention::read_outcome_horizon},
     xa::read_barrier::ReadBarrier,
 };
 
@@ -25,13 +29,18 @@ const SCAN_PAGE_SIZE: usize = 1000;
 /// The scan also passes the outcomes of every longer ID that starts with the requested one.
 const MAX_SCAN_PAGE_COUNT: usize = 10_000;
 
+/// Follows every key that adds a branch qualifier to `prefix`.
+fn to_range_end(prefix: &[u8]) -> Vec<u8> {
+    [prefix, &[u8::MAX; MAX_XID_PART_LENGTH + 1]].concat()
+}
+
 /// Adds the outcomes of `transaction_key`, expired ones too. Returns `false` if the scan reached its limit.
 fn collect_outcomes(
     state: &State,
     transaction_key: &[u8],
     branches: &mut BTreeMap<BranchId, TransactionBranch>,
 ) -> Result<bool, StoreError> {
-    let end = [transaction_key, &[u8::MAX; MAX_XID_PART_LENGTH + 1]].concat();
+    let end = to_range_end(transaction_key);
     let mut start = Key::from(transaction_key);
     for _ in 0..MAX_SCAN_PAGE_COUNT {
         let entries = state.index.scan(&start, &end, SCAN_PAGE_SIZE, ReadMode::Blocking)?.entries;
@@ -54,6 +63,30 @@ fn collect_outcomes(
         }
     }
     Ok(false)
+}
+
+/// Adds the decisions that are not forgotten. They outlive their outcomes, which release 0.1.0 did not mark as
+/// heuristic. An offline store has them only in its index.
+fn collect_heuristic_decisions(
+    state: &State,
+    transaction_key: &[u8],
+    branches: &mut BTreeMap<BranchId, TransactionBranch>,
+) -> Result<(), StoreError> {
+    for outcome in Outcome::ALL {
+        let start = [&[HEURISTIC_SPACE, outcome as u8], transaction_key].concat();
+        for (key, _) in
+            state.index.scan(&start, &to_range_end(&start), usize::MAX, ReadMode::Blocking)?.entries
+        {
+            if let Some((id, _)) =
+                Heuristic::parse_row_key(&key).filter(|(id, _)| id.get_transaction_key() == transaction_key)
+            {
+                let branch =
+                    TransactionBranch { is_heuristic: true, ..create_branch(&id, outcome.to_state()) };
+                branches.insert(id, branch);
+            }
+        }
+    }
+    Ok(())
 }
 
 fn create_branch(id: &BranchId, state: BranchState) -> TransactionBranch {
@@ -92,7 +125,7 @@ pub(crate) fn find_transaction(
     let transaction_key = first_id.get_transaction_key();
     let is_sibling = |id: &BranchId| id.get_transaction_key() == transaction_key;
     let bounds = (Bound::Included(first_id), Bound::Unbounded);
-    let (mut branches, mut heuristic_branches) = (BTreeMap::new(), BTreeMap::new());
+    let mut branches = BTreeMap::new();
     for shard in state.branches.lock_each_shard() {
         for (id, _) in shard.active.range(bounds).take_while(|(id, _)| is_sibling(id)) {
             branches.insert(id.clone(), create_branch(id, BranchState::Active));
@@ -105,15 +138,9 @@ pub(crate) fn find_transaction(
             };
             branches.insert(id.clone(), branch);
         }
-        for (id, heuristic) in shard.heuristics.range(bounds).take_while(|(id, _)| is_sibling(id)) {
-            let branch =
-                TransactionBranch { is_heuristic: true, ..create_branch(id, heuristic.outcome.to_state()) };
-            heuristic_branches.insert(id.clone(), branch);
-        }
     }
     let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
-    // A listed decision outlives its outcome, and release 0.1.0 did not mark that outcome as heuristic.
-    branches.extend(heuristic_branches);
+    collect_heuristic_decisions(state, transaction_key, &mut branches)?;
     let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),

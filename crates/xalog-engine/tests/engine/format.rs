@@ -6,10 +6,11 @@ use std::{fs, path::PathBuf};
 
 use xalog_engine::{
     EngineOptions,
+    offline::OfflineStore,
     records::{LogRecord, get_payload_location},
 };
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
-use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 use xalog_proto::{
     Completion::{Commit, Prepare},
     ErrorCode,
@@ -154,9 +155,8 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
 #[tokio::test(start_paused = true)]
 async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {
-    let look_up = async |node: &TestNode| {
-        node.engine.get_transaction(Some("1:old/heuristic:".parse().unwrap())).await.unwrap()
-    };
+    let xid = to_xid("old/heuristic");
+    let look_up = async |node: &TestNode| node.engine.get_transaction(xid.clone()).await.unwrap();
     let node = open_fixture(1);
     let response = look_up(&node).await;
     assert!(response.branches[0].is_heuristic, "{response:?}");
@@ -166,4 +166,11 @@ async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_mis
     tokio::time::sleep(std::time::Duration::from_secs(700)).await;
     assert_eq!(look_up(&node.rebuild().await).await.outcome_horizon_unix_s, response.outcome_horizon_unix_s);
     assert_eq!(look_up(&TestNode::create(get_options())).await.outcome_horizon_unix_s, 0);
+
+    // A fleet backup reads the same evidence from the files.
+    let node = open_fixture(1);
+    node.engine.close().await;
+    let store =
+        OfflineStore::open(&SimulatedScheduler::new(1).create_environment(&node.disk), "/data".as_ref());
+    assert_eq!(store.unwrap().get_transaction(&xid.unwrap()).unwrap().branches, response.branches);
 }

@@ -53,3 +53,10 @@ def test_both_sides_must_present_a_trusted_certificate(node, connect, files, tmp
 def test_swapped_file_is_named(node, files):
     with pytest.raises(ValueError, match=r"tls\.key .*certificate\.pem' contains no PEM PRIVATE KEY"):
         xalog.Client(node.endpoint, tls=replace(files, key=files.certificate))
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_pem_files_may_be_saved_by_windows(node, connect, files, encoding):
+    for path in (files.certificate, files.key, files.ca):
+        path.write_bytes(path.read_text().replace("\n", "\r\n").encode(encoding))
+    assert connect(node.endpoint, tls=files).get(b"a") is None

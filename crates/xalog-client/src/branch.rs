@@ -1,9 +1,10 @@
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use xalog_proto::*;
 
-use crate::{Attempt, Client, ClientError};
+use crate::{Attempt, Client, ClientError, CommitRecord};
 
 /// One XA branch on one node. Carries the branch token from each request to the next.
 ///
@@ -20,6 +21,8 @@ pub struct Branch {
     is_bound_to_stream: bool,
     /// When its one-phase commit was sent.
     commit_time: Option<Instant>,
+    /// Of that commit, until a rollback is proven.
+    commit_record: Mutex<Option<CommitRecord>>,
 }
 
 fn convert_to_milliseconds(duration: Duration) -> Option<u32> {
@@ -44,6 +47,7 @@ impl Branch {
             attempt: None,
             is_bound_to_stream: false,
             commit_time: None,
+            commit_record: Mutex::default(),
         }
     }
 
@@ -56,7 +60,7 @@ impl Branch {
     }
 
     /// See [`crate::run_with_retries`]. On a group, the branch then settles an unanswered `Execute` itself. A
-    /// one-phase commit that took effect, but whose results are lost, fails with `ALREADY_DECIDED`.
+    /// one-phase commit that took effect, but whose results are lost, fails with [`ClientError::is_committed`].
     pub fn with_attempt(self, attempt: Attempt) -> Self {
         Self { attempt: Some(attempt), ..self }
     }
@@ -104,6 +108,7 @@ impl Branch {
     /// Commits the prepared branch.
     pub async fn commit(&self) -> Result<CommitResponse, ClientError> {
         self.check_not_rollback_only()?;
+        CommitRecord::begin();
         let send_commit =
             || self.client.commit(CommitRequest { xid: Some(self.xid.clone()), heuristic_reason: None });
         self.client.resend_after_failover(send_commit).await.map_err(|error| match self.attempt {
@@ -124,7 +129,14 @@ impl Branch {
                 reason: reason.into(),
             });
         }
+        self.record_rollback();
         Ok(response)
+    }
+
+    fn record_rollback(&self) {
+        if let Some(record) = self.commit_record.lock().take() {
+            record.record_rollback();
+        }
     }
 
     /// Sends `Rollback`, which either prevents an unanswered `Execute` or reveals its one-phase commit.
@@ -142,10 +154,18 @@ impl Branch {
                 state: BranchState::RolledBack.into(),
                 ..Error::default()
             }))),
-            Err(error)
-                if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) =>
-            {
-                write_count.map(|count| vec![OperationResult::default(); count]).ok_or(error)
+            Err(error) if error.is_committed() => {
+                write_count.map(|count| vec![OperationResult::default(); count]).ok_or_else(|| {
+                    ClientError::Node(Box::new(Error {
+                        code: ErrorCode::AlreadyDecided.into(),
+                        message: format!(
+                            "branch {} is committed, but its results are lost: {cause}",
+                            self.xid
+                        ),
+                        state: BranchState::Committed.into(),
+                        ..Error::default()
+                    }))
+                })
             }
             Err(_) => Err(cause),
         }
@@ -170,6 +190,7 @@ impl Branch {
         self.is_rollback_only = true;
         if completion == Completion::Commit {
             self.commit_time.get_or_insert_with(Instant::now);
+            self.commit_record.get_mut().get_or_insert_with(CommitRecord::begin);
         }
         let mut request = ExecuteRequest {
             xid: Some(self.xid.clone()),
@@ -187,6 +208,10 @@ impl Branch {
         let response = match self.client.execute(request).await {
             Err(error) if error.is_outcome_unknown() && self.attempt.is_some() && self.client.is_group() => {
                 return Box::pin(self.settle_execute(error, write_count)).await;
+            }
+            Err(error) if !error.is_outcome_unknown() && !error.is_committed() => {
+                self.record_rollback();
+                return Err(error);
             }
             result => result?,
         };

@@ -58,6 +58,11 @@ impl ClientError {
             || self.get_code() == Some(ErrorCode::Unavailable)
     }
 
+    /// Whether the error proves that the branch has committed.
+    pub fn is_committed(&self) -> bool {
+        self.get_node_error().is_some_and(|error| error.state() == BranchState::Committed)
+    }
+
     /// How long the node advises to wait before the next attempt.
     pub fn get_retry_delay(&self) -> Option<Duration> {
         let delay_us = self.get_node_error()?.retry_after_us;

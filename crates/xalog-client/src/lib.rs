@@ -15,6 +15,7 @@
 mod admin;
 mod branch;
 mod client;
+mod commit_record;
 mod connection;
 mod error;
 mod failure_detector;
@@ -33,6 +34,7 @@ mod tuning;
 pub use admin::AdminClient;
 pub use branch::Branch;
 pub use client::{Client, MAX_REQUEST_TIMEOUT, ResponseFuture, StreamProgress};
+pub use commit_record::CommitRecord;
 pub use error::{ClientError, describe_status};
 pub use members::{find_leader_address, split_endpoint};
 pub use options::{ClientOptions, HandshakeHook};

@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep};
 use xalog_proto::ExecuteRequest;
 
 use crate::{
-    ClientError,
+    ClientError, CommitRecord,
     tuning::{MAX_RETRY_BACKOFF, MIN_RETRY_BACKOFF},
 };
 
@@ -51,18 +51,19 @@ impl Attempt {
 /// Calls `run_attempt` until it succeeds, fails for good, or could not start again within `timeout`.
 ///
 /// Each call must use a new XID, pass its argument to [`crate::Branch::with_attempt`], and roll back its other
-/// branches before it returns an error. An error whose outcome is unknown is returned, not retried.
+/// branches before it returns an error. An error whose outcome is unknown is returned, not retried, and so is
+/// any error of an attempt in whose task a [`crate::Branch`] may have committed.
 pub async fn run_with_retries<T, F: Future<Output = Result<T, ClientError>>>(
     timeout: Duration,
     mut run_attempt: impl FnMut(Attempt) -> F,
 ) -> Result<T, ClientError> {
     let mut attempt = Attempt::new(timeout);
     loop {
-        match run_attempt(attempt).await {
-            Err(error) if error.is_transaction_retryable() && !error.is_outcome_unknown() => {
+        match CommitRecord::observe_attempt(async { run_attempt(attempt).await }).await {
+            (Err(error), false) if error.is_transaction_retryable() && !error.is_outcome_unknown() => {
                 sleep(attempt.schedule_retry(error.get_retry_delay()).ok_or(error)?).await;
             }
-            result => return result,
+            (result, _) => return result,
         }
     }
 }

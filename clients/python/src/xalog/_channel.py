@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import codecs
 import os
 import re
 import time
@@ -48,6 +49,9 @@ def _load_credentials(tls: TlsFiles) -> grpc.ChannelCredentials:
     def read_pem(name: str, label: str) -> bytes:
         path = Path(getattr(tls, name))
         content = path.read_bytes()
+        # Windows tools save PEM with a byte order mark, or as UTF-16.
+        encoding = "utf-16" if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8"
+        content = path.read_text(encoding, errors="replace").replace("\ufeff", "").encode()
         if f"{label}-----".encode() not in content:
             raise ValueError(f"tls.{name} {str(path)!r} contains no PEM {label} section")
         return content

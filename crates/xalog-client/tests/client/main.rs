@@ -251,3 +251,35 @@ async fn unknown_xid_is_retried_before_the_vote_but_not_after_the_decision() {
     let error = booking.await.unwrap_err();
     assert!(matches!(error, ClientError::UndeliveredCommit(_)), "{error}");
 }
+
+#[tokio::test]
+async fn no_attempt_follows_one_that_may_have_committed() {
+    let cases = [
+        (create_execute_response(""), 0),
+        (create_refusal(ErrorCode::Unavailable), 0),
+        (create_refusal(ErrorCode::LockConflict), 1),
+    ];
+    for (commit_response, expected_retry_count) in cases {
+        let mut node = ScriptedNode::start();
+        let client = &Client::new(&node.endpoint, ClientOptions::default()).unwrap();
+        let last_retry_count = &std::cell::Cell::new(0);
+        let run_attempt = |attempt: xalog_client::Attempt| async move {
+            if last_retry_count.replace(attempt.get_retry_count()) < attempt.get_retry_count() {
+                return Ok(());
+            }
+            let mut branch = Branch::new(client, "1:a:".parse().unwrap()).with_attempt(attempt);
+            let _result = branch.execute_and_commit(vec![operation::put("a", "1")]).await;
+            Err(ClientError::NotSent { endpoint: "other:1".into(), reason: "it is down".into() })
+        };
+        let script = async {
+            let mut stream = node.accept_stream().await;
+            stream.accept_handshake(1).await;
+            let request_id = stream.receive_request().await.0;
+            stream.send_response(request_id, commit_response, 0);
+            stream
+        };
+        let result = tokio::join!(run_with_retries(LONG_TIMEOUT, run_attempt), script).0;
+        assert_eq!(last_retry_count.get(), expected_retry_count);
+        assert_eq!(result.is_ok(), expected_retry_count == 1);
+    }
+}

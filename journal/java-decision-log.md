@@ -39,4 +39,5 @@ The first start copies the old log's records, and the old log ID as one run, in 
 ## Wrong guesses
 
 - That Narayana opens its store at the first transaction. The static initializer of `TxControl` can open it, so the settings check has to select the store before it reads anything from that class.
+- That the old ID file is beside the records. It is one directory higher. The first import and its test shared that mistake, and only a run with the released client showed the undecided branches that stayed in doubt.
 - That `getObjectStoreEnvironmentBean()` configures one store. It sets all three.

@@ -243,6 +243,9 @@ final class Branch {
                 earlyVote = startVote(mayVoteReadOnly);
                 return true;
             } catch (XalogException exception) {
+                if (attempt != null) {
+                    attempt.recordFailure(exception);
+                }
                 markRollbackOnly(exception);
                 return false;
             }

@@ -41,6 +41,10 @@ final class Connection {
         return opener.getStoreId();
     }
 
+    StreamOpener getOpener() {
+        return opener;
+    }
+
     /** Resends the request only after NOT_LEADER, which means that it had no effect. Never returns an error. */
     MultiplexResponse call(MultiplexRequest.Builder request, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();

@@ -21,11 +21,13 @@ public abstract class ManagerAdapter {
     private static final Map<Integer, ManagerAdapter> INSTALLED = new ConcurrentHashMap<>();
 
     private final int formatId;
+    private final DecisionLog log;
     private final RunHistory runs;
 
     /** Starts a run on the log. */
     protected ManagerAdapter(int formatId, DecisionLog log) {
         this.formatId = formatId;
+        this.log = log;
         runs = new RunHistory(log);
     }
 
@@ -76,8 +78,11 @@ public abstract class ManagerAdapter {
     /**
      * Starts to decide the node's orphans, and returns the resource for the manager's recovery. Its recover omits the
      * branches of other logs, and the orphans, which the manager would roll back without asking their siblings.
+     * resourceName is the manager's name for the node, or null if it has none.
      */
-    public final XAResource startRecovery(XalogClient client) {
+    public final XAResource startRecovery(XalogClient client, String resourceName) {
+        OpenClients.addClient(client);
+        client.getNode().rememberStore(log, resourceName);
         OrphanResolver resolver = new OrphanResolver(this, client.getNode());
         resolver.startResolution();
         return new XalogXaResource(client, (xid, encodedContext) -> {

@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.CommitRequest;
 import io.xalog.v1.CommitResponse;
@@ -11,6 +12,7 @@ import io.xalog.v1.ForgetRequest;
 import io.xalog.v1.GetBranchRequest;
 import io.xalog.v1.GetBranchResponse;
 import io.xalog.v1.GetStoreInfoRequest;
+import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
 import io.xalog.v1.Operation;
@@ -50,6 +52,19 @@ final class NodeApi {
         this.requestTimeout = requestTimeout;
         lockTimeoutMillis = lockTimeout == null ? OptionalInt.empty() : OptionalInt.of((int) lockTimeout.toMillis());
         operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
+    }
+
+    /** Keeps the store's ID and history in log, and refuses a store that contradicts it. resourceName may be null. */
+    void rememberStore(DecisionLog log, String resourceName) {
+        StoreMemory memory = new StoreMemory(log, resourceName);
+        StreamOpener opener = connection.getOpener();
+        opener.setMemory(memory, requestTimeout);
+        log.addChangeSource(changes -> {
+            HistoryPoint point = opener.findCheckedPoint(memory);
+            if (point != null) {
+                memory.addChanges(point, changes);
+            }
+        });
     }
 
     /** The start methods return as {@link Connection#startCall} does. */

@@ -1,10 +1,14 @@
 package io.xalog.client;
 
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** This JVM's open clients, through which a resource from a transaction manager's log reaches its store. */
+/**
+ * The open clients that are registered for recovery, through which a logged decision or a question about a sibling
+ * reaches its store. Any other client may be that of a restored copy, which has the same ID and lacks the branch.
+ */
 final class OpenClients {
     private static final System.Logger LOGGER = System.getLogger(OpenClients.class.getName());
     private static final Set<XalogClient> CLIENTS = ConcurrentHashMap.newKeySet();
@@ -12,7 +16,14 @@ final class OpenClients {
     private OpenClients() {
     }
 
-    static void addClient(XalogClient client) {
+    static synchronized void addClient(XalogClient client) {
+        String storeId = client.getKnownStoreId();
+        for (XalogClient other : listClients(storeId)) {
+            if (!other.isSameNode(client)) {
+                throw new IllegalStateException(client + " and " + other + " both have the store ID " + storeId
+                        + ", so recovery could not tell them apart; correct the ID, or register only one of them");
+            }
+        }
         CLIENTS.add(client);
     }
 
@@ -20,22 +31,22 @@ final class OpenClients {
         CLIENTS.remove(client);
     }
 
-    /** Connects the clients that do not know their store yet, if necessary. Returns null if none matches. */
+    /** Connects the clients that do not know their store yet, if necessary. Returns null unless one node matches. */
     static XalogClient findClient(String storeId) {
         for (XalogClient client : CLIENTS) {
-            if (storeId != null && storeId.equals(client.getKnownStoreId())) {
-                return client;
-            }
-        }
-        for (XalogClient client : CLIENTS) {
             try {
-                if (client.getKnownStoreId() == null && client.getStoreId().equals(storeId)) {
-                    return client;
+                if (client.getKnownStoreId() == null && listClients(storeId).isEmpty()) {
+                    client.getStoreId();
                 }
             } catch (XalogException exception) {
                 LOGGER.log(Level.DEBUG, "cannot get the store ID of " + client, exception);
             }
         }
-        return null;
+        List<XalogClient> matches = listClients(storeId);
+        return !matches.isEmpty() && matches.stream().allMatch(matches.get(0)::isSameNode) ? matches.get(0) : null;
+    }
+
+    private static List<XalogClient> listClients(String storeId) {
+        return CLIENTS.stream().filter(client -> storeId != null && storeId.equals(client.getKnownStoreId())).toList();
     }
 }

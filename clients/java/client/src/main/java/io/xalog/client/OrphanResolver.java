@@ -70,7 +70,7 @@ final class OrphanResolver {
 
     /** Returns null if the sibling's store does not answer. */
     private GetBranchResponse findBranch(BranchContext.Sibling sibling) {
-        String reason = "no open XalogClient reaches it";
+        String reason = "no single registered client reaches it";
         try {
             XalogClient client = OpenClients.findClient(sibling.storeId());
             if (client != null) {

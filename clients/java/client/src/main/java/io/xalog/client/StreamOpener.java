@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.xalog.v1.Error;
+import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetStoreInfoRequest;
+import io.xalog.v1.GetStoreInfoResponse;
 import io.xalog.v1.HistoryPoint;
 import io.xalog.v1.MultiplexRequest;
 import io.xalog.v1.MultiplexResponse;
@@ -26,11 +28,16 @@ final class StreamOpener {
 
     private final MemberSet members;
     private final Function<String, ManagedChannel> channelFactory;
+    private final boolean isPinned;
     /** Set by the first successful handshake, unless it is pinned. */
     private volatile ByteString storeId;
     /** The point of the handshake of acceptedStream. */
     private volatile HistoryPoint handshakePoint = HistoryPoint.getDefaultInstance();
-    private MultiplexStream acceptedStream;
+    private volatile MultiplexStream acceptedStream;
+    /** Null until the client is registered for recovery. */
+    private volatile StoreMemory memory;
+    /** Equals memory once the store has passed its check. */
+    private volatile StoreMemory checkedMemory;
     private boolean hasSearchFailed;
     private volatile MultiplexStream latestStream;
     private volatile boolean isClosed;
@@ -39,6 +46,37 @@ final class StreamOpener {
         this.members = members;
         this.channelFactory = channelFactory;
         storeId = pinnedStoreId;
+        isPinned = !pinnedStoreId.isEmpty();
+    }
+
+    /** From the return on, no request reaches a store that contradicts newMemory. */
+    void setMemory(StoreMemory newMemory, Duration timeout) {
+        memory = newMemory;
+        MultiplexStream stream = latestStream;
+        try {
+            if (stream != null && stream == acceptedStream) {
+                checkMemory(newMemory, stream, storeId, timeout);
+                checkedMemory = newMemory;
+            }
+        } catch (XalogException exception) {
+            // The next handshake repeats the check, and reports its failure.
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+        }
+        if (stream != null && checkedMemory != newMemory) {
+            stream.close(Status.CANCELLED.withDescription("its store has not passed the decision log's check"));
+        }
+    }
+
+    /** Returns null unless the store has passed the check of expectedMemory. */
+    HistoryPoint findCheckedPoint(StoreMemory expectedMemory) {
+        return checkedMemory == expectedMemory ? getLatestPoint() : null;
+    }
+
+    /** Synchronized, so that an incarnation is never paired with the position of another. */
+    private synchronized HistoryPoint getLatestPoint() {
+        long position = Math.max(handshakePoint.getSyncedPosition(), acceptedStream.getSyncedPosition());
+        return handshakePoint.toBuilder().setSyncedPosition(position).build();
     }
 
     ByteString getStoreId() {
@@ -95,9 +133,42 @@ final class StreamOpener {
     private void runHandshake(MultiplexStream stream, Duration timeout) throws InterruptedException {
         GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
         if (acceptedStream != null) {
-            long position = Math.max(handshakePoint.getSyncedPosition(), acceptedStream.getSyncedPosition());
-            request.setKnownPoint(handshakePoint.toBuilder().setSyncedPosition(position));
+            request.setKnownPoint(getLatestPoint());
         }
+        GetStoreInfoResponse info = requestStoreInfo(stream, request.build(), timeout);
+        // It ignores the fields that it does not know, so a reverse scan would return ascending rows.
+        if (!info.getHasRollbackConditions()) {
+            throw XalogException.createInvalidArgument("it runs xalog 0.1.0; upgrade nodes before clients");
+        }
+        StoreMemory currentMemory = memory;
+        if (currentMemory != checkedMemory) {
+            checkMemory(currentMemory, stream, info.getPoint().getStoreId(), timeout);
+        }
+        members.recordMembers(info.getMemberAddressesList());
+        synchronized (this) {
+            handshakePoint = info.getPoint();
+            storeId = handshakePoint.getStoreId();
+            acceptedStream = stream;
+        }
+        checkedMemory = currentMemory;
+    }
+
+    private void checkMemory(StoreMemory target, MultiplexStream stream, ByteString reportedId, Duration timeout)
+            throws InterruptedException {
+        GetStoreInfoRequest check = target.buildCheck(reportedId, isPinned);
+        try {
+            requestStoreInfo(stream, check, timeout);
+        } catch (XalogException failure) {
+            if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
+                throw failure;
+            }
+            String message = failure.getError().getMessage() + target.describeRemedy(check, reportedId);
+            throw new XalogException(failure.getError().toBuilder().setMessage(message).build(), false, null);
+        }
+    }
+
+    private static GetStoreInfoResponse requestStoreInfo(
+            MultiplexStream stream, GetStoreInfoRequest request, Duration timeout) throws InterruptedException {
         MultiplexResponse response;
         try {
             response = stream.sendRequest(MultiplexRequest.newBuilder().setGetStoreInfo(request))
@@ -111,14 +182,7 @@ final class StreamOpener {
         if (response.hasError()) {
             throw new XalogException(response.getError(), false, null);
         }
-        // It ignores the fields that it does not know, so a reverse scan would return ascending rows.
-        if (!response.getGetStoreInfo().getHasRollbackConditions()) {
-            throw XalogException.createInvalidArgument("it runs xalog 0.1.0; upgrade nodes before clients");
-        }
-        members.recordMembers(response.getGetStoreInfo().getMemberAddressesList());
-        handshakePoint = response.getGetStoreInfo().getPoint();
-        storeId = handshakePoint.getStoreId();
-        acceptedStream = stream;
+        return response.getGetStoreInfo();
     }
 
     boolean isClosed() {

@@ -127,8 +127,9 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
 
     /** Depends on the configuration alone, so the answer never changes during a transaction. */
     boolean isSameNode(XalogClient other) {
+        // Equal IDs are not enough: a restored copy keeps its ID, and a mistyped one is refused only by its node.
         boolean areBothPinned = !pinnedStoreId.isEmpty() && !other.pinnedStoreId.isEmpty();
-        return areBothPinned ? pinnedStoreId.equals(other.pinnedStoreId) : endpoint.equals(other.endpoint);
+        return endpoint.equals(other.endpoint) && (!areBothPinned || pinnedStoreId.equals(other.pinnedStoreId));
     }
 
     private static String formatStoreId(ByteString storeId) {
@@ -203,9 +204,7 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         }
 
         public XalogClient build() {
-            XalogClient client = new XalogClient(this);
-            OpenClients.addClient(client);
-            return client;
+            return new XalogClient(this);
         }
 
         static Duration checkTimeout(String name, Duration timeout, int minimumMillis) {

@@ -301,7 +301,7 @@ final class XalogXaResource implements XAResource, Serializable {
     private XalogClient getClient() throws XAException {
         XalogClient result = client == null ? OpenClients.findClient(storeId) : client;
         if (result == null) {
-            throw createException(XAException.XAER_RMFAIL, "no open XalogClient reaches store " + storeId);
+            throw createException(XAException.XAER_RMFAIL, "no single registered client reaches store " + storeId);
         }
         return result;
     }

@@ -2,6 +2,8 @@ package io.xalog.client;
 
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,7 +15,7 @@ import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** Isolated, because the search for a store connects every open client, those of other tests included. */
+/** Isolated, because the search for a store connects every registered client, those of other tests included. */
 @Isolated
 class SerializationTest extends NodeFixture {
     /** Prepares a branch, closes the client, and returns its resource as Narayana's recovery would load it. */
@@ -28,12 +30,22 @@ class SerializationTest extends NodeFixture {
     }
 
     @Test
-    void serializedResourceFindsItsStoreThroughAnyOpenClient() throws Exception {
+    void serializedResourceFindsItsStoreOnlyThroughARegisteredClient() throws Exception {
         XAResource restored = restorePreparedResource();
-        assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         useClient(configureClient(node.getEndpoint().replace("127.0.0.1", "localhost")));
+        assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
+        OpenClients.addClient(client);
         restored.commit(xid, false);
         assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void secondNodeWithTheSameStoreIdIsNotRegistered() throws Exception {
+        String storeId = client.getStoreId();
+        OpenClients.addClient(client);
+        useClient(configureClient(startNode("copy").getEndpoint()).setStoreId(storeId));
+        String message = assertThrows(IllegalStateException.class, () -> OpenClients.addClient(client)).getMessage();
+        assertTrue(message.contains("both have the store ID " + storeId), message);
     }
 
     /** The request timeout exceeds that of the test. */
@@ -43,6 +55,7 @@ class SerializationTest extends NodeFixture {
         XAResource restored = restorePreparedResource();
         node.kill();
         useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofHours(1)).setStoreId(storeId));
+        OpenClients.addClient(client);
         assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
         node.start();

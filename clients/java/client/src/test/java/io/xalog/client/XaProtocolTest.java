@@ -128,15 +128,17 @@ class XaProtocolTest extends NodeFixture {
     }
 
     @Test
-    void isSameRmComparesPinnedStoreIdsOrElseEndpoints() throws Exception {
+    void isSameRmRequiresOneEndpointAndNoConflictingStoreIds() throws Exception {
         XalogClient otherNodeClient = createClient(startNode("second"));
         assertFalse(resource.isSameRM(otherNodeClient.createSession().getXAResource()));
         assertFalse(resource.isSameRM(null));
         String storeId = client.getStoreId();
         useClient(configureClient(node.getEndpoint()).setStoreId(storeId));
         XAResource pinned = resource;
-        useClient(configureClient(node.getEndpoint().replace("127.0.0.1", "localhost")).setStoreId(storeId));
+        useClient(configureClient(node.getEndpoint()).setStoreId(storeId));
         assertTrue(pinned.isSameRM(resource));
+        useClient(configureClient(startNode("mistyped").getEndpoint()).setStoreId(storeId));
+        assertFalse(pinned.isSameRM(resource));
         useClient(configureClient(node.getEndpoint()).setStoreId(otherNodeClient.getStoreId()));
         assertFalse(pinned.isSameRM(resource));
     }

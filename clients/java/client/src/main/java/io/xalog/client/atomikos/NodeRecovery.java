@@ -40,7 +40,7 @@ final class NodeRecovery {
     NodeRecovery(String resourceName, AtomikosAdapter adapter, XalogClient client) {
         this.resourceName = resourceName;
         this.adapter = adapter;
-        resource = adapter.startRecovery(client);
+        resource = adapter.startRecovery(client, resourceName);
     }
 
     void startScans() {

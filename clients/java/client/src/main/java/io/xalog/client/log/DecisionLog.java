@@ -24,11 +24,13 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -41,6 +43,7 @@ import java.util.stream.Collectors;
 public final class DecisionLog implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SOURCE_INTERVAL_MILLIS = 100;
 
     /** A null value removes its key. */
     private record Update(Map<String, byte[]> changes, CompletableFuture<Void> completion) {
@@ -51,8 +54,9 @@ public final class DecisionLog implements AutoCloseable {
     /** Has a record only once it is durable. Reads do no I/O, so no error can make a record appear absent. */
     private final Map<String, byte[]> records = new ConcurrentHashMap<>();
     private final BlockingQueue<Update> updates = new LinkedBlockingQueue<>();
+    private final List<Consumer<Map<String, byte[]>>> changeSources = new CopyOnWriteArrayList<>();
     /** Does all writes, because the interruption of a caller would close the channel in the middle of one. */
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(task -> {
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(task -> {
         Thread thread = new Thread(task, "xalog-decision-log");
         thread.setDaemon(true);
         return thread;
@@ -66,6 +70,8 @@ public final class DecisionLog implements AutoCloseable {
             for (byte[] payload : file.readBatches()) {
                 decodeChanges(payload);
             }
+            // The last batch may be only in the page cache, and recovery must not act on it before it is durable.
+            file.rewriteFile(encodeChanges(records));
         } catch (IOException exception) {
             lockedFile.close();
             throw exception;
@@ -77,7 +83,7 @@ public final class DecisionLog implements AutoCloseable {
         return directory.resolve("xalog-" + URLEncoder.encode(managerName, UTF_8) + ".decisions").toAbsolutePath();
     }
 
-    /** The first write creates the file. The log stays locked against other JVMs until it is closed. */
+    /** Creates the file if necessary. The log stays locked against other JVMs until it is closed. */
     public static DecisionLog openLog(Path path) {
         try {
             return new DecisionLog(new LogFile(path));
@@ -138,6 +144,18 @@ public final class DecisionLog implements AutoCloseable {
         }
     }
 
+    /**
+     * Lets source add changes to every batch, and starts one every 100 ms if it has any. A record is therefore never
+     * durable before the state that source had at its write.
+     */
+    public synchronized void addChangeSource(Consumer<Map<String, byte[]>> source) {
+        if (changeSources.isEmpty()) {
+            writer.scheduleWithFixedDelay(
+                    this::writeQueuedUpdates, SOURCE_INTERVAL_MILLIS, SOURCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        changeSources.add(source);
+    }
+
     /** Completes when every earlier update has been written or has failed. */
     public CompletableFuture<Void> flushUpdates() {
         return submitUpdate(Map.of()).exceptionally(failure -> null);
@@ -160,12 +178,14 @@ public final class DecisionLog implements AutoCloseable {
         try {
             Map<String, byte[]> changes = new HashMap<>();
             batch.forEach(update -> changes.putAll(update.changes()));
+            changeSources.forEach(source -> source.accept(changes));
             if (!changes.isEmpty()) {
                 writeChanges(changes);
             }
             batch.forEach(update -> update.completion().complete(null));
         } catch (IOException exception) {
-            LOGGER.log(Level.WARNING, "cannot write to the decision log " + getPath() + ": " + exception);
+            LOGGER.log(batch.isEmpty() ? Level.DEBUG : Level.WARNING,
+                    "cannot write to the decision log " + getPath() + ": " + exception);
             batch.forEach(update -> update.completion().completeExceptionally(exception));
         }
     }
@@ -228,12 +248,20 @@ public final class DecisionLog implements AutoCloseable {
     /** Finishes the queued updates. Later writes fail, and the records stay readable. */
     @Override
     public void close() {
-        CompletableFuture<Void> lastUpdate;
+        CompletableFuture<Void> closure;
         synchronized (this) {
-            lastUpdate = flushUpdates();
+            if (writer.isShutdown()) {
+                return;
+            }
+            closure = CompletableFuture.runAsync(this::closeFiles, writer);
             writer.shutdown();
         }
-        lastUpdate.join();
+        closure.join();
+    }
+
+    /** The writer's last task, so nothing is written after the lock is released. */
+    private void closeFiles() {
+        writeQueuedUpdates();
         try (lockedFile) {
             file.close();
         } catch (IOException exception) {

@@ -29,7 +29,7 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
      * @throws IllegalStateException if Narayana has an unsafe setting, which the message names
      */
     public NarayanaRecoveryHelper(XalogClient client) {
-        resource = NarayanaAdapter.getInstance().startRecovery(client);
+        resource = NarayanaAdapter.getInstance().startRecovery(client, null);
     }
 
     /**

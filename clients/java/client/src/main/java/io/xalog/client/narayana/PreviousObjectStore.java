@@ -35,9 +35,9 @@ final class PreviousObjectStore {
         String idFileName = "xalog-" + URLEncoder.encode(nodeIdentifier, UTF_8) + ".id";
         String type = System.getProperty(TYPE_PROPERTY);
         if (type == null) {
-            Path root = Path.of(settings.getObjectStoreDir(),
-                    ShadowNoFileLockStore.class.getSimpleName(), settings.getLocalOSRoot());
-            RunHistory.importPreviousLog(log, root.resolve(idFileName), () -> readFiles(root));
+            Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
+            RunHistory.importPreviousLog(
+                    log, directory.resolve(idFileName), () -> readFiles(directory.resolve(settings.getLocalOSRoot())));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);

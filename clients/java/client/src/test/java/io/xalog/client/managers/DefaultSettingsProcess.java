@@ -64,6 +64,7 @@ final class DefaultSettingsProcess {
                     manager.getTransaction().enlistResource(new HookResource(this::waitForRollback, null));
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
+            case "read-first" -> clients.get(0).get(new byte[1]);
             case "begin" -> manager.begin();
             case "write-first" -> writeKey(clients.get(0));
             case "write-second" -> writeKey(clients.get(1));

@@ -1,9 +1,9 @@
 # Python's `add(key, None)` adds 0
 
 Status: fixed
-Scripts: none
+Scripts: clients1/python-add-none
 
-- **Found by:** a model tester, as a lead.
+- **Found by:** a model tester.
 - **Symptom:** The call succeeded and changed nothing.
 - **Cause:** Protobuf takes `None` for an unset field.
 - **Fix:** It raises `TypeError`, as `increment` does.

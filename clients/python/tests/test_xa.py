@@ -6,6 +6,7 @@ from conftest import run_xalog
 
 import xalog
 from xalog import BranchState
+from xalog.v1 import xalog_pb2 as proto
 
 
 def prepare_put(client, xid, key=b"a"):
@@ -127,3 +128,21 @@ def test_exception_after_a_vote_rolls_back_unless_a_sibling_is_committing(client
 def test_add_refuses_none(client):
     with pytest.raises(TypeError):
         client.begin_transaction().add(b"n", None)
+
+
+def test_decision_that_is_refused_for_now_is_resent(client, node, connect, xid, monkeypatch):
+    """A node refuses a repeated decision while it repairs the table that has the outcome."""
+    prepare_put(client, xid)
+    refusal = proto.Error(code=proto.ERROR_CODE_OVERLOADED, retryable=True)
+    refused_client = connect(node.endpoint, request_timeout=0.1)
+    monkeypatch.setattr(
+        refused_client._channel._connection, "run_request", lambda *_: proto.MultiplexResponse(error=refusal)
+    )
+    with pytest.raises(xalog.UndeliveredDecisionError, match="OVERLOADED"):
+        refused_client.commit(xid)
+
+    connection = client._channel._connection
+    attempts = [lambda *_: proto.MultiplexResponse(error=refusal), connection.run_request]
+    monkeypatch.setattr(connection, "run_request", lambda *arguments: attempts.pop(0)(*arguments))
+    client.commit(xid)
+    assert not attempts

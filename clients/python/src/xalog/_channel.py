@@ -16,7 +16,7 @@ import grpc
 from google.protobuf.message import Message
 
 from xalog._connection import CLOSED_ERROR, Connection
-from xalog._errors import UnavailableError, XalogError, decode_error
+from xalog._errors import XalogError, decode_error
 from xalog.v1 import xalog_pb2 as proto
 
 _Response = TypeVar("_Response", bound=Message)
@@ -152,7 +152,7 @@ class Channel:
         while True:
             try:
                 return self.call(request, response_class)
-            except UnavailableError as error:
+            except XalogError as error:
                 if not error.retryable or time.monotonic() >= deadline:
                     raise
             time.sleep(_RETRY_INTERVAL)

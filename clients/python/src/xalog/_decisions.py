@@ -53,11 +53,11 @@ def send_decision(
 ) -> None:
     try:
         response = channel.call_with_retries(request, response_class)
-    except UnavailableError as error:
-        raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
-    except AlreadyDecidedError as error:
+    except XalogError as error:
+        if error.retryable or isinstance(error, UnavailableError):
+            raise UndeliveredDecisionError(error.code, error.message, error.retryable, error.state) from None
         # Either decision is correct for a branch that voted read-only.
-        if error.state is BranchState.READ_ONLY:
+        if isinstance(error, AlreadyDecidedError) and error.state is BranchState.READ_ONLY:
             return
         raise
     if response.heuristic:

@@ -82,7 +82,7 @@ class UnavailableError(XalogError):
 
 
 class UndeliveredDecisionError(UnavailableError):
-    """`Client.commit` or `Client.rollback` got no answer. Repeat that call, and not the work."""
+    """`Client.commit` or `Client.rollback` got no answer, or `OVERLOADED`. Repeat it, and not the work."""
 
 
 class OutcomeUnknownError(XalogError):

@@ -2,13 +2,13 @@
 //!
 //! The store cannot serve before the last step, so no transaction manager can presume an abort first.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xalog_engine::{Engine, EngineOptions, RecoveryProgress, offline::create_overlay};
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
-use xalog_proto::{RecoverRequest, Request, Response};
+use xalog_proto::{RecoverRequest, Request, Response, RestoredCut};
 
 use crate::{
     backup::{find_damaged_files, open_backup, restore_snapshot},
@@ -53,9 +53,12 @@ pub(crate) fn check_cut_resolved(replica: &Replica) -> Result<()> {
     Ok(())
 }
 
-/// The words of [`RESTORED_CUT_PROPERTY`], or `None` for a store that has never been restored.
-pub fn list_restored_cut_fields(manifest: &Manifest) -> Option<Vec<String>> {
-    Some(manifest.properties.get(RESTORED_CUT_PROPERTY)?.split_whitespace().map(String::from).collect())
+/// `properties` are a manifest's.
+pub fn read_restored_cut(properties: &BTreeMap<String, String>) -> Option<RestoredCut> {
+    let mut fields = properties.get(RESTORED_CUT_PROPERTY)?.split(' ');
+    let name = fields.next()?.into();
+    let store_ids = fields.filter_map(|field| Some(field.parse::<StoreId>().ok()?.0.into())).collect();
+    Some(RestoredCut { name, store_ids })
 }
 
 /// Records that the store need not match the others of any fleet restore. Blocks.

@@ -19,6 +19,9 @@ impl AdminService {
     async fn collect_status(&self) -> Response<NodeStatus> {
         let Snapshot { state, engine_status, metrics } = Snapshot::collect(&self.0).await;
         Response::new(NodeStatus {
+            restored_cut: engine_status
+                .as_ref()
+                .and_then(|status| xalog_mirror::read_restored_cut(&status.properties)),
             state: state.into(),
             version: env!("CARGO_PKG_VERSION").into(),
             point: engine_status.as_ref().map(|status| HistoryPoint {

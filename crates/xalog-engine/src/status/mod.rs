@@ -4,6 +4,7 @@ pub mod branch_list;
 pub mod counters;
 
 use std::{
+    collections::BTreeMap,
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
 };
@@ -27,6 +28,8 @@ pub struct EngineStatus {
     pub incarnation: u64,
     pub durable_sequence: u64,
     pub stale_reason: Option<String>,
+    /// Those of the log's manifest.
+    pub properties: BTreeMap<String, String>,
     pub recovery: RecoveryReport,
 
     pub active_count: u64,
@@ -116,6 +119,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         store_id: node.log.get_store_id(),
         incarnation: node.log.get_incarnation(),
         durable_sequence: node.log.get_durable_sequence(),
+        properties: node.log.get_manifest().properties.clone(),
         stale_reason: node.stale_reason.get().cloned(),
         recovery: node.recovery_report.clone(),
         active_count,

@@ -15,6 +15,7 @@ use xalog_proto::Xid;
 use crate::{
     arguments::{TlsArguments, parse_duration, split_endpoint_list},
     commands::daemon::{LogFormat, start_logging},
+    commands::fleet_backup::check_served_cuts,
     exit_status::ExitStatus,
     output::{escape_bytes, format_state, print_line, print_table},
 };
@@ -193,6 +194,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return run_watcher(&arguments).await;
     };
     let endpoints = choose_endpoints(&arguments, directory).await?;
+    if !arguments.accept_data_loss.is_empty() {
+        check_served_cuts(&endpoints, &arguments.tls.build_client_options()?, arguments.timeout).await?;
+    }
     let options = CoordinatorOptions {
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,

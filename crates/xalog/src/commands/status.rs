@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use xalog_client::{AdminClient, ClientError, ClientOptions, find_leader_address, split_endpoint};
 use xalog_proto::{NodeState, NodeStatus};
 
+use super::fleet_backup::check_restored_cuts;
 use crate::{
     arguments::{ConnectionArguments, split_endpoint_list},
     exit_status::ExitStatus,
@@ -15,8 +16,8 @@ use crate::{
 
 /// Show the state of one node or many
 ///
-/// The exit status is 0 only if every node, or one member of each group, is serving, and no two addresses
-/// serve the same store.
+/// The exit status is 0 only if every node, or one member of each group, is serving, no two addresses
+/// serve the same store, and the stores of a restored fleet are from one cut.
 #[derive(Args)]
 pub struct Arguments {
     /// Several nodes, instead of --endpoint
@@ -213,6 +214,10 @@ pub async fn run(Arguments { mut endpoints, json, connection }: Arguments) -> an
         )?;
     }
     check_unique_stores(&endpoints, &results)?;
+    let nodes = endpoints.iter().zip(&results);
+    check_restored_cuts(
+        nodes.filter_map(|(endpoint, result)| Some((endpoint.trim(), result.as_ref().ok()?))),
+    )?;
     match failures.iter().max_by_key(|&&status| status as u8) {
         Some(status) => {
             Err(status.with_message(format!("not serving: {} of {store_count} nodes", failures.len())))

@@ -1,10 +1,12 @@
 //! The fleet forms of `backup` and `restore`. `docs/backup.md` describes them.
 
 mod backup;
+mod cut_check;
 mod directory;
 mod in_doubt;
 mod restore;
 
 pub use backup::back_up_fleet;
+pub use cut_check::{check_restored_cuts, check_served_cuts};
 pub use directory::{FleetDirectory, FleetManifest, StoreEntry};
 pub use restore::{FleetRestoreArguments, restore_fleet};

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use xalog_client::AdminClient;
+use xalog_coordinator::Coordinator;
+
 use super::*;
 use crate::support::group::TestGroup;
 
@@ -69,6 +72,10 @@ async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_
     ])
     .assert_success();
     group.start_members().await;
+    // The members that started empty know the cut too.
+    group.transfer_leadership(1).await;
+    let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
+    assert_eq!(status.unwrap().restored_cut.unwrap().store_ids, [hex::decode(store_id).unwrap()]);
     let client = group.connect_to_leader().await;
     assert_eq!(
         [try_get(&client, "before").await.unwrap(), try_get(&client, "after").await.unwrap()],
@@ -103,4 +110,57 @@ async fn verify_compares_every_store_with_the_fleet_manifest() {
     ])
     .assert_success();
     verify_backup().assert_failure(8, "but the fleet's cut is at");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_and_resolve_fail_unless_all_stores_are_restored_from_one_cut_with_the_same_decisions() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    let store_ids = [0, 1].map(|node_index| fleet.get_store_id(node_index));
+    let coordinator_path = fleet.get_path("coordinator");
+    let coordinator =
+        Coordinator::open(&coordinator_path, &fleet.cluster.get_endpoints(), Default::default())
+            .await
+            .unwrap();
+    assert!(coordinator.recover(LONG_TIMEOUT).await.is_complete());
+    coordinator.close().await;
+    drop(coordinator);
+    fleet.back_up().assert_success();
+    fleet.restore_backup("earlier", &[]).assert_success();
+    fleet.commit_everywhere("later").await;
+    for node_index in 0..2 {
+        fleet.prepare_branch("in-doubt", node_index).await;
+    }
+    fleet.back_up().assert_success();
+    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.restore_backup("committed", &["--commit=1:in-doubt:"]).assert_success();
+    let serve_store = async |fleet: &mut Fleet, node_index: usize, name: &str| {
+        fleet.cluster.nodes[node_index].data_directory = fleet.get_path(name).join(&store_ids[node_index]);
+        fleet.cluster.nodes[node_index].restart().unwrap();
+        fleet.wait_until_ready().await;
+    };
+    let resolve_arguments = [
+        "resolve",
+        "--directory",
+        coordinator_path.to_str().unwrap(),
+        "--accept-data-loss",
+        &store_ids.join(","),
+    ];
+
+    serve_store(&mut fleet, 0, "restored").await;
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
+    for name in ["earlier", "committed"] {
+        serve_store(&mut fleet, 1, name).await;
+        let expected_message = format!("but {} from cut", fleet.get_endpoint(1));
+        fleet.run_command(&["status"]).assert_failure(8, &expected_message);
+        fleet.run_command(&resolve_arguments).assert_failure(8, &expected_message);
+    }
+    serve_store(&mut fleet, 1, "restored").await;
+    fleet.run_command(&["status"]).assert_success();
+    fleet.run_command(&resolve_arguments).assert_success();
+
+    // An operator who has no better backup accepts the split.
+    let path = fleet.get_path("earlier").join(&store_ids[1]);
+    run_xalog(&["accept-data-loss", "--data-directory", path.to_str().unwrap()]).assert_success();
+    serve_store(&mut fleet, 1, "earlier").await;
+    fleet.run_command(&["status"]).assert_success();
 }

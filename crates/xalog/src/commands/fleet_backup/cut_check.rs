@@ -1,0 +1,55 @@
+//! Checks that the stores of a restored fleet belong together. Each machine restores its store alone, so only
+//! a command that reaches them all can tell.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::join_all;
+use xalog_client::{AdminClient, Client, ClientOptions};
+use xalog_proto::NodeStatus;
+
+use crate::{exit_status::ExitStatus, output::escape_bytes};
+
+/// Fails if one store was restored from a cut that another, although it is part of it, does not serve.
+pub fn check_restored_cuts<'a>(nodes: impl Iterator<Item = (&'a str, &'a NodeStatus)>) -> Result<()> {
+    let stores: Vec<_> = nodes
+        .filter_map(|(endpoint, status)| {
+            Some((endpoint, &status.point.as_ref()?.store_id, &status.restored_cut))
+        })
+        .collect();
+    for (endpoint, _, cut) in &stores {
+        let Some(cut) = cut else { continue };
+        for (other_endpoint, _, other_cut) in
+            stores.iter().filter(|(_, store_id, _)| cut.store_ids.contains(store_id))
+        {
+            let difference = match other_cut {
+                Some(other_cut) if other_cut.name.is_empty() || other_cut.name == cut.name => continue,
+                Some(other_cut) => format!("from cut {}", other_cut.name),
+                None => "was not".into(),
+            };
+            let message = format!(
+                "{endpoint} was restored from cut {}, but {other_endpoint} {difference}, so their transactions may be \
+                 split; restore both from one backup with the same flags, as docs/backup.md describes",
+                cut.name
+            );
+            return Err(ExitStatus::DamagedStore.with_message(escape_bytes(message.as_bytes())));
+        }
+    }
+    Ok(())
+}
+
+/// [`check_restored_cuts`] for the stores at `endpoints`. Also fails if one does not serve, and so cannot be checked.
+pub async fn check_served_cuts(
+    endpoints: &[String],
+    options: &ClientOptions,
+    timeout: Duration,
+) -> Result<()> {
+    let fetch_status = async |endpoint: &String| {
+        Client::new(endpoint, options.clone())?.wait_until_ready(timeout).await?;
+        AdminClient::new(endpoint, options.clone())?.get_status().await
+    };
+    let statuses =
+        join_all(endpoints.iter().map(fetch_status)).await.into_iter().collect::<Result<Vec<_>, _>>();
+    let statuses = statuses.context("cannot check that every store serves the same cut")?;
+    check_restored_cuts(endpoints.iter().map(String::as_str).zip(&statuses))
+}

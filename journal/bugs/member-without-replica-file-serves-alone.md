@@ -1,7 +1,7 @@
 # The loss of `log/replica` made a member a single node, and stopped a mirror
 
 Status: fixed
-Scripts: groups/member-without-replica-file-serves-alone, mirrors/mirror-with-damaged-replica-file
+Scripts: groups/member-without-replica-file-serves-alone, mirrors/mirror-with-damaged-replica-file, core1/node-without-replica-file-serves-alone
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** without that file, a member or a mirrored node that was started without flags served alone, beside its group. A mirror whose file was damaged or missing did not start.

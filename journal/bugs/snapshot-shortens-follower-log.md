@@ -1,7 +1,7 @@
 # A snapshot replaced a follower's last head segment with a shorter one
 
 Status: fixed
-Scripts: replication/snapshot-shortens-follower-log
+Scripts: replication/snapshot-shortens-follower-log, core1/read-error-lets-replaced-node-serve
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** a follower could not open its current head segment during a routine snapshot, or had lost the file. It took the snapshot's copy, which ends earlier, stayed admitted, and could win an election without 5 to 23 acknowledged commits.

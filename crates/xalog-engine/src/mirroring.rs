@@ -39,6 +39,8 @@ pub struct CheckpointHeader {
 pub struct StorePin {
     /// The file's content. `None` from a rebuild until the next checkpoint.
     pub checkpoint: Option<Vec<u8>>,
+    /// `checkpoint` is `None` because the published file is missing or damaged. A new one replaces it.
+    pub has_lost_checkpoint: bool,
     pub segments: SegmentPin,
     /// Set while a fleet backup chooses the tip up to which it copies these files.
     pub commit_hold: Option<CommitHold>,
@@ -160,6 +162,13 @@ impl Engine {
         let segments = SegmentPin::new(node.log.get_directory());
         // The segments that a checkpoint needs are removed only after the next one is published.
         let is_current = Arc::ptr_eq(&published, &node.checkpointer.get_published());
-        Ok(is_current.then_some(StorePin { checkpoint, segments, commit_hold: None, _tables: published }))
+        let has_lost_checkpoint = published.position.is_some() && checkpoint.is_none();
+        Ok(is_current.then_some(StorePin {
+            checkpoint,
+            has_lost_checkpoint,
+            segments,
+            commit_hold: None,
+            _tables: published,
+        }))
     }
 }

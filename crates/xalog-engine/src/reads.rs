@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use tokio::time::Instant;
+use xalog_log::LogError;
 use xalog_platform::file_system::ReadMode;
 use xalog_proto::ErrorCode;
 
@@ -85,7 +86,7 @@ impl Node {
                     self.counters.add_damaged_read();
                     tracing::error!(%error, "cannot read a value");
                     if !self.get_store_view().repair_from_mirror(&error).await {
-                        return Err(RequestError::new(ErrorCode::DataCorrupted, error.to_string()));
+                        return Err(self.refuse_damaged_value(&error));
                     }
                     read(self, ReadMode::CachedOnly)
                 }
@@ -104,6 +105,17 @@ impl Node {
                 Ok(result) => return Ok(result),
                 Err(next_failure) => failure = next_failure,
             }
+        }
+    }
+
+    /// A value is lost only if no other copy has it, which a node that cannot ask any does not know.
+    fn refuse_damaged_value(&self, error: &LogError) -> RequestError {
+        if self.lifetime.wait_until_stopped().now_or_never().is_some() {
+            self.lifetime.refuse_stopped()
+        } else if self.log.get_replicator().is_some_and(|replicator| !replicator.is_connected()) {
+            RequestError::new(ErrorCode::Unavailable, format!("{error}, and no other copy is reachable"))
+        } else {
+            RequestError::new(ErrorCode::DataCorrupted, error.to_string())
         }
     }
 }

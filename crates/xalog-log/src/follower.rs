@@ -188,9 +188,12 @@ impl FollowerLog {
 
     /// Cuts off a torn tail and deletes unlisted files, once.
     pub fn clean_up(&mut self) -> Result<(), LogError> {
-        let Some(torn_tail) = self.cleanup.take() else { return Ok(()) };
+        let Some(torn_tail) = self.cleanup else { return Ok(()) };
         self.get_directory().delete_unused_files()?;
-        torn_tail.map_or(Ok(()), |torn_tail| self.get_directory().cut_torn_tail(torn_tail))
+        torn_tail.map_or(Ok(()), |torn_tail| self.get_directory().cut_torn_tail(torn_tail))?;
+        // A failed read does not end the process, so the next append must try again.
+        self.cleanup = None;
+        Ok(())
     }
 
     fn parse_batches(&self, mut tip: LogTip, mut bytes: &[u8]) -> Option<Vec<LogTip>> {

@@ -38,6 +38,11 @@ impl From<LogError> for MirrorError {
 }
 
 impl MirrorError {
+    /// See [`LogError::is_resource_exhausted`].
+    pub fn is_resource_exhausted(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Log(error)) if error.is_resource_exhausted())
+    }
+
     pub fn into_remote(self) -> Self {
         match self {
             Self::Store(error) => Self::Refused(error.to_string()),

@@ -1,10 +1,9 @@
 //! Waits for file descriptors or memory, whose lack says nothing about a file.
 
 use tokio::time::{Instant, sleep};
-use xalog_engine::StoreError;
 
 use crate::{
-    error::{MirrorError, Result},
+    error::Result,
     tuning::{EXHAUSTION_RETRY_INTERVAL, EXHAUSTION_TIMEOUT},
 };
 
@@ -13,7 +12,7 @@ pub async fn retry_while_exhausted<T, F: Future<Output = Result<T>>>(attempt: im
     let mut deadline = None;
     loop {
         match attempt().await {
-            Err(MirrorError::Store(StoreError::Log(error)))
+            Err(error)
                 if error.is_resource_exhausted()
                     && deadline.is_none_or(|deadline| Instant::now() < deadline) =>
             {
@@ -22,6 +21,19 @@ pub async fn retry_while_exhausted<T, F: Future<Output = Result<T>>>(attempt: im
                     Instant::now() + EXHAUSTION_TIMEOUT
                 });
                 sleep(EXHAUSTION_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// [`retry_while_exhausted`] for a thread that may block.
+pub fn block_while_exhausted<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = std::time::Instant::now() + EXHAUSTION_TIMEOUT;
+    loop {
+        match attempt() {
+            Err(error) if error.is_resource_exhausted() && std::time::Instant::now() < deadline => {
+                std::thread::sleep(EXHAUSTION_RETRY_INTERVAL)
             }
             result => return result,
         }

@@ -11,20 +11,25 @@ use crate::{
     history::History,
     node::MirroredNode,
     protocol::{Link, Request},
-    state::{Member, Membership, ReplicaState},
+    state::{FormerMember, Member, Membership},
     tuning::{FORMER_MEMBER_TIMEOUT, REMOVAL_RETRY_DELAY},
 };
 
-/// Keeps trying for as long as `engine` runs. `membership` does not list `member`.
-pub fn spawn_removal_notifier(node: &MirroredNode, engine: &Engine, member: Member, membership: Membership) {
-    let Ok(link) = node.connect(&member.address, engine.get_log().get_incarnation()) else { return };
+/// Keeps trying for as long as `engine` runs. `membership` does not list `former`.
+pub fn spawn_removal_notifier(
+    node: &MirroredNode,
+    engine: &Engine,
+    former: FormerMember,
+    membership: Membership,
+) {
+    let Ok(link) = node.connect(&former.member.address, engine.get_log().get_incarnation()) else { return };
     let task_engine = engine.clone();
     node.spawn_task(engine, async move {
         let mut last_message = None;
-        while let Err(error) = notify_removal(&link, &task_engine, &member, &membership).await {
+        while let Err(error) = notify_removal(&link, &task_engine, &former, &membership).await {
             let message = Some(error.to_string());
             if !matches!(error, MirrorError::Unreachable(_)) && message != last_message {
-                tracing::warn!(address = member.address, %error, "cannot tell a mirror that it was dropped");
+                tracing::warn!(address = former.member.address, %error, "cannot tell a mirror that it was dropped");
                 last_message = message;
             }
             sleep(REMOVAL_RETRY_DELAY).await;
@@ -35,11 +40,11 @@ pub fn spawn_removal_notifier(node: &MirroredNode, engine: &Engine, member: Memb
 async fn notify_removal(
     link: &Link,
     engine: &Engine,
-    member: &Member,
+    FormerMember { member, removal_version }: &FormerMember,
     membership: &Membership,
 ) -> Result<()> {
     let status = link.call_for_status(Request::GetStatus).await?;
-    if status.id != member.id || status.membership.version >= membership.version {
+    if status.id != member.id || status.membership.version >= *removal_version {
         return Ok(());
     }
     // A promise would replace the membership of the other history, which the operator may want to keep.
@@ -59,13 +64,17 @@ async fn notify_removal(
 }
 
 /// Precedes a start without mirrors, of a log that ends at `own_tip`. Fails if a former mirror answers, has been added
-/// again since this disk's `state`, and continues its log.
-pub async fn check_former_members(node: &MirroredNode, state: &ReplicaState, own_tip: LogTip) -> Result<()> {
-    let check_member = async |Member { address, .. }: &Member| {
+/// again since this disk's `membership`, and continues its log.
+pub async fn check_former_members(
+    node: &MirroredNode,
+    membership: &Membership,
+    own_tip: LogTip,
+) -> Result<()> {
+    let check_member = async |FormerMember { member: Member { address, .. }, .. }: &FormerMember| {
         let link = node.connect(address, 0)?;
         if let Ok(Ok(status)) = timeout(FORMER_MEMBER_TIMEOUT, link.call_for_status(Request::GetStatus)).await
             && status.has_joined()
-            && status.membership.version > state.membership.version
+            && status.membership.version > membership.version
             && History::from_tip(&status.incarnations, status.tip)
                 .is_some_and(|later| later.contains_tip(own_tip))
         {
@@ -77,5 +86,5 @@ pub async fn check_former_members(node: &MirroredNode, state: &ReplicaState, own
         }
         Ok(())
     };
-    join_all(state.former_members.iter().map(check_member)).await.into_iter().collect()
+    join_all(membership.former_members.iter().map(check_member)).await.into_iter().collect()
 }

@@ -91,6 +91,7 @@ impl Mirror {
         let mut state = self.state.write();
         check_epoch(&state, own_vote.promised_epoch)?;
         self.replica.require_log()?;
+        self.replica.delete_staged_files()?;
         self.change_state(&mut state, |state| {
             // `VERSION_RENEWAL`: no unfinished change of an earlier leader outranks this membership.
             state.membership.version = (state.promised_epoch, 0);
@@ -192,13 +193,16 @@ impl Mirror {
             Request::InspectCopy { salt } => {
                 self.replica.scan_damaged_copy(salt).map(|()| self.get_status())?
             }
-            Request::Promise { store_id, base_version, membership, required_tip, previous_epoch } => {
-                self.update_state(|state| {
+            Request::WaitForWrites => {
+                drop(self.state.write());
+                return Ok((Response::Done, Bytes::new()));
+            }
+            Request::Promise { store_id, base_version, membership, required_tip, previous_epoch } => self
+                .update_state(|state| {
                     let is_new_epoch = is_new_epoch(state, epoch);
                     if !is_new_epoch {
                         check_epoch(state, epoch)?;
                     } else if state.promised_epoch != previous_epoch {
-                        // `UNCHANGED_PROMISE`
                         fail!(
                             Refused,
                             "it has promised epoch {}; expected {previous_epoch}",
@@ -208,8 +212,7 @@ impl Mirror {
                     let max_version = if is_new_epoch { base_version } else { membership.version };
                     state.is_admitted &= self.replica.get_tip() >= required_tip;
                     self.record_promise(state, store_id, epoch, membership, max_version)
-                })?
-            }
+                })?,
             Request::Vote { store_id, membership } => self.update_state(|state| {
                 // `EMPTY_ABSTENTION`
                 if !state.membership.contains_id(state.id) || !membership.contains_id(state.id) {

@@ -24,7 +24,7 @@ use crate::{
     set_state::{MirrorState, SetState},
     split_brain::require_accepted_risk,
     startup::Statuses,
-    state::{Member, MembershipVersion, ReplicaState},
+    state::{FormerMember, Member, MembershipVersion, ReplicaState},
     tuning::MEMBERSHIP_RETRY_DELAY,
 };
 
@@ -334,7 +334,7 @@ impl MirrorSet {
         planned.membership.members.sort_by(|left, right| left.address.cmp(&right.address));
         planned.membership.version =
             (self.engine.get_log().get_incarnation(), stored.membership.version.1 + 1);
-        planned.record_former_members(&stored.membership.members);
+        planned.membership.record_former_members(&stored.membership);
         planned.new_member_ids = stored.list_new_member_ids(&planned.membership, &stored.membership);
         if let Err(error) = self.store.write_state(planned.clone()).await {
             tracing::error!(%error, "cannot record a change of mirrors");
@@ -370,7 +370,8 @@ impl MirrorSet {
             state.new_member_ids.clone_from(&stored.new_member_ids);
         });
         for member in removed {
-            spawn_removal_notifier(&self.node, &self.engine, member, membership.clone());
+            let former = FormerMember { member, removal_version: membership.version };
+            spawn_removal_notifier(&self.node, &self.engine, former, membership.clone());
         }
     }
 }

@@ -174,8 +174,8 @@ impl MirroredNode {
             |agreement| (agreement.state, agreement.statuses),
         );
         self.startup.lock().accepts_split_brain_risk = false;
-        for member in &state.former_members {
-            spawn_removal_notifier(self, engine, member.clone(), state.membership.clone());
+        for former in &state.membership.former_members {
+            spawn_removal_notifier(self, engine, former.clone(), state.membership.clone());
         }
         let files = StoreFiles::new(&self.environment, &self.data_directory);
         let store = OpenStore::new(engine.clone(), files, state);
@@ -281,7 +281,8 @@ impl MirroredNode {
         }
         let agreement =
             Startup { node: self, replica: replica.clone(), state, progress }.reach_agreement().await?;
-        self.environment.run_blocking(move || replica.close()).await;
+        let job = move || replica.delete_staged_files().map(|()| replica.close());
+        run_blocking(&self.environment, job).await?;
         Ok(Some(agreement))
     }
 

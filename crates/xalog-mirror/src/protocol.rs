@@ -112,6 +112,8 @@ pub enum Request {
     InspectCopy {
         salt: Option<u64>,
     },
+    /// Is answered once the requests that were running have ended, so a stalled disk differs from a slow network.
+    WaitForWrites,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

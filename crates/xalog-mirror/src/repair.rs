@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use tokio::sync::mpsc::UnboundedReceiver;
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::mpsc::UnboundedReceiver,
+    time::{sleep, timeout},
+};
 use xalog_engine::TableSummary;
 use xalog_log::{
     Batch, Location, Log, LogDirectory, LogError, ReadError, SegmentId, SegmentPin,
@@ -11,11 +16,13 @@ use xalog_log::{
 use xalog_platform::file_system::ReadMode;
 
 use crate::{
-    error::{Result, fail},
+    error::{MirrorError, Result, fail},
     exhaustion::retry_while_exhausted,
     mirror_set::{MirrorSet, RepairRequest},
     protocol::{Request, run_blocking},
+    set_state::SetState,
     snapshot::{MAX_CHUNK_SIZE, find_readable_header},
+    tuning::{HEARTBEAT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
 /// A mirror may still have a sealed segment of the same number from an earlier node. Without a header
@@ -67,9 +74,11 @@ impl MirrorSet {
         let (link, mut bytes) = (self.connect(address)?, Vec::new());
         for offset in (0..table.length).step_by(MAX_CHUNK_SIZE as usize) {
             let length = (table.length - offset).min(MAX_CHUNK_SIZE.into()) as u32;
-            let chunk =
-                link.call(Request::ReadFile { name: table.file_name.clone(), offset, length }).await?;
-            bytes.extend_from_slice(&chunk);
+            let request = Request::ReadFile { name: table.file_name.clone(), offset, length };
+            let Ok(chunk) = timeout(HEARTBEAT_TIMEOUT, link.call(request)).await else {
+                fail!(Unreachable, "it did not answer within {HEARTBEAT_TIMEOUT:?}")
+            };
+            bytes.extend_from_slice(&chunk?);
         }
         Ok(self.engine.restore_table(table.number, bytes).await?)
     }
@@ -116,18 +125,38 @@ impl MirrorSet {
         }
     }
 
-    async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
+    /// Returns `None` once the mirror has refused, or its session has ended. A failed call shows neither.
+    async fn fetch_batch(&self, address: &str, location: Location) -> Option<Bytes> {
+        let (link, own_address) = (self.connect(address).ok()?, address.to_owned());
         // Only a mirror that this node has matched has the same head segments.
-        let addresses: Vec<String> = {
-            let state = self.state.lock();
-            let matched = state.mirrors.iter().filter(|(_, mirror)| mirror.confirmed_tip.is_some());
-            matched.map(|(address, _)| address.clone()).collect()
+        let is_unmatched = move |state: &SetState| {
+            state.mirrors.get(&own_address).is_none_or(|mirror| mirror.confirmed_tip.is_none())
         };
-        for address in addresses {
-            let Ok(bytes) = self.connect(&address)?.call(Request::ReadBatch { location }).await else {
-                continue;
-            };
-            let set = self.clone();
+        let request_batch = async {
+            loop {
+                match link.call(Request::ReadBatch { location }).await {
+                    Err(MirrorError::Unreachable(_) | MirrorError::Superseded(_)) => {
+                        sleep(SESSION_RETRY_DELAY).await
+                    }
+                    result => return result.ok(),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(is_unmatched) => None,
+            bytes = request_batch => bytes,
+        }
+    }
+
+    async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
+        let addresses: Vec<String> = self.state.lock().mirrors.keys().cloned().collect();
+        // All are asked at once, so that a stalled one delays nothing.
+        let fetch_batch = |address| async move { (address, self.fetch_batch(address, location).await) };
+        let mut replies: FuturesUnordered<_> =
+            addresses.iter().map(String::as_str).map(fetch_batch).collect();
+        while let Some((address, reply)) = replies.next().await {
+            let (Some(bytes), set) = (reply, self.clone()) else { continue };
             let job = move || Ok(overwrite_batch(set.engine.get_log(), location, &bytes)?);
             if run_blocking(&self.node.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");

@@ -28,6 +28,7 @@ use self::{
 };
 use crate::{
     error::{Result, fail},
+    exhaustion::block_while_exhausted,
     protocol::{Link, LocalPeer, Reply, Request, Response},
     snapshot::{FileEntry, MAX_CHUNK_SIZE, Snapshot, StoreFiles, catch_file_damage},
     staging::{Installation, Staging},
@@ -123,6 +124,13 @@ impl Replica {
         Ok(replica)
     }
 
+    /// For a directory that is about to serve, and so receives no snapshot that would do this.
+    pub fn delete_staged_files(&self) -> Result<()> {
+        let _guard = self.removed_segments.lock();
+        self.staging.create_directories()?;
+        self.staging.delete_staged_except(&[])
+    }
+
     /// Unlocks the directory, even if a job of an abandoned transfer still refers to this replica.
     pub fn close(&self) {
         drop(self.close_for_promotion());
@@ -171,9 +179,11 @@ impl Replica {
     }
 
     /// Marks the copy as damaged if the segment is, so that the node sends it again. Returns false, without
-    /// a check, while the copy awaits a repair. Fails only if the process lacks file descriptors or memory.
+    /// a check, while it is unknown what the segment should hold. Fails only if the process lacks file descriptors or memory.
     pub fn check_segment(&self, segment: SegmentId) -> Result<bool> {
-        let Some((directory, Some(tip))) = self.get_log() else { return Ok(false) };
+        let Some((directory, Some(tip))) = self.get_log() else {
+            return self.check_segment_of_damaged_copy(segment);
+        };
         let find_damage = || directory.find_segment_damage(segment, 0, tip);
         if (segment.is_head() && segment > tip.last_batch.segment) || find_damage()?.is_none() {
             return Ok(true);
@@ -387,7 +397,8 @@ impl Replica {
             }
             let old_manifest = directory.get_manifest();
             self.staging.commit_installation(&mut installation)?;
-            let result = self.staging.rename_files(&installation).and_then(|()| {
+            let result = block_while_exhausted(|| {
+                self.staging.rename_files(&installation)?;
                 self.staging.merge_manifest(&installation, &directory)?;
                 self.staging.finish_installation(&installation)
             });
@@ -411,8 +422,9 @@ impl Replica {
         let error = LogError::from_corruption(&self.files.log_directory, 0u64, "an installation has failed");
         *content = Content::Damaged(content.describe_damage(error));
         removed_segments.clear();
-        self.apply_to_closed_log(&installation).map_err(convert_to_final_error)?;
-        match open_log(&self.files)? {
+        self.damaged_names.lock().clear();
+        block_while_exhausted(|| self.apply_to_closed_log(&installation)).map_err(convert_to_final_error)?;
+        match block_while_exhausted(|| Ok(open_log(&self.files)?))? {
             Content::Damaged(damage) => *content = Content::Damaged(Damage { reached_tip, ..damage }),
             reopened if reopened.get_reached_tip() >= reached_tip => *content = reopened,
             _ => fail!(Refused, "the log no longer reaches {reached_tip:?} after an installation"),

@@ -19,8 +19,8 @@ use crate::{
     snapshot::MAX_CHUNK_SIZE,
     state::Membership,
     tuning::{
-        CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
-        SESSION_RETRY_DELAY,
+        CATCH_UP_CHECK_INTERVAL, CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT,
+        MAX_STREAMED_SEGMENT_COUNT, SESSION_RETRY_DELAY,
     },
 };
 
@@ -57,6 +57,17 @@ async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) ->
                 link.epoch
             );
         }
+    }
+}
+
+/// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.
+async fn watch_writes(link: &Link) -> Result<Infallible> {
+    loop {
+        sleep(CATCH_UP_CHECK_INTERVAL).await;
+        let Ok(result) = timeout(HEARTBEAT_TIMEOUT, link.call(Request::WaitForWrites)).await else {
+            fail!(Unreachable, "it has not finished a write within {HEARTBEAT_TIMEOUT:?}")
+        };
+        result?;
     }
 }
 
@@ -146,7 +157,11 @@ impl Session<'_> {
                 self.update(|mirror| {
                     mirror.cleaning_budget = mirror.cleaning_budget.filter(|_| needs_snapshot)
                 });
-                self.send_catch_up_snapshots(&link).await?
+                tokio::select! {
+                    biased;
+                    result = self.send_catch_up_snapshots(&link) => result?,
+                    error = watch_writes(&link) => return error,
+                }
             }
         };
         tokio::select! {

@@ -304,8 +304,13 @@ impl Startup<'_> {
         }
         check_histories(&self.replica, &self.state.membership, base, statuses)?;
         if self.replaces_node(base, statuses.values()) {
+            // An epoch writes its first batch after every member has promised it.
+            let tips = statuses.values().map(|status| status.reached_tip).chain([self.replica.get_tip()]);
+            let last_epoch = tips.max().flatten().map_or(0, |tip| tip.incarnation);
+            let is_complete =
+                |status: &ReplicaStatus| status.is_admitted && status.promised_epoch >= last_epoch;
             let incomplete = statuses.iter().filter(|(address, status)| {
-                is_member(address, status) && !status.is_admitted && !self.was_this_copy(base, address)
+                is_member(address, status) && !is_complete(status) && !self.was_this_copy(base, address)
             });
             let reason =
                 "its copy is incomplete, and records that only it and the lost node had would be missing";
@@ -363,7 +368,7 @@ impl Startup<'_> {
         if let Some(own_tip) =
             self.replica.get_tip().filter(|_| statuses.is_empty() && base.members.is_empty())
         {
-            check_former_members(self.node, &self.state, own_tip).await?;
+            check_former_members(self.node, &self.state.membership, own_tip).await?;
         }
         let store_id = self.get_store_id().expect("a complete copy names its store");
         let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
@@ -480,26 +485,19 @@ impl Startup<'_> {
         );
         members.sort_by(|left, right| left.address.cmp(&right.address));
         let version = if members == base.members { base.version } else { (epoch, 0) };
-        let membership = Membership { version, members, has_elections: false };
-        let mut new_member_ids = self.state.list_new_member_ids(&membership, &base);
-        new_member_ids.retain(|id| !statuses.values().any(|status| status.id == *id && status.is_admitted));
-        let mut state = ReplicaState {
-            role: Role::Node,
-            membership,
-            dropped_addresses,
-            new_member_ids,
-            ..self.state.clone()
-        };
+        let mut membership =
+            Membership { version, members, has_elections: false, former_members: Vec::new() };
         // Dropping every mirror of a stopped node also detaches a copy of its directory, which must
         // not take over the mirrors of the original.
         let is_detached = self.state.role == Role::Node
             && statuses.is_empty()
-            && self.state.list_remaining_addresses().is_empty();
-        if is_detached && !base.members.is_empty() {
-            state.former_members.clear();
-        } else {
-            state.record_former_members(&base.members);
+            && self.state.list_remaining_addresses().is_empty()
+            && !base.members.is_empty();
+        if !is_detached {
+            membership.record_former_members(&base);
         }
-        state
+        let mut new_member_ids = self.state.list_new_member_ids(&membership, &base);
+        new_member_ids.retain(|id| !statuses.values().any(|status| status.id == *id && status.is_admitted));
+        ReplicaState { role: Role::Node, membership, dropped_addresses, new_member_ids, ..self.state.clone() }
     }
 }

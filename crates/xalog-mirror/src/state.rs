@@ -43,6 +43,14 @@ pub struct Member {
 /// The epoch of the node that chose the members, and the count of its earlier choices.
 pub type MembershipVersion = (u64, u64);
 
+/// A mirror that has left the membership, and may not know it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerMember {
+    pub member: Member,
+    /// The first version without it. A mirror that has a later one has been told, or added again.
+    pub removal_version: MembershipVersion,
+}
+
 /// The mirrors that may hold the only other copy of an acknowledged record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -51,9 +59,11 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// These are the three members of a group, its leader included.
     pub has_elections: bool,
+    /// Oldest first. Every member has them, so that a successor goes on telling them.
+    pub former_members: Vec<FormerMember>,
 }
 
-/// The file has no field for `has_elections`, which follows from the role.
+/// The file has no field for `has_elections`, which follows from the role. `former_members` come later.
 mod stored_membership {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -65,11 +75,24 @@ mod stored_membership {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Membership, D::Error> {
         let (version, members) = Deserialize::deserialize(deserializer)?;
-        Ok(Membership { version, members, has_elections: false })
+        Ok(Membership { version, members, ..Membership::default() })
     }
 }
 
 impl Membership {
+    /// Records the members and former members of `previous` that this membership does not list.
+    pub fn record_former_members(&mut self, previous: &Self) {
+        let removal_version = self.version;
+        let removed =
+            previous.members.iter().map(|member| FormerMember { member: member.clone(), removal_version });
+        let mut former_members: Vec<_> = previous.former_members.iter().cloned().chain(removed).collect();
+        former_members.retain(|FormerMember { member, .. }| {
+            !self.contains_id(member.id) && !self.contains_address(&member.address)
+        });
+        former_members.drain(..former_members.len().saturating_sub(MAX_FORMER_MEMBER_COUNT));
+        self.former_members = former_members;
+    }
+
     pub fn find_id(&self, address: &str) -> Option<u64> {
         self.members.iter().find(|member| member.address == address).map(|member| member.id)
     }
@@ -97,12 +120,8 @@ pub struct ReplicaState {
     pub is_admitted: bool,
     /// Of a node: members that the operator has dropped, and that it no longer waits for.
     pub dropped_addresses: Vec<String>,
-    /// Of a node: mirrors that have left the membership and may not know it, oldest first. In the file
-    /// they follow the other fields, and release 0.1.0 wrote none.
-    #[serde(skip)]
-    pub former_members: Vec<Member>,
     /// Of a node: the epochs that it chose while it had every acknowledged record, and that a mirror may
-    /// still hold as its promise. In the file they follow `former_members`.
+    /// still hold as its promise. In the file they follow the former members.
     #[serde(skip)]
     pub own_epochs: Vec<u64>,
     /// Of a node: members that it has listed but never admitted. A member leaves this list before it counts,
@@ -121,21 +140,9 @@ impl ReplicaState {
             membership: Membership::default(),
             is_admitted: false,
             dropped_addresses: Vec::new(),
-            former_members: Vec::new(),
             own_epochs: Vec::new(),
             new_member_ids: Vec::new(),
         }
-    }
-
-    /// Records those of `previous_members` that the membership no longer lists.
-    pub fn record_former_members(&mut self, previous_members: &[Member]) {
-        let Self { membership, former_members, .. } = self;
-        former_members.retain(|member| !previous_members.contains(member));
-        former_members.extend_from_slice(previous_members);
-        former_members.retain(|member| {
-            !membership.contains_id(member.id) && !membership.contains_address(&member.address)
-        });
-        former_members.drain(..former_members.len().saturating_sub(MAX_FORMER_MEMBER_COUNT));
     }
 
     /// Returns [`Self::new_member_ids`] after a change of the membership from `previous` to `planned`.

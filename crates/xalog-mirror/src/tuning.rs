@@ -23,6 +23,8 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A mirror answers a heartbeat only between appends, so this also limits one sync.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
+/// Each check delays a catch-up by one write.
+pub const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 /// A mirror that lags further is sent batches from the disk.

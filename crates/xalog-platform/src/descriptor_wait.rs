@@ -18,9 +18,14 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Blocks while the process or the machine has no free file descriptor.
 pub fn open_with_retries(options: &fs::OpenOptions, path: &Path) -> io::Result<fs::File> {
+    wait_for_descriptor(path, || options.open(path))
+}
+
+/// [`open_with_retries`] for any way to `open` the path.
+pub fn wait_for_descriptor<T>(path: &Path, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let mut deadline = None;
     loop {
-        match options.open(path) {
+        match open() {
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
                 let deadline = *deadline.get_or_insert_with(|| {
                     tracing::warn!(%error, ?path, "waiting up to {TIMEOUT:?} for a free file descriptor");

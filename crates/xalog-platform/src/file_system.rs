@@ -21,7 +21,7 @@ use rustix::{
 };
 
 use crate::{
-    descriptor_wait::open_with_retries,
+    descriptor_wait::{open_with_retries, wait_for_descriptor},
     page_loader,
     random_access_file::{self, RandomAccessFile},
 };
@@ -301,7 +301,9 @@ impl FileSystem for OsFileSystem {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        wait_for_descriptor(path, || fs::read_dir(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {

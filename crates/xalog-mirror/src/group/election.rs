@@ -246,7 +246,13 @@ impl Election {
 
     /// Only a leader that can open connections to this member keeps it from timing out.
     pub fn receive_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        if self.record_peer(heartbeat)
+        // A copy of a member's directory has its ID too. The member is the process that answers at its address.
+        let ReplicaStatus { id, process_id, .. } = heartbeat.status;
+        let is_copy = self
+            .list_reachable_peers()
+            .any(|peer| peer.status.id == id && peer.status.process_id != process_id);
+        if !is_copy
+            && self.record_peer(heartbeat)
             && !self.is_leader()
             && self.is_current_leader(&self.peers[&heartbeat.status.id].heartbeat)
         {
@@ -493,7 +499,8 @@ mod tests {
     impl Group {
         fn new() -> Self {
             let members = (0..3).map(|id| Member { address: format!("member-{id}"), id }).collect();
-            let membership = Membership { version: (1 << 32, 0), members, has_elections: true };
+            let membership =
+                Membership { version: (1 << 32, 0), members, has_elections: true, ..Membership::default() };
             let mut group = Self([0, 1, 2].map(|id| {
                 let mut election = Election::new();
                 election.observe_follower(ReplicaStatus {
@@ -548,6 +555,18 @@ mod tests {
         assert!(group.run_ticks(100, |_, _| true).is_empty());
         assert!(group.run_ticks(ELECTION_TIMEOUT_TICKS - 1, isolate_leader).is_empty());
         assert_eq!(group.run_ticks(1, isolate_leader), [1]);
+    }
+
+    #[test]
+    fn a_copy_of_the_leaders_directory_does_not_depose_it() {
+        let mut group = Group::new();
+        assert!(group.run_ticks(10, |_, _| true).is_empty());
+        let mut copy = Election::new();
+        copy.observe_follower(ReplicaStatus { process_id: Some(7), ..group.0[0].status.clone() });
+        for follower in &mut group.0[1..] {
+            follower.receive_heartbeat(&copy.create_heartbeat());
+        }
+        assert!(group.run_ticks(ELECTION_TIMEOUT_TICKS - 2, isolate_leader).is_empty());
     }
 
     /// Member 2 restarts, is admitted, and then follows a growing log with a lag of `lag_tick_count`.

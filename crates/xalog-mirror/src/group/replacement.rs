@@ -87,6 +87,24 @@ impl MirrorSet {
         Ok(())
     }
 
+    /// Returns whether the follower that is not at `old_address` answers now, and has every batch sent so far.
+    /// Otherwise the store would depend on a follower that has failed since its last confirmation.
+    async fn confirm_retained_follower(&self, old_address: &str) -> bool {
+        let (log, old_address, tip) =
+            (self.engine.get_log(), old_address.to_owned(), self.state.lock().sent_tip);
+        let round = log.get_epoch_rounds().get_next_round();
+        log.request_epoch_round(round);
+        let has_answered = move |state: &SetState| {
+            state.list_members().any(|(address, mirror)| {
+                *address != old_address
+                    && state.is_counting(mirror)
+                    && mirror.confirmed_tip >= Some(tip)
+                    && mirror.confirmed_round >= round
+            })
+        };
+        timeout(REPLACEMENT_TIMEOUT, self.state.wait_until(has_answered)).await.is_ok()
+    }
+
     /// An empty directory at a member's address has a new ID, so it replaces that member too.
     pub async fn replace_members(&self, mut stored: ReplicaState) {
         loop {
@@ -94,6 +112,9 @@ impl MirrorSet {
             let guard = self.replacement_lock.lock().await;
             let replacement = self.state.lock().find_replacement().map(|(new, old)| (new, old.clone()));
             let Some((new_member, old_address)) = replacement else { continue };
+            if !self.confirm_retained_follower(&old_address).await {
+                continue;
+            }
             // `RETAINED_LOG`: what only the old follower has confirmed must be on the retained one.
             let tip = self.state.modify(|state| {
                 state.leaving_id = stored.membership.find_id(&old_address);

@@ -194,6 +194,22 @@ impl Replica {
         Ok(())
     }
 
+    /// [`Self::check_segment`] while the copy awaits its repair, which then replaces this segment too if necessary.
+    pub(super) fn check_segment_of_damaged_copy(&self, segment: SegmentId) -> Result<bool> {
+        let _guard = self.removed_segments.lock();
+        let (Some(_), Some(tip)) = (self.get_damage(), self.get_reached_tip()) else { return Ok(false) };
+        let end_offset = if segment == tip.next_batch.segment { tip.next_batch.offset } else { u32::MAX };
+        let reader = self.create_scanner(None).open_segment(segment)?;
+        let result =
+            reader.map(|mut reader| catch_file_damage(reader.find_damage(0, end_offset))).transpose()?;
+        let is_intact = matches!(result, Some(Some(None)));
+        if !is_intact {
+            tracing::error!(%segment, "the copy is damaged in another segment");
+            self.damaged_names.lock().insert(segment.to_string());
+        }
+        Ok(true)
+    }
+
     /// The tip, or that after the last batch which a damaged copy is known to have had.
     pub fn get_reached_tip(&self) -> Option<LogTip> {
         self.content.lock().get_reached_tip()

@@ -7,7 +7,7 @@ use xalog_log::{LogTip, Manifest, SegmentPin};
 
 use super::Session;
 use crate::{
-    error::{MirrorError, Result},
+    error::{MirrorError, Result, fail},
     protocol::Link,
     snapshot::Snapshot,
     space_policy::CleaningBudget,
@@ -118,6 +118,11 @@ impl Session<'_> {
 
     async fn send_checkpoint(&self, link: &Link, transfer: &Transfer) -> Result<()> {
         let (pin, snapshot) = self.set.store.pin_snapshot_for_mirror().await?;
+        if pin.has_lost_checkpoint {
+            // Without one, the snapshot would make every mirror delete its index.
+            self.set.engine.write_checkpoint().await?;
+            fail!(Refused, "the node's checkpoint was damaged or missing, and it has written another");
+        }
         self.wait_for_confirmation(snapshot.tip).await;
         transfer.copy_files(&snapshot, &TransferProgress::default()).await?;
         let _guard = self.set.installation_lock.read().await;

@@ -12,7 +12,7 @@ use xalog_engine::{LOG_DIRECTORY_NAME, mirroring::REPLICA_FILE_NAME, ownership::
 use xalog_log::{IoAction, IoContext, LogError, metadata_file};
 use xalog_platform::Environment;
 
-use super::{ReplicaState, Role};
+use super::{FormerMember, Member, MembershipVersion, ReplicaState, Role};
 
 /// Its existence overrides the stored admission.
 const REVOCATION_FILE_NAME: &str = "unadmitted";
@@ -37,8 +37,12 @@ fn delete_durably(environment: &Environment, data_directory: &Path, name: &str) 
 }
 
 impl ReplicaState {
+    /// Format 2 added the second and third fields, and format 3 the others.
     fn encode(&self) -> Vec<u8> {
-        metadata_file::encode(&(self, &self.former_members, &self.own_epochs, &self.new_member_ids))
+        let former_members = self.membership.former_members.iter();
+        let (members, removal_versions): (Vec<_>, Vec<_>) =
+            former_members.map(|former| (&former.member, former.removal_version)).unzip();
+        metadata_file::encode(&(self, members, &self.own_epochs, &self.new_member_ids, removal_versions))
     }
 
     fn read_file(environment: &Environment, path: &Path) -> Result<Option<Self>, LogError> {
@@ -48,13 +52,18 @@ impl ReplicaState {
         let (mut state, remainder) = metadata_file::decode_prefix::<Self>(&bytes, path)?;
         state.membership.has_elections = state.role == Role::Member;
         let mut remainder = &bytes[remainder];
+        let (mut members, mut removal_versions) = (Vec::<Member>::new(), Vec::<MembershipVersion>::new());
         if !remainder.is_empty() {
-            ((state.former_members, state.own_epochs), remainder) =
-                metadata_file::decode_fields(remainder, path)?;
+            ((members, state.own_epochs), remainder) = metadata_file::decode_fields(remainder, path)?;
         }
         if !remainder.is_empty() {
-            (state.new_member_ids, _) = metadata_file::decode_fields(remainder, path)?;
+            ((state.new_member_ids, removal_versions), _) = metadata_file::decode_fields(remainder, path)?;
         }
+        removal_versions.resize(members.len(), state.membership.version);
+        let former_members = members.into_iter().zip(removal_versions);
+        state.membership.former_members = former_members
+            .map(|(member, removal_version)| FormerMember { member, removal_version })
+            .collect();
         Ok(Some(state))
     }
 
@@ -140,7 +149,6 @@ mod tests {
     use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
 
     use super::*;
-    use crate::state::Member;
 
     #[tokio::test]
     async fn a_file_is_read_with_and_without_its_later_fields() {
@@ -148,14 +156,18 @@ mod tests {
         let environment = SimulatedScheduler::new(1).create_environment(&disk);
         let first_state = ReplicaState::new(&environment, Role::Node);
         let mut second_state = first_state.clone();
-        second_state.record_former_members(&[Member { address: "mirror:7430".into(), id: 7 }]);
-        assert_ne!(second_state, first_state);
+        let member = Member { address: "mirror:7430".into(), id: 7 };
+        second_state
+            .membership
+            .former_members
+            .push(FormerMember { member: member.clone(), removal_version: (0, 0) });
         second_state.own_epochs.push(1 << 32);
-        let state = ReplicaState { new_member_ids: vec![8], ..second_state.clone() };
+        let mut state = ReplicaState { new_member_ids: vec![8], ..second_state.clone() };
+        state.membership.former_members[0].removal_version = (1, 2);
         state.write(&environment, directory).unwrap();
         assert_eq!(ReplicaState::read(&environment, directory).unwrap(), Some(state));
 
-        let second_fields = (&second_state, &second_state.former_members, &second_state.own_epochs);
+        let second_fields = (&second_state, vec![member], &second_state.own_epochs);
         for (bytes, expected_state) in [
             (metadata_file::encode(&first_state), &first_state),
             (metadata_file::encode(&second_fields), &second_state),

@@ -137,3 +137,22 @@ fn replacement_waits_until_the_retained_follower_has_every_acknowledged_record()
         assert!(has_record(RETAINED_INDEX).await);
     });
 }
+
+/// Its last confirmation covers the whole log, but it could not store the new membership.
+#[test]
+fn replacement_keeps_the_old_follower_while_the_retained_one_is_silent() {
+    run_schedule(async |fixture| {
+        let (engine, leader) = (&fixture.leader_engine, &fixture.processes[LEADER_INDEX].member);
+        sleep(Duration::from_secs(5)).await;
+        fixture.processes[RETAINED_INDEX].pause_tasks();
+        fixture.start_replacement().await;
+        sleep(Duration::from_secs(3)).await;
+        assert!(leader.list_member_addresses().contains(&format_address(REMOVED_INDEX)));
+        for _ in 0..100 {
+            let commit = engine.get_log().wait_until_durable(engine.request_batch());
+            let result = timeout(Duration::from_millis(400), commit).await;
+            assert!(matches!(result, Ok(Ok(()))), "seed {}: the replacement blocks a commit", fixture.seed);
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+}

@@ -1,10 +1,19 @@
-//! A mirror whose files are unreadable or damaged keeps every batch that it has confirmed.
+//! Snapshots and repairs when files are unreadable or damaged, or a disk stalls.
 
-use std::time::Duration;
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use tokio::time::sleep;
-use xalog_log::batch::BATCH_HEADER_SIZE;
-use xalog_platform::simulated_scheduler::build_runtime;
+use xalog_log::{LogError, SegmentId, batch::BATCH_HEADER_SIZE};
+use xalog_mirror::promote_mirror;
+use xalog_platform::{
+    simulated_disk::{Fault, FaultEffect, IoKind, SimulatedDisk},
+    simulated_scheduler::build_runtime,
+};
+use xalog_proto::Response;
+use xalog_simulation::requests::{build_get, build_read};
 
 use crate::mirror_setup::{CAPACITY, Setup, start_idle_store};
 
@@ -61,9 +70,126 @@ fn one_pass_of_the_scrub_finds_every_damaged_segment() {
         // The pass begins while no node can repair the first segment.
         sleep(Duration::from_secs(60)).await;
         setup.start_node().await;
-        let is_repaired = || {
-            paths.iter().zip(&intact_segments).all(|(path, bytes)| disk.read_file(path).starts_with(bytes))
+        setup.wait_for_mirror().await;
+        for (path, bytes) in paths.iter().zip(&intact_segments) {
+            assert!(disk.read_file(path).starts_with(bytes), "the mirror counts, but {path:?} is damaged");
+        }
+    });
+}
+
+fn damage_first_value(setup: &Setup) {
+    let path = setup.get_engine().get_log().get_segment_path(SegmentId::from_head_number(0));
+    let offset = setup.node_disk.read_file(&path).windows(100).position(|bytes| bytes == [7; 100]).unwrap();
+    setup.node_disk.flip_bit(&path, offset as u64, 0);
+}
+
+async fn read_first_row(setup: &Setup) -> Response {
+    let request = build_read(vec![build_get(&0u64.to_be_bytes(), false)]);
+    setup.wait_for("the read", setup.get_engine().handle_request(request, &"client".into())).await.response
+}
+
+#[test]
+fn a_repair_that_no_mirror_has_refused_is_not_reported_as_corruption() {
+    for stops_node in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(1, CAPACITY).await;
+            setup.write_rows([0], Some(7)).await;
+            damage_first_value(&setup);
+            setup.network.state.lock().stalled_batch_index = Some(0);
+            let interrupt_repair = async {
+                sleep(Duration::from_secs(1)).await;
+                if stops_node {
+                    setup.get_engine().get_log().fail_with(LogError::Closed)
+                } else {
+                    setup.stop_mirror(0)
+                }
+            };
+            let (response, ()) = tokio::join!(read_first_row(&setup), interrupt_repair);
+            assert!(matches!(&response, Response::Error(error) if error.retryable), "{response:?}");
+        });
+    }
+}
+
+#[test]
+fn a_stalled_mirror_does_not_block_a_repair() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, CAPACITY).await;
+        setup.write_rows([0], Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        damage_first_value(&setup);
+        setup.network.state.lock().stalled_batch_index = Some(0);
+        let response = read_first_row(&setup).await;
+        assert!(matches!(response, Response::Read(_)), "{response:?}");
+    });
+}
+
+#[test]
+fn a_damaged_checkpoint_of_the_node_does_not_delete_the_index_of_its_mirror() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows([0], Some(1)).await;
+        setup.get_engine().write_checkpoint().await.unwrap();
+        let path = PathBuf::from("/data/index/checkpoint");
+        let has_checkpoint = || setup.mirror_disks[0].list_files("/data/index").contains(&path);
+        setup.wait_until("the snapshot", has_checkpoint).await;
+        setup.node_disk.flip_bit(&path, 20, 0);
+        // Any change of the manifest sends a snapshot.
+        setup.get_engine().get_log().set_property("name", Some("value")).unwrap();
+        let has_property = || {
+            assert!(has_checkpoint());
+            setup.mirror_disks[0].read_file("/data/log/manifest").windows(5).any(|bytes| bytes == b"value")
         };
-        setup.wait_until("the repair", is_repaired).await;
+        setup.wait_until("the next snapshot", has_property).await;
+    });
+}
+
+#[test]
+fn an_installation_waits_for_file_descriptors() {
+    for skip_count in 0..8 {
+        build_runtime().block_on(async {
+            let mut setup = Setup::start(1, CAPACITY).await;
+            setup.write_rows(0..2, Some(1)).await;
+            let fault = Fault::fail_next(IoKind::Open, "/log/head");
+            setup.mirror_disks[0].schedule_fault(Fault {
+                effect: FaultEffect::Exhaustion,
+                skip_count,
+                ..fault
+            });
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            setup.write_rows([2], Some(1)).await;
+            setup.audit_mirror().await;
+        });
+    }
+}
+
+#[test]
+fn a_catch_up_ends_when_the_disk_of_the_mirror_stalls() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.network.state.lock().stalled_write_index = Some(0);
+        setup.restart_mirror_on(0, SimulatedDisk::new(3));
+        let is_reported = || {
+            let error = setup.get_node().list_mirrors()[0].last_error.clone();
+            error.is_some_and(|error| error.contains("has not finished a write"))
+        };
+        setup.wait_until("the timeout", is_reported).await;
+        setup.network.state.lock().stalled_write_index = None;
+        setup.wait_for_mirror().await;
+    });
+}
+
+#[test]
+fn a_promoted_mirror_deletes_the_files_of_an_unfinished_snapshot() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.crash_node();
+        setup.stop_mirror(0);
+        setup.node_disk = setup.mirror_disks[0].clone();
+        let path = PathBuf::from("/data/log/sealed-000000000000.segment.1-2.partial");
+        setup.node_disk.write_file(&path, &[0; 100]);
+        promote_mirror(&setup.create_environment(&setup.node_disk), Path::new("/data"), &[], false).unwrap();
+        setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
+        assert!(!setup.node_disk.list_files("/data/log").contains(&path));
     });
 }

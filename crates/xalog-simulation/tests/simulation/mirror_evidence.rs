@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::MAX_UNCONFIRMED_BATCH_COUNT;
-use xalog_mirror::{MirroredNode, protocol::MirrorPhase};
+use xalog_mirror::{MirroredNode, drop_mirrors_offline, promote_mirror, protocol::MirrorPhase};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_simulation::DATA_DIRECTORY;
 
@@ -286,6 +286,64 @@ fn a_missing_or_damaged_state_file_is_restored_from_its_copy() {
                 setup.write_rows([1], Some(1)).await;
                 setup.audit_mirror().await;
             }
+        });
+    }
+}
+
+#[test]
+fn a_replacement_waits_for_a_mirror_that_lacks_the_promise_of_the_latest_log() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        let image = setup.mirror_disks[0].fork(1);
+        setup.crash_node();
+        setup.start_node().await;
+        sleep(Duration::from_secs(5)).await;
+        setup.crash_node();
+        setup.restart_mirror_on(0, image);
+        setup.node_disk = SimulatedDisk::new(3);
+        assert_restart_waits(&setup, "its copy is incomplete").await;
+    });
+}
+
+#[test]
+fn a_successor_tells_a_mirror_that_was_dropped_while_it_was_down() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.stop_mirror(0);
+        drop_mirror(setup.get_node(), 0, false).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        setup.crash_node();
+        setup.node_disk = SimulatedDisk::new(3);
+        setup.open_engine(setup.create_node_with_mirrors(1..2)).await;
+        setup.start_mirror(0);
+        setup.wait_until("the notification", || !setup.get_mirror_status(0).is_admitted).await;
+    });
+}
+
+/// The copy is of the node and detached from its mirror, or of that mirror and promoted.
+#[test]
+fn a_copy_does_not_fence_a_mirror_that_the_original_has_added_again() {
+    for is_promoted in [false, true] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(2).await;
+            drop_mirror(setup.get_node(), 0, false).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let copy = if is_promoted { &setup.mirror_disks[1] } else { &setup.node_disk }.fork(1);
+            add_mirror(setup.get_node(), 0).await;
+            setup.wait_for_mirror().await;
+
+            copy.crash_process();
+            let (environment, path) = (setup.create_environment(&copy), Path::new(DATA_DIRECTORY));
+            if is_promoted {
+                promote_mirror(&environment, path, &[], false).unwrap();
+            } else {
+                drop_mirrors_offline(&environment, path, &["1".into()], true).unwrap();
+            }
+            setup.node_disk = copy;
+            try_start(&setup.create_node_with_mirrors(0..0)).await.unwrap().unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let epoch = setup.get_engine().get_log().get_incarnation();
+            assert_eq!(setup.get_mirror_status(0).promised_epoch, epoch);
         });
     }
 }

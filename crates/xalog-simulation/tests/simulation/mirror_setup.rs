@@ -38,6 +38,10 @@ pub struct NetworkState {
     /// The mirror that receives no `Promise` request.
     pub lost_promise_index: Option<usize>,
     pub lost_promise_calls: Vec<Call>,
+    /// The mirror that never answers `ReadBatch`.
+    pub stalled_batch_index: Option<usize>,
+    /// The mirror that never finishes `WriteFile`, and so never answers `WaitForWrites`.
+    pub stalled_write_index: Option<usize>,
 }
 
 /// A mirror's address is its index. Delays the files of snapshots, and not the batches.
@@ -65,6 +69,14 @@ impl Peer for Connection {
             matches!(call.request, Request::Promise { .. }) && state.lost_promise_index == Some(index);
         if is_lost {
             state.lost_promise_calls.push(call.clone());
+        }
+        let stalled_index = match call.request {
+            Request::ReadBatch { .. } => state.stalled_batch_index,
+            Request::WriteFile { .. } | Request::WaitForWrites => state.stalled_write_index,
+            _ => None,
+        };
+        if stalled_index == Some(index) {
+            return Box::pin(std::future::pending());
         }
         let delay = if self.is_for_files { state.file_delay } else { Duration::ZERO };
         Box::pin(async move {

@@ -126,3 +126,13 @@ async fn a_resolver_does_not_cancel_a_running_prepare() {
     assert_eq!(result.unwrap_err().state(), BranchState::Active);
     assert_eq!(vote.await.unwrap(), BranchState::Prepared);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no outcome satisfies it")]
+async fn bounds_between_two_outcomes_fail_the_increment() {
+    let node = TestNode::create(get_small_options());
+    node.start("holder", vec![increment("slots", 10)], Prepare).await.unwrap();
+    let increment = Increment { key: "slots".into(), delta: 1, minimum: Some(3), maximum: Some(7) };
+    let result = node.start("x", vec![Operation { kind: Some(Kind::Increment(increment)) }], Commit).await;
+    assert_eq!(get_code(result), ErrorCode::ConditionFailed, "no outcome satisfies it");
+}

@@ -36,8 +36,9 @@ final class PreviousObjectStore {
         String type = System.getProperty(TYPE_PROPERTY);
         if (type == null) {
             Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
+            Path idFile = directory.resolve(idFileName);
             RunHistory.importPreviousLog(
-                    log, directory.resolve(idFileName), () -> readFiles(directory.resolve(settings.getLocalOSRoot())));
+                    log, idFile, () -> readFiles(directory.resolve(settings.getLocalOSRoot()), Files.exists(idFile)));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -54,8 +55,12 @@ final class PreviousObjectStore {
      * Bypasses the store, which takes an empty file or a failed listing for no record. An empty file may be a decision
      * that a crash erased. Narayana cannot load it and marks it as expired, which keeps its branches in doubt.
      */
-    private static Map<String, byte[]> readFiles(Path root) throws IOException {
+    private static Map<String, byte[]> readFiles(Path root, boolean hasIdFile) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
+        // Narayana's other stores create root, so only these show that it has held decisions.
+        if (hasIdFile || Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)))) {
+            ProcessHistory.addImportRecord(records);
+        }
         if (Files.notExists(root)) {
             return records;
         }
@@ -73,6 +78,7 @@ final class PreviousObjectStore {
 
     private static Map<String, byte[]> readStore(ObjectStoreAPI store) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
+        ProcessHistory.addImportRecord(records);
         store.start();
         try {
             InputObjectState types = new InputObjectState();

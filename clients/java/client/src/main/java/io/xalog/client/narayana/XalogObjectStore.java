@@ -43,6 +43,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
             try {
                 PreviousObjectStore.importRecords(log, name);
+                new ProcessHistory(log).recordCurrentProcess();
             } catch (IOException exception) {
                 log.close();
                 throw new UncheckedIOException(

@@ -19,6 +19,8 @@ import io.xalog.v1.ExecuteRequest;
 import io.xalog.v1.ResourceManagerGrpc;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** Runs {@link DefaultSettingsProcess} against the nodes of one test. */
 abstract class ApplicationFixture extends NodeFixture {
     static final String STORE_PACKAGE = "com.arjuna.ats.internal.arjuna.objectstore.";
+    static final String FILE_STORE = "PutObjectStoreDirHere/ShadowNoFileLockStore/";
 
     final List<XalogNode> nodes = new ArrayList<>();
     private byte orphanCount;
@@ -91,7 +94,10 @@ abstract class ApplicationFixture extends NodeFixture {
 
     /** Returns when a new JVM's manager has scanned the second node, which must have one branch in doubt. */
     ChildProcess runRecoveryScan(Manager manager, String directoryName, String name) throws Exception {
-        // The rollback of this branch shows the scan. It names no log, as in release 0.1.
+        // The rollback of this branch shows the scan. It names no log, as in release 0.1, and Narayana claims it only
+        // after an import, which the ID file causes.
+        Path storeDirectory = directory.resolve(directoryName).resolve(FILE_STORE);
+        Files.writeString(Files.createDirectories(storeDirectory).resolve("xalog-" + name + ".id"), "0".repeat(16));
         Xid orphanXid = prepareOrphan(manager, name, "");
         Map<String, String> properties = new HashMap<>(manager.getRequiredProperties(name));
         properties.putAll(Map.of("com.atomikos.icatch.max_timeout", "200",

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -79,6 +80,34 @@ class CrashRecoveryTest extends ParticipantsFixture {
         clients = nodes.stream().map(this::createClient).toList();
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         assertOutcomes(false);
+    }
+
+    private ChildProcess restartWithoutTheLog(Manager manager) throws IOException {
+        try (ChildProcess jvm = startManager(manager)) {
+            runStep(jvm, "book");
+        }
+        Files.move(directory.resolve("log"), directory.resolve("lost-log"));
+        return startManager(manager);
+    }
+
+    @Test
+    void narayanaLeavesEveryBranchOfALostLogInDoubt() throws Exception {
+        ChildProcess jvm = restartWithoutTheLog(Manager.NARAYANA);
+        // Each lasts at least the orphanSafetyInterval, after which Narayana would roll PostgreSQL's branches back.
+        for (int index = 0; index < 4; index++) {
+            runStep(jvm, "scan");
+        }
+        assertBookingsAreAtTheirSteps();
+    }
+
+    /** Expected to fail: see journal/bugs/old-log-rolls-back-database-branch.md. */
+    @Test
+    void knownBugAtomikosRollsBackTheDatabaseBranchesOfALostLog() throws Exception {
+        restartWithoutTheLog(Manager.ATOMIKOS);
+        waitUntil("Atomikos rolls back PostgreSQL's branches", () -> queryCount("pg_prepared_xacts") == 0);
+        String key = new Booking(Participant.NODE_0, Participant.POSTGRES, Step.BETWEEN_COMMITS).getKey();
+        assertEquals(1, readCounter(Participant.NODE_0, key));
+        assertEquals(0, readCounter(Participant.POSTGRES, key));
     }
 
     private void assertOutcomes(boolean areAllDecided) throws SQLException {

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogImportTest extends ApplicationFixture {
     private static final String LOG_ID = "0123456789abcdef";
     private static final String STORE_TYPE_PROPERTY = "ObjectStoreEnvironmentBean.objectStoreType";
-    private static final String FILE_STORE = "PutObjectStoreDirHere/ShadowNoFileLockStore/";
 
     /** Without the adapter, a manager writes the log that it wrote under releases 0.1 and 0.2. */
     private void crashWithOwnLog(Manager manager, Map<String, String> properties) throws Exception {

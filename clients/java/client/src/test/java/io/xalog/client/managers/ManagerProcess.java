@@ -3,6 +3,7 @@ package io.xalog.client.managers;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
@@ -25,7 +26,7 @@ import org.postgresql.xa.PGXADataSource;
 
 /**
  * The JVM that the crash tests kill. It runs a manager with its recovery, and obeys lines on standard input:
- * "book" takes every booking to its step, and "resume" lets them continue.
+ * "book" takes every booking to its step, "resume" lets them continue, and "scan" runs a scan of Narayana's.
  */
 final class ManagerProcess {
     private final List<XalogClient> clients;
@@ -51,6 +52,8 @@ final class ManagerProcess {
         for (String command = input.readLine(); command != null; command = input.readLine()) {
             if (command.equals("book")) {
                 process.startBookings();
+            } else if (command.equals("scan")) {
+                RecoveryManager.manager().scan();
             } else {
                 process.resumeBookings();
             }

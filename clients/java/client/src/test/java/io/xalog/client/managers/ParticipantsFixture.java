@@ -34,7 +34,7 @@ abstract class ParticipantsFixture extends NodeFixture {
         sql.createStatement().execute("CREATE TABLE increments (key text)");
     }
 
-    private long queryCount(String tableAndCondition) throws SQLException {
+    long queryCount(String tableAndCondition) throws SQLException {
         try (Statement statement = sql.createStatement();
                 ResultSet result = statement.executeQuery("SELECT count(*) FROM " + tableAndCondition)) {
             result.next();

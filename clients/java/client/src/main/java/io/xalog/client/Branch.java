@@ -1,6 +1,7 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.CommitResponse;
 import io.xalog.v1.Completion;
@@ -45,8 +46,10 @@ final class Branch {
     /** The node may have received a request to prepare or commit, so only it knows the branch's state. */
     private volatile boolean isCompleting;
     private volatile boolean hasTimedOut;
-    /** The branch voted read-only, or it is certain to roll back, even if it is completing. */
-    private volatile boolean hasNoEffect;
+    /** The branch is certain to roll back, even if it is completing. */
+    private volatile boolean isRolledBack;
+    /** It voted read-only, or committed without operations. */
+    private volatile boolean isReadOnly;
     /** The response to a prepare that the manager has not called yet. Until it does, the branch cannot commit. */
     private volatile Supplier<BranchState> earlyVote;
     private volatile Supplier<CommitResponse> earlyCommit;
@@ -123,11 +126,34 @@ final class Branch {
 
     /** Whether the branch's writes have taken effect, or still could without a further prepare. */
     boolean mayCommit() {
-        return isCompleting && !hasNoEffect;
+        return isCompleting && !isRolledBack && !isReadOnly;
+    }
+
+    boolean isReadOnly() {
+        return isReadOnly;
+    }
+
+    /** The outcome of its transaction. A retry cannot replace a rollback-only branch that it did not start. */
+    Outcome getOutcome(TransactionAttempt observer) {
+        if (isRolledBack) {
+            return Outcome.ROLLED_BACK;
+        }
+        if (isCompleting || isReadOnly) {
+            return Outcome.POSSIBLY_COMMITTED;
+        }
+        return failure != null && observer == attempt ? Outcome.ROLLED_BACK : Outcome.ACTIVE;
+    }
+
+    /** Another thread, or code outside the retried work, may have started the branch. */
+    private void addToCurrentAttempt() {
+        TransactionAttempt current = TransactionAttempt.findCurrent();
+        if (current != null && current != attempt) {
+            current.addBranch(this);
+        }
     }
 
     void recordRollbackDecision() {
-        hasNoEffect = true;
+        isRolledBack = true;
     }
 
     /** An operator may have committed the branch before its rollback. */
@@ -166,6 +192,7 @@ final class Branch {
     }
 
     private List<OperationResult> runOperations(Supplier<List<Operation>> supplier, boolean mayBuffer) {
+        addToCurrentAttempt();
         synchronized (executionLock) {
             if (isCompleting) {
                 throw new IllegalStateException("XID " + xid + " is already prepared or committed");
@@ -198,10 +225,12 @@ final class Branch {
      * false while any branch of the transaction has locks left to acquire.
      */
     BranchState prepare(boolean mayVoteReadOnly) {
+        addToCurrentAttempt();
         synchronized (executionLock) {
             try {
                 checkCanCommit();
                 if (isEmpty()) {
+                    isReadOnly = true;
                     return BranchState.BRANCH_STATE_READ_ONLY;
                 }
                 Supplier<BranchState> request = earlyVote;
@@ -212,7 +241,7 @@ final class Branch {
                 }
                 BranchState vote = sendRequest(true, request);
                 if (vote == BranchState.BRANCH_STATE_READ_ONLY) {
-                    hasNoEffect = true;
+                    isReadOnly = true;
                 }
                 return vote;
             } catch (XalogException exception) {
@@ -277,10 +306,14 @@ final class Branch {
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
     void commitOnePhase() {
+        long commitStartNanos = System.nanoTime();
+        addToCurrentAttempt();
         synchronized (executionLock) {
             try {
                 checkCanCommit();
-                if (!isEmpty()) {
+                if (isEmpty()) {
+                    isReadOnly = true;
+                } else {
                     sendExecute(List.of(), Completion.COMPLETION_COMMIT);
                 }
             } catch (XalogException exception) {
@@ -289,7 +322,7 @@ final class Branch {
                     abort();
                     throw exception;
                 }
-                if (!client.resolveOutcome(xid)) {
+                if (!OutcomeResolver.resolveCommit(client.getNode(), xid, commitStartNanos)) {
                     recordRollbackDecision();
                     throw exception;
                 }

@@ -8,9 +8,11 @@ import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetStoreInfoRequest;
 import io.xalog.v1.GetStoreInfoResponse;
 import io.xalog.v1.ResourceManagerGrpc;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -69,6 +71,25 @@ final class LeaderSearch implements AutoCloseable {
             }
         }
 
+        private boolean isRefused() {
+            return error != null && !error.getRetryable();
+        }
+
+        /** Empty unless the latest result states it. */
+        private ByteString getStatedStoreId() {
+            if (response != null) {
+                return response.getPoint().getStoreId();
+            }
+            return error == null ? ByteString.EMPTY : error.getStoreId();
+        }
+
+        private String describeResult() {
+            if (response != null) {
+                return address + ": it serves, but is outdated or not confirmed by most of the endpoint's addresses";
+            }
+            return address + ": " + (error == null ? "no response" : error.getMessage());
+        }
+
         private void closeChannel() {
             if (channel != null) {
                 channel.shutdownNow();
@@ -97,8 +118,10 @@ final class LeaderSearch implements AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final Map<String, Probe> probes = new LinkedHashMap<>();
     private final BlockingQueue<Runnable> results = new LinkedBlockingQueue<>();
+    /** Set by the first answer of a leader, if storeId is empty. */
+    private long storeCheckDeadlineMillis = Long.MAX_VALUE;
 
-    /** An empty storeId accepts any store. */
+    /** An empty storeId accepts the store of most configured addresses. */
     LeaderSearch(MemberSet members, Function<String, ManagedChannel> channelFactory, ByteString storeId) {
         this.members = members;
         this.channelFactory = channelFactory;
@@ -117,21 +140,26 @@ final class LeaderSearch implements AutoCloseable {
         while (getElapsedMillis() < deadlineMillis && shouldContinue.getAsBoolean()) {
             receiveResult();
             for (Probe probe : probes.values()) {
-                if (probe.response != null && isAcceptable.test(probe.response.getPoint().getIncarnation())) {
-                    return acceptLeader(probe);
-                }
-                // Any other address may have passed from a replaced member to another store.
-                if (probe.error != null && !probe.error.getRetryable() && members.isHintedLeader(probe.address)) {
-                    throw new XalogException(probe.error, false, null);
+                if (probe.response != null && isAcceptable.test(probe.response.getPoint().getIncarnation())
+                        && (!storeId.isEmpty() || isEndpointStore(probe))) {
+                    members.recordMembers(probe.response.getMemberAddressesList());
+                    return probes.remove(probe.address).channel;
                 }
             }
             sendDueProbes();
+            // Any other address may have passed from a replaced member to another store.
+            for (String address : members.listHintedLeaders(storeId)) {
+                Probe probe = probes.get(address);
+                if (probe != null && probe.isRefused()) {
+                    throw new XalogException(probe.error, false, null);
+                }
+            }
         }
         throw combineFailures();
     }
 
     private void sendDueProbes() {
-        members.listAddresses().forEach(address -> probes.computeIfAbsent(address, Probe::new).sendIfDue());
+        members.listAddresses(storeId).forEach(address -> probes.computeIfAbsent(address, Probe::new).sendIfDue());
     }
 
     private void receiveResult() throws InterruptedException {
@@ -141,41 +169,46 @@ final class LeaderSearch implements AutoCloseable {
         }
     }
 
-    private ManagedChannel acceptLeader(Probe leader) throws InterruptedException {
-        members.recordMembers(leader.response.getMemberAddressesList());
-        if (storeId.isEmpty()) {
-            checkUnreportedAddresses(leader);
+    /**
+     * Whether a client without a store ID may pin the leader's store. Most configured addresses must be its members.
+     * Another store may have taken a replaced member's address, but if there are more addresses than members, two
+     * stores are joined by + instead of a comma.
+     */
+    private boolean isEndpointStore(Probe leader) {
+        storeCheckDeadlineMillis = Math.min(storeCheckDeadlineMillis, getElapsedMillis() + STORE_CHECK_TIMEOUT_MILLIS);
+        ByteString leaderId = leader.getStatedStoreId();
+        List<Probe> configured = members.getConfiguredAddresses().stream().map(probes::get).toList();
+        List<String> memberAddresses = leader.response.getMemberAddressesList();
+        Function<Probe, ByteString> getStoreId = probe ->
+                probe.getStatedStoreId().isEmpty() && memberAddresses.contains(probe.address)
+                        ? leaderId : probe.getStatedStoreId();
+        Map<ByteString, List<Probe>> stores =
+                new HashMap<>(configured.stream().collect(Collectors.groupingBy(getStoreId)));
+        List<Probe> unidentified = Objects.requireNonNullElse(stores.remove(ByteString.EMPTY), List.of());
+        int majority = configured.size() / 2 + 1;
+        boolean isMajorityPossible =
+                stores.values().stream().anyMatch(store -> store.size() + unidentified.size() >= majority);
+        boolean hasMajority = Objects.requireNonNullElse(stores.remove(leaderId), List.of()).size() >= majority;
+        boolean hasExtraAddresses = configured.size() > memberAddresses.size();
+        if (!stores.isEmpty() && (hasMajority && hasExtraAddresses || !isMajorityPossible)) {
+            String otherAddress = stores.values().iterator().next().get(0).address;
+            throw XalogException.createInvalidArgument(leader.address + " and " + otherAddress
+                    + " serve different stores, but + joins the members of one store");
         }
-        return probes.remove(leader.address).channel;
-    }
-
-    /** Otherwise two stores that are joined by + would get each other's writes. */
-    private void checkUnreportedAddresses(Probe leader) throws InterruptedException {
-        long deadlineMillis = getElapsedMillis() + STORE_CHECK_TIMEOUT_MILLIS;
-        for (String address : members.listUnreportedAddresses()) {
-            Probe other = probes.get(address);
-            while (other.response == null && other.error == null && getElapsedMillis() < deadlineMillis) {
-                receiveResult();
-            }
-            if (other.response != null
-                    && !other.response.getPoint().getStoreId().equals(leader.response.getPoint().getStoreId())) {
-                throw XalogException.createInvalidArgument(leader.address + " and " + address
-                        + " serve different stores, but + joins the members of one store");
-            }
-        }
+        boolean isCheckPending = hasExtraAddresses && getElapsedMillis() < storeCheckDeadlineMillis
+                && unidentified.stream().anyMatch(probe -> probe.error == null);
+        return hasMajority && !isCheckPending;
     }
 
     private XalogException combineFailures() {
-        List<Error> errors = probes.values().stream().map(probe -> probe.error).filter(error -> error != null).toList();
-        boolean hasFollower = errors.stream().anyMatch(error -> error.getCode() == ErrorCode.ERROR_CODE_NOT_LEADER);
-        for (Error error : errors) {
-            if (!error.getRetryable() && !hasFollower) {
-                return new XalogException(error, false, null);
-            }
+        boolean hasFollower = probes.values().stream()
+                .anyMatch(probe -> probe.error != null && probe.error.getCode() == ErrorCode.ERROR_CODE_NOT_LEADER);
+        // One refusal may come from another store at a replaced member's address.
+        List<Probe> refused = probes.values().stream().filter(Probe::isRefused).toList();
+        if (2 * refused.size() > probes.size() && !hasFollower) {
+            return new XalogException(refused.get(0).error, false, null);
         }
-        String reasons = probes.values().stream()
-                .map(probe -> probe.address + ": " + (probe.error == null ? "no response" : probe.error.getMessage()))
-                .collect(Collectors.joining("; "));
+        String reasons = probes.values().stream().map(Probe::describeResult).collect(Collectors.joining("; "));
         return XalogException.createUnavailable("no member leads (" + reasons + ")", false, null);
     }
 

@@ -5,6 +5,7 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -39,6 +40,25 @@ public abstract class ManagerAdapter {
 
     /** This thread's transaction, compared by identity. Null if it has none. */
     protected abstract Object getCurrentTransaction();
+
+    /** The state of this thread's transaction, compared by equals. Null if it has none. */
+    protected abstract ManagedTransaction findManagedTransaction();
+
+    /** Must run on each thread that works in a transaction, so that {@link Retries} learns of every commit. */
+    protected final void reportCurrentTransaction() {
+        TransactionAttempt attempt = TransactionAttempt.findCurrent();
+        if (attempt != null) {
+            attempt.addTransaction(this::findManagedTransaction);
+        }
+    }
+
+    /** This thread's transactions, at most one of each manager. */
+    static List<ManagedTransaction> listCurrentTransactions() {
+        return INSTALLED.values().stream()
+                .map(ManagerAdapter::findManagedTransaction)
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
     /**
      * Called when a branch starts. Returns equal values for the branches of one transaction that the manager will

@@ -1,9 +1,12 @@
 package io.xalog.client;
 
+import com.google.protobuf.ByteString;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -12,8 +15,11 @@ final class MemberSet {
     /** Never dropped, because the addresses that members report may be unreachable from here. */
     private final List<String> configuredAddresses;
     private List<String> reportedAddresses = List.of();
-    /** The NOT_LEADER that names the leader of the highest epoch. */
-    private Error leaderHint;
+    /**
+     * By store ID, the NOT_LEADER that names the leader of the highest epoch. An address may have passed from a
+     * replaced member to another store, whose epochs are unrelated.
+     */
+    private final Map<ByteString, Error> leaderHints = new HashMap<>();
     private boolean hasFollower;
 
     /** endpoint is HOST:PORT, or several of those joined by +. */
@@ -30,21 +36,28 @@ final class MemberSet {
         return configuredAddresses.get(0);
     }
 
-    synchronized Set<String> listAddresses() {
+    List<String> getConfiguredAddresses() {
+        return configuredAddresses;
+    }
+
+    /** Omits the hints that are known to be for another store than storeId, unless that is empty. */
+    synchronized Set<String> listAddresses(ByteString storeId) {
         Set<String> addresses = new LinkedHashSet<>(configuredAddresses);
         addresses.addAll(reportedAddresses);
-        if (leaderHint != null) {
-            addresses.add(leaderHint.getLeaderAddress());
+        addresses.addAll(listHintedLeaders(storeId));
+        // A follower states no store before it has one, or if it runs release 0.2.
+        if (leaderHints.containsKey(ByteString.EMPTY)) {
+            addresses.add(leaderHints.get(ByteString.EMPTY).getLeaderAddress());
         }
         return addresses;
     }
 
-    synchronized List<String> listUnreportedAddresses() {
-        return configuredAddresses.stream().filter(address -> !reportedAddresses.contains(address)).toList();
-    }
-
-    synchronized boolean isHintedLeader(String address) {
-        return leaderHint != null && leaderHint.getLeaderAddress().equals(address);
+    /** The addresses that the followers of storeId name, or those of any store if it is empty. */
+    synchronized List<String> listHintedLeaders(ByteString storeId) {
+        return leaderHints.values().stream()
+                .filter(hint -> storeId.isEmpty() || hint.getStoreId().equals(storeId))
+                .map(Error::getLeaderAddress)
+                .toList();
     }
 
     synchronized void recordMembers(List<String> memberAddresses) {
@@ -58,10 +71,9 @@ final class MemberSet {
         }
         synchronized (this) {
             hasFollower = true;
-            boolean isLatest = leaderHint == null
-                    || Long.compareUnsigned(leaderHint.getLeaderEpoch(), error.getLeaderEpoch()) <= 0;
-            if (isLatest && !error.getLeaderAddress().isEmpty()) {
-                leaderHint = error;
+            if (!error.getLeaderAddress().isEmpty()) {
+                leaderHints.merge(error.getStoreId(), error, (known, reported) ->
+                        Long.compareUnsigned(known.getLeaderEpoch(), reported.getLeaderEpoch()) > 0 ? known : reported);
             }
         }
         return true;

@@ -178,10 +178,10 @@ final class NodeApi {
             try {
                 return isFirstAttempt ? firstResponse.get() : callOnce(request);
             } catch (XalogException exception) {
-                if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE || connection.isClosed()) {
+                if (isAnswer(exception) || connection.isClosed()) {
                     throw exception;
                 }
-                if (System.nanoTime() - startNanos >= retryDuration.toNanos()) {
+                if (!exception.isRetryable() || System.nanoTime() - startNanos >= retryDuration.toNanos()) {
                     resendInBackground(request);
                     throw exception;
                 }
@@ -189,6 +189,12 @@ final class NodeApi {
                 new CompletableFuture<>().completeOnTimeout(null, RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS).join();
             }
         }
+    }
+
+    /** Whether the failure is the right store's answer to a decision, so that a repetition would get the same. */
+    private static boolean isAnswer(XalogException failure) {
+        return failure.wasSent() && !failure.getError().getRetryable()
+                && failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE;
     }
 
     private void resendInBackground(MultiplexRequest.Builder request) {
@@ -204,7 +210,7 @@ final class NodeApi {
                 callOnce(decision.toBuilder());
             } catch (XalogException exception) {
                 // The manager's recovery gets any other answer again, and reports it.
-                if (exception.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE || !exception.wasSent()) {
+                if (!isAnswer(exception)) {
                     throw exception;
                 }
             }

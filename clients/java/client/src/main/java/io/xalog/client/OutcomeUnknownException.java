@@ -5,8 +5,9 @@ import io.xalog.v1.ErrorCode;
 import javax.transaction.xa.Xid;
 
 /**
- * A one-phase commit got no response, and the node stayed unreachable for the request timeout. It is not
- * retryable, because the commit may have taken effect; {@link XalogClient#resolveOutcome} finds out.
+ * A one-phase commit got no response, and the node stayed unreachable for the request timeout, or the
+ * outcome may have expired. It is not retryable, because the commit may have taken effect;
+ * {@link XalogClient#resolveOutcome} asks again.
  */
 public final class OutcomeUnknownException extends XalogException {
     private static final long serialVersionUID = 1L;
@@ -14,12 +15,16 @@ public final class OutcomeUnknownException extends XalogException {
     private final io.xalog.v1.Xid xid;
 
     OutcomeUnknownException(XalogXid xid, XalogException cause) {
-        super(createError(xid, cause), true, cause);
+        this(xid, cause.getError().getMessage(), cause);
+    }
+
+    OutcomeUnknownException(XalogXid xid, String reason, XalogException cause) {
+        super(createError(xid, reason), true, cause);
         this.xid = xid.message();
     }
 
-    private static Error createError(XalogXid xid, XalogException cause) {
-        String message = "the outcome of XID " + xid + " is unknown: " + cause.getError().getMessage();
+    private static Error createError(XalogXid xid, String reason) {
+        String message = "the outcome of XID " + xid + " is unknown: " + reason;
         return Error.newBuilder().setCode(ErrorCode.ERROR_CODE_UNAVAILABLE).setMessage(message).build();
     }
 

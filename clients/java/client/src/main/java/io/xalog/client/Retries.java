@@ -37,14 +37,15 @@ public final class Retries {
     }
 
     /**
-     * Calls work until it returns. Its exception is rethrown unless a node's retryable failure preceded it, none of
-     * its branches can commit, and the next attempt would start within timeout. Its requests tell the nodes the
-     * work's age and remaining time. A nested call leaves the retry to the outer one.
+     * Calls work until it returns. Its exception is rethrown unless a node's retryable failure preceded it, all of
+     * its transactions have rolled back, and the next attempt would start within timeout. Its requests tell the nodes
+     * the work's age and remaining time. A nested call leaves the retry to the outer one, until that has committed.
      */
     public static <T, E extends Throwable> T callTransaction(Duration timeout, Work<T, E> work) throws E {
         long startNanos = System.nanoTime();
         long deadlineNanos = startNanos + XalogClient.Builder.checkTimeout("timeout", timeout, 1).toNanos();
-        if (TransactionAttempt.findCurrent() != null) {
+        TransactionAttempt outer = TransactionAttempt.findCurrent();
+        if (outer != null && !outer.isAfterCommit()) {
             return work.call();
         }
         long backoffNanos = FIRST_BACKOFF_NANOS;
@@ -56,7 +57,7 @@ public final class Retries {
                 if (exception instanceof XalogException failure) {
                     attempt.recordFailure(failure);
                 }
-                XalogException failure = attempt.findRetryableFailure();
+                XalogException failure = attempt.findRetryableFailure(exception);
                 if (failure == null || !sleepUntil(chooseRetryNanos(failure, backoffNanos), deadlineNanos)) {
                     throw exception;
                 }

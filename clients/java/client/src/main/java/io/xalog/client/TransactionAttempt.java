@@ -1,21 +1,32 @@
 package io.xalog.client;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.ExecuteRequest;
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * One run of the work that {@link Retries} repeats. It observes the branches directly, because a manager's
- * exception says neither why a transaction failed nor, reliably, that it did not commit.
+ * One run of the work that {@link Retries} repeats. It observes the branches and the managers' transactions that the
+ * thread uses, because an exception says neither why a transaction failed nor, reliably, that it did not commit.
  */
 final class TransactionAttempt {
     private static final ThreadLocal<TransactionAttempt> CURRENT = new ThreadLocal<>();
 
     private final long firstStartNanos;
     private final long deadlineNanos;
-    private final List<Branch> branches = new ArrayList<>();
+    /** The work can only suspend these, and use transactions of its own meanwhile. */
+    private final List<ManagedTransaction> callerTransactions = ManagerAdapter.listCurrentTransactions();
+    private final Set<Branch> branches = new LinkedHashSet<>();
+    // The two fields below are used only by the work's thread.
+    private final Set<ManagedTransaction> transactions = new HashSet<>();
+    private boolean isAddingTransaction;
     private XalogException failure;
 
     TransactionAttempt(long firstStartNanos, long deadlineNanos) {
@@ -29,11 +40,12 @@ final class TransactionAttempt {
     }
 
     <T, E extends Throwable> T callWork(Retries.Work<T, E> work) throws E {
+        TransactionAttempt outer = CURRENT.get();
         CURRENT.set(this);
         try {
             return work.call();
         } finally {
-            CURRENT.remove();
+            CURRENT.set(outer);
         }
     }
 
@@ -41,12 +53,25 @@ final class TransactionAttempt {
         branches.add(branch);
     }
 
+    /** lookup may return null, and may call this method again. */
+    void addTransaction(Supplier<ManagedTransaction> lookup) {
+        if (isAddingTransaction) {
+            return;
+        }
+        isAddingTransaction = true;
+        try {
+            ManagedTransaction transaction = lookup.get();
+            if (transaction != null && !callerTransactions.contains(transaction)) {
+                transactions.add(transaction);
+            }
+        } finally {
+            isAddingTransaction = false;
+        }
+    }
+
     /** The branches that started before the first branch of innerBranch's global transaction. */
     synchronized List<Branch> listOuterBranches(Branch innerBranch) {
-        ByteString innerId = innerBranch.getXid().message().getGlobalTransactionId();
-        return branches.stream()
-                .takeWhile(branch -> !branch.getXid().message().getGlobalTransactionId().equals(innerId))
-                .toList();
+        return branches.stream().takeWhile(branch -> !getGlobalId(branch).equals(getGlobalId(innerBranch))).toList();
     }
 
     /** Keeps the first failure, which caused the others, unless a later one forbids a retry. */
@@ -56,10 +81,41 @@ final class TransactionAttempt {
         }
     }
 
-    /** Returns null unless a request failed, and a retry can neither fail the same way nor repeat a commit. */
-    synchronized XalogException findRetryableFailure() {
-        boolean canRetry = failure != null && failure.isRetryable() && branches.stream().noneMatch(Branch::mayCommit);
+    /** Returns null unless a request failed, a retry cannot fail the same way, and everything has rolled back. */
+    synchronized XalogException findRetryableFailure(Exception workFailure) {
+        boolean canRetry = failure != null && failure.isRetryable()
+                && listOutcomes().stream().allMatch(Outcome.ROLLED_BACK::equals)
+                && transactions.stream().noneMatch(transaction -> transaction.hasMixedOutcome(workFailure));
         return canRetry ? failure : null;
+    }
+
+    /** Whether the work cannot be repeated any more, and the thread has left its transaction, as in a commit hook. */
+    boolean isAfterCommit() {
+        return ManagerAdapter.listCurrentTransactions().stream()
+                .allMatch(transaction -> transaction.getOutcome() == Outcome.POSSIBLY_COMMITTED)
+                && listOutcomes().contains(Outcome.POSSIBLY_COMMITTED);
+    }
+
+    /**
+     * One branch's rollback proves that of its transaction. A read-only vote proves nothing, because other resources
+     * may have committed after it.
+     */
+    private synchronized List<Outcome> listOutcomes() {
+        List<Branch> rolledBack =
+                branches.stream().filter(branch -> branch.getOutcome(this) == Outcome.ROLLED_BACK).toList();
+        Set<ByteString> rolledBackIds =
+                rolledBack.stream().map(TransactionAttempt::getGlobalId).collect(Collectors.toSet());
+        Stream<Outcome> branchOutcomes = branches.stream()
+                .filter(branch -> !branch.isReadOnly() || !rolledBackIds.contains(getGlobalId(branch)))
+                .map(branch -> branch.getOutcome(this));
+        Stream<Outcome> transactionOutcomes = transactions.stream()
+                .filter(transaction -> rolledBack.stream().map(Branch::getXid).noneMatch(transaction::hasBranch))
+                .map(ManagedTransaction::getOutcome);
+        return Stream.concat(branchOutcomes, transactionOutcomes).toList();
+    }
+
+    private static ByteString getGlobalId(Branch branch) {
+        return branch.getXid().message().getGlobalTransactionId();
     }
 
     void setTimes(ExecuteRequest.Builder request) {

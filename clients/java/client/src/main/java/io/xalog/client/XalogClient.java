@@ -2,7 +2,6 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.xalog.v1.BranchState;
 import io.xalog.v1.Operation;
 import io.xalog.v1.OperationResult;
 import java.nio.ByteBuffer;
@@ -69,19 +68,11 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
      * Settles a one-phase commit that got no response, and returns whether it took effect. If it did not, it
      * never will: this rolls the branch back, so never call it for a prepared branch.
      *
-     * @throws OutcomeUnknownException if the node stays unreachable for the request timeout
+     * @throws OutcomeUnknownException if the node stays unreachable for the request timeout, or if it has no record
+     *     of the XID and the commit is older than its outcome retention or was sent by another JVM
      */
     public boolean resolveOutcome(Xid xid) {
-        XalogXid validXid = XalogXid.copyOf(xid);
-        try {
-            node.rollback(validXid);
-            return false;
-        } catch (XalogException exception) {
-            if (exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
-                return true;
-            }
-            throw new OutcomeUnknownException(validXid, exception);
-        }
+        return OutcomeResolver.resolveOutcome(node, XalogXid.copyOf(xid));
     }
 
     /** Asks the node for its store ID, as 32 hexadecimal digits. */

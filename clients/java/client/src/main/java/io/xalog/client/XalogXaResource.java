@@ -38,6 +38,11 @@ final class XalogXaResource implements XAResource, Serializable {
     private transient SessionBranches sessionBranches = new SessionBranches();
     /** 0 selects the client's default. */
     private transient volatile int timeoutSeconds;
+    /**
+     * The latest XID whose prepare reported XA_RB*. Atomikos still calls rollback, which must neither wait for a node
+     * that is down nor reach another branch with a duplicate XID.
+     */
+    private transient volatile XalogXid rolledBackXid;
 
     XalogXaResource(XalogClient client, BiPredicate<XalogXid, ByteString> recoveryFilter) {
         this.client = client;
@@ -127,11 +132,12 @@ final class XalogXaResource implements XAResource, Serializable {
                 return XA_OK;
             }
         } catch (XalogException failure) {
-            // Managers do not call rollback after XA_RB*, so that code requires a certain rollback.
+            // Managers need not call rollback after XA_RB*, so that code requires a certain rollback.
             if (!branch.abort()) {
                 throw createException(XAException.XAER_RMFAIL, failure);
             }
             BranchTable.removeBranch(branch);
+            rolledBackXid = xid;
             throw convertBranchFailure(branch);
         }
         BranchTable.removeBranch(branch);
@@ -217,6 +223,9 @@ final class XalogXaResource implements XAResource, Serializable {
             if (!branch.isCompleting() && branch.abort()) {
                 return;
             }
+        } else if (xid.equals(rolledBackXid)) {
+            rolledBackXid = null;
+            return;
         }
         try {
             RollbackResponse response = getClient().getNode().rollback(xid);

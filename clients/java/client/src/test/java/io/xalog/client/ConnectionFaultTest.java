@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -276,5 +277,85 @@ class ConnectionFaultTest extends NodeFixture {
         node.start();
         assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
         assertError(ErrorCode.ERROR_CODE_STALE_STORE, () -> client.get(KEY));
+    }
+
+    /** Atomikos makes that call. */
+    @Test
+    void rollbackAfterARefusedVoteNeedsNoNode() throws Exception {
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        killNode();
+        assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.prepare(xid));
+        resource.rollback(xid);
+    }
+
+    /** The proxy hides the first branch from the second start, as another JVM would. */
+    @Test
+    void rollbackOfADuplicateXidLeavesTheOriginalBranch() throws Exception {
+        preparePut();
+        XAResource original = resource;
+        useProxy(Duration.ofMinutes(1));
+        resource.start(xid, TMNOFLAGS);
+        assertError(ErrorCode.ERROR_CODE_DUPLICATE_XID, () -> session.put(OTHER_KEY, VALUE));
+        assertXaError(XAException.XA_RBPROTO, () -> resource.end(xid, XAResource.TMSUCCESS));
+        assertXaError(XAException.XA_RBPROTO, () -> resource.prepare(xid));
+        resource.rollback(xid);
+        original.commit(xid, false);
+        assertArrayEquals(VALUE, client.get(KEY));
+    }
+
+    @Test
+    void decisionThatAnotherStoreRefusedIsDeliveredToTheRightOne() throws Exception {
+        preparePut();
+        killNode();
+        Files.move(node.getDataDirectory(), directory.resolve("original"));
+        node.createStore();
+        node.start();
+        assertXaError(XAException.XAER_RMFAIL, () -> resource.commit(xid, false));
+        node.kill();
+        Files.move(node.getDataDirectory(), directory.resolve("foreign"));
+        Files.move(directory.resolve("original"), node.getDataDirectory());
+        node.start();
+        XalogClient observer = createClient(node);
+        waitUntil("no branch is in doubt", () -> recoverXids(observer.createSession().getXAResource()).isEmpty());
+        assertArrayEquals(VALUE, observer.get(KEY));
+    }
+
+    @Test
+    void expiredCommitIsNotReportedAsRolledBack() throws Exception {
+        node = startNode("expiring", "--outcome-retention", "2s");
+        useClient(configureClient(node.getEndpoint()));
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        resource.commit(xid, true);
+        waitUntil("the outcome expires",
+                () -> client.getNode().getBranch(xid).getState() == BranchState.BRANCH_STATE_UNSPECIFIED);
+        for (int callCount = 0; callCount < 2; callCount++) {
+            assertThrows(OutcomeUnknownException.class, () -> client.resolveOutcome(xid));
+        }
+    }
+
+    /** The node never learns of the branch, whose only request is its commit. */
+    @Test
+    void lostCommitThatIsYoungerThanTheRetentionIsResolvedAsRolledBack() throws Exception {
+        node = startNode("expiring", "--outcome-retention", "1h");
+        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        client.getStoreId();
+        proxy.discardRequests();
+        proxy.setRefusesConnections(true);
+        OutcomeUnknownException failure = assertThrows(OutcomeUnknownException.class, () -> commitPut(KEY, VALUE));
+        assertFalse(createClient(node).resolveOutcome(failure.getXid()));
+    }
+
+    @Test
+    void commitIsUnknownIfTheClientClosesMeanwhile() throws Exception {
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
+        client.getStoreId();
+        proxy.discardResponses();
+        Future<OutcomeUnknownException> commit =
+                runInBackground(() -> assertThrows(OutcomeUnknownException.class, () -> commitPut(KEY, VALUE)));
+        XalogClient observer = closeAfterTest(XalogClient.newBuilder(node.getEndpoint()).build());
+        waitUntil("the commit takes effect",
+                () -> Retries.callTransaction(Duration.ofMinutes(1), () -> observer.get(KEY)) != null);
+        client.close();
+        assertTrue(observer.resolveOutcome(commit.get().getXid()));
     }
 }

@@ -7,10 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
+import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends NodeFixture {
     /** Longer than any wait of the test, so that only the failure detector can leave a paused leader. */
@@ -42,7 +48,8 @@ class FailoverTest extends NodeFixture {
             return null;
         });
         String newAddress = group.replaceFollower();
-        waitUntil("the client knows the new member", () -> members.listAddresses().contains(newAddress));
+        waitUntil("the client knows the new member",
+                () -> members.listAddresses(ByteString.EMPTY).contains(newAddress));
     }
 
     @Test
@@ -57,5 +64,46 @@ class FailoverTest extends NodeFixture {
 
         useClient(configureClient(endpoint).setStoreId(storeId));
         assertEquals(storeId, client.getStoreId());
+    }
+
+    /** A node of another store has taken the address of the third member, and at first is alone in answering. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reusedAddressDoesNotChooseTheStore(boolean isFollower) throws Exception {
+        XalogGroup group = closeAfterTest(new XalogGroup(directory));
+        String storeId = closeAfterTest(configureClient(group.getEndpoint()).build()).getStoreId();
+        String foreignAddress =
+                isFollower ? closeAfterTest(new XalogGroup(directory)).findFollowerAddress() : node.getEndpoint();
+        List<String> addresses = new ArrayList<>(List.of(foreignAddress));
+        List<FaultProxy> proxies = new ArrayList<>();
+        for (String member : List.of(group.getEndpoint().split("\\+")).subList(0, 2)) {
+            FaultProxy proxy = closeAfterTest(new FaultProxy(member));
+            proxy.setRefusesConnections(true);
+            proxies.add(proxy);
+            addresses.add(proxy.getEndpoint());
+        }
+        String endpoint = String.join("+", addresses);
+        List<XalogClient> clients = List.of(closeAfterTest(configureClient(endpoint).build()),
+                closeAfterTest(configureClient(endpoint).setStoreId(storeId).build()));
+        for (XalogClient member : clients) {
+            assertTrue(assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, member::getStoreId).isRetryable());
+        }
+        proxies.forEach(proxy -> proxy.setRefusesConnections(false));
+        for (XalogClient member : clients) {
+            assertEquals(storeId, Retries.callTransaction(LONG_TIMEOUT, member::getStoreId));
+        }
+    }
+
+    @Test
+    void hintOfAnotherStoreDoesNotReplaceThatOfThePinnedStore() {
+        MemberSet members = new MemberSet("configured:1");
+        for (String store : List.of("own", "foreign", "own")) {
+            members.recordLeaderHint(Error.newBuilder().setCode(ErrorCode.ERROR_CODE_NOT_LEADER)
+                    .setStoreId(ByteString.copyFromUtf8(store))
+                    .setLeaderAddress(store + ":1")
+                    .setLeaderEpoch(store.length())
+                    .build());
+        }
+        assertEquals(Set.of("configured:1", "own:1"), members.listAddresses(ByteString.copyFromUtf8("own")));
     }
 }

@@ -10,7 +10,10 @@ import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
 
 class RetriesTest extends NodeFixture {
@@ -102,5 +105,48 @@ class RetriesTest extends NodeFixture {
             resource.commit(xid, true);
         }));
         assertEquals(1, attemptCount);
+    }
+
+    /** An unknown manager may have committed another resource. */
+    @Test
+    void workIsNotRepeatedAfterAReadOnlyVote() {
+        assertThrows(XalogException.class, () -> runCounted(TIMEOUT, () -> {
+            assertEquals(1, attemptCount);
+            runBranch(xid, branch -> branch.get(KEY));
+            assertEquals(XAResource.XA_RDONLY, resource.prepare(xid));
+            throw createRefusal(Duration.ZERO);
+        }));
+    }
+
+    @Test
+    void workThatCommitsTheBranchOfAnotherThreadIsNotRepeated() {
+        assertThrows(XalogException.class, () -> runCounted(TIMEOUT, () -> {
+            assertEquals(1, attemptCount);
+            runInBackground(() -> {
+                runBranch(xid, branch -> branch.put(KEY, VALUE));
+                return null;
+            }).get();
+            resource.commit(xid, true);
+            throw createRefusal(Duration.ZERO);
+        }));
+    }
+
+    @Test
+    void nestedCallRetriesByItselfOnlyAfterTheOuterCommit() throws Exception {
+        List<String> steps = new ArrayList<>();
+        runCounted(TIMEOUT, () -> {
+            for (String step : List.of("before", "after")) {
+                Retries.runTransaction(TIMEOUT, () -> {
+                    boolean isFirstCall = !steps.contains(step);
+                    steps.add(step);
+                    if (isFirstCall) {
+                        throw createRefusal(Duration.ZERO);
+                    }
+                });
+                commitPut(KEY, VALUE);
+            }
+        });
+        assertEquals(List.of("before", "before", "after", "after"), steps);
+        assertEquals(2, attemptCount);
     }
 }

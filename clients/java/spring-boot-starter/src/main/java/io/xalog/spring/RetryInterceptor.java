@@ -1,25 +1,31 @@
 package io.xalog.spring;
 
 import io.xalog.client.Retries;
+import jakarta.transaction.Status;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.beans.factory.ObjectProvider;
-import org.springframework.transaction.support.TransactionSynchronizationManager;
+import org.springframework.transaction.jta.JtaTransactionManager;
 import org.springframework.util.function.SingletonSupplier;
 
 /** Implements {@link RetryTransaction}. */
 final class RetryInterceptor implements MethodInterceptor {
     /** Lazy, because Spring creates advisors before it can bind properties. */
     private final SingletonSupplier<XalogProperties> properties;
+    private final SingletonSupplier<JtaTransactionManager> manager;
 
-    RetryInterceptor(ObjectProvider<XalogProperties> provider) {
-        properties = SingletonSupplier.of(provider::getObject);
+    RetryInterceptor(
+            ObjectProvider<XalogProperties> propertiesProvider, ObjectProvider<JtaTransactionManager> managerProvider) {
+        properties = SingletonSupplier.of(propertiesProvider::getObject);
+        manager = SingletonSupplier.of(managerProvider::getObject);
     }
 
     @Override
     public Object invoke(MethodInvocation invocation) throws Throwable {
-        if (TransactionSynchronizationManager.isActualTransactionActive()) {
+        // Spring's own flag stays set in the hooks that follow a commit, and is unset if JTA began the transaction.
+        int status = manager.obtain().getTransactionManager().getStatus();
+        if (status == Status.STATUS_ACTIVE || status == Status.STATUS_MARKED_ROLLBACK) {
             return invocation.proceed();
         }
         // An invocation passes each interceptor once, so only a clone begins a new transaction.

@@ -73,9 +73,11 @@ public class XalogAutoConfiguration {
 
     @Bean("xalogRetryAdvisor")
     @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
-    static Advisor createRetryAdvisor(ObjectProvider<XalogProperties> properties) {
+    static Advisor createRetryAdvisor(
+            ObjectProvider<XalogProperties> properties, ObjectProvider<JtaTransactionManager> manager) {
         DefaultPointcutAdvisor advisor = new DefaultPointcutAdvisor(
-                new AnnotationMatchingPointcut(null, RetryTransaction.class, true), new RetryInterceptor(properties));
+                new AnnotationMatchingPointcut(null, RetryTransaction.class, true),
+                new RetryInterceptor(properties, manager));
         advisor.setOrder(RETRY_ORDER);
         return advisor;
     }

@@ -14,6 +14,7 @@ import io.xalog.client.XalogClient;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.PostgresServer;
 import io.xalog.testing.XalogNode;
+import jakarta.transaction.TransactionManager;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import javax.sql.XAConnection;
@@ -41,7 +43,10 @@ import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.env.Environment;
 import org.springframework.transaction.NoTransactionException;
+import org.springframework.transaction.UnexpectedRollbackException;
 import org.springframework.transaction.jta.JtaTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class XalogAutoConfigurationTest {
@@ -172,6 +177,46 @@ class XalogAutoConfigurationTest {
         });
         assertEquals(2, commitAttemptCount.get());
         assertCounters("conflict", 4, 100);
+    }
+
+    @Test
+    void callFromAnAfterCommitHookIsRetried() throws Exception {
+        createSailing("hook", 5);
+        AtomicInteger attemptCount = new AtomicInteger();
+        Callable<?> restartOnce = () -> {
+            if (attemptCount.incrementAndGet() == 1) {
+                servers.get(0).restart();
+            }
+            return null;
+        };
+        application.bookSlot("hook", NO_HOOK, () -> {
+            TransactionSynchronizationManager.registerSynchronization(new TransactionSynchronization() {
+                @Override
+                public void afterCommit() {
+                    assertDoesNotThrow(() -> application.bookSlot("hook", NO_HOOK, restartOnce));
+                }
+            });
+            return null;
+        });
+        assertEquals(2, attemptCount.get());
+        assertCounters("hook", 3, 200);
+    }
+
+    @Test
+    void callFromATransactionThatJtaBeganIsNotRetried() throws Exception {
+        createSailing("jta", 5);
+        AtomicInteger attemptCount = new AtomicInteger();
+        TransactionManager manager = context.getBean(JtaTransactionManager.class).getTransactionManager();
+        manager.begin();
+        try {
+            assertThrows(UnexpectedRollbackException.class, () -> application.bookSlot("jta", NO_HOOK, () -> {
+                assertEquals(1, attemptCount.incrementAndGet());
+                servers.get(0).restart();
+                return null;
+            }));
+        } finally {
+            manager.rollback();
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.xalog.testing;
 
 import java.io.Serializable;
 import java.util.concurrent.Callable;
+import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
@@ -21,10 +22,18 @@ public class HookResource implements XAResource, Serializable {
 
     private final transient Callable<?> prepareHook;
     private final transient Callable<?> commitHook;
+    private transient boolean isHeuristicallyCommitted;
 
     public HookResource(Callable<?> prepareHook, Callable<?> commitHook) {
         this.prepareHook = prepareHook;
         this.commitHook = commitHook;
+    }
+
+    /** Answers a rollback with XA_HEURCOM. */
+    public static HookResource createHeuristicallyCommitted() {
+        HookResource resource = new HookResource(null, null);
+        resource.isHeuristicallyCommitted = true;
+        return resource;
     }
 
     private static void runHook(Callable<?> hook) {
@@ -57,7 +66,10 @@ public class HookResource implements XAResource, Serializable {
     }
 
     @Override
-    public void rollback(Xid xid) {
+    public void rollback(Xid xid) throws XAException {
+        if (isHeuristicallyCommitted) {
+            throw new XAException(XAException.XA_HEURCOM);
+        }
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.xalog.client.atomikos;
 
 import com.atomikos.datasource.xa.XID;
+import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
+import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -51,9 +53,20 @@ final class AtomikosAdapter extends ManagerAdapter {
     }
 
     @Override
-    protected Object getCurrentTransaction() {
+    protected CompositeTransaction getCurrentTransaction() {
         CompositeTransactionManager manager = Configuration.getCompositeTransactionManager();
         return manager == null ? null : manager.getCompositeTransaction();
+    }
+
+    @Override
+    protected ManagedTransaction findManagedTransaction() {
+        CompositeTransaction transaction = getCurrentTransaction();
+        return transaction == null ? null : new AtomikosTransaction(transaction);
+    }
+
+    /** Requires that Atomikos has assembled its components. */
+    void observeTransactions() {
+        ObservedTransactionManager.installListener(this::reportCurrentTransaction);
     }
 
     private static String getTransactionId(Xid xid) {

@@ -4,6 +4,7 @@ import com.arjuna.ats.arjuna.coordinator.ActionManager;
 import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
 import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
+import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
 import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
@@ -11,6 +12,7 @@ import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter.Vote;
 import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
+import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
 import jakarta.transaction.Synchronization;
 import java.util.List;
@@ -36,6 +38,8 @@ final class NarayanaAdapter extends ManagerAdapter {
         if (instance == null) {
             instance = new NarayanaAdapter(NarayanaSettings.configureNarayana());
             instance.installAdapter();
+            // Narayana runs this whenever a thread looks up its transaction, as it must to use, suspend or end it.
+            ThreadActionData.addSetup(instance::reportCurrentTransaction);
         }
         return instance;
     }
@@ -70,6 +74,12 @@ final class NarayanaAdapter extends ManagerAdapter {
     @Override
     protected Object getCurrentTransaction() {
         return BasicAction.Current();
+    }
+
+    @Override
+    protected ManagedTransaction findManagedTransaction() {
+        BasicAction action = BasicAction.Current();
+        return action == null ? null : new NarayanaTransaction(action);
     }
 
     /** The number of other resources that precede the branch, since Narayana calls them in the order of enlistment. */

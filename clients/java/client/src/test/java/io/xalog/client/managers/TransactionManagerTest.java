@@ -383,4 +383,120 @@ abstract class TransactionManagerTest {
         }
         manager.commit();
     }
+
+    /** Fails retryably, because the first node is down, and restarts that node. */
+    private void failRetryably() throws Exception {
+        nodes.get(0).kill();
+        try {
+            clients.get(0).get(key);
+        } finally {
+            nodes.get(0).start();
+        }
+    }
+
+    /** Another resource has the only write that the work's thread makes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "empty", "reader", "worker"})
+    void retriesDoNotRepeatATransactionThatHasCommitted(String xalogParticipant) {
+        AtomicInteger commitCount = new AtomicInteger();
+        assertThrows(XalogException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            assertEquals(0, commitCount.get());
+            manager.begin();
+            manager.getTransaction().enlistResource(new HookResource(null, commitCount::incrementAndGet));
+            switch (xalogParticipant) {
+                case "empty" -> enlistSession(1);
+                case "reader" -> enlistSession(1).get(key);
+                case "worker" -> addOnWorkerThread();
+                default -> assertEquals("none", xalogParticipant);
+            }
+            manager.commit();
+            failRetryably();
+        }));
+        assertEquals(1, commitCount.get());
+    }
+
+    private void addOnWorkerThread() throws Exception {
+        Transaction transaction = manager.suspend();
+        FutureTask<Transaction> work = new FutureTask<>(() -> {
+            manager.resume(transaction);
+            enlistSession(1).add(key, 1);
+            return manager.suspend();
+        });
+        new Thread(work).start();
+        manager.resume(work.get());
+    }
+
+    @Test
+    void retriesDoNotRepeatAWriteInTheCallersTransaction() throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        manager.begin();
+        try {
+            XalogSession session = enlistSession(1);
+            assertThrows(XalogException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+                assertEquals(1, attemptCount.incrementAndGet());
+                session.add(key, 1);
+                failRetryably();
+            }));
+        } finally {
+            manager.commit();
+        }
+        assertEquals(List.of(0L, 1L), readCounters(key));
+    }
+
+    @Test
+    void retriesRepeatAnIndependentTransactionInsideTheCallers() throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        manager.begin();
+        try {
+            Retries.runTransaction(Duration.ofMinutes(1), () -> {
+                Transaction outer = manager.suspend();
+                try {
+                    manager.begin();
+                    manager.getTransaction().enlistResource(new HookResource(null, null));
+                    manager.rollback();
+                    if (attemptCount.incrementAndGet() == 1) {
+                        failRetryably();
+                    }
+                } finally {
+                    manager.resume(outer);
+                }
+            });
+        } finally {
+            manager.commit();
+        }
+        assertEquals(2, attemptCount.get());
+    }
+
+    /** A lone writer commits in one phase, after which Atomikos's state is COMMITTED. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesRepeatACommitThatRolledBack(boolean hasReader) throws Exception {
+        AtomicInteger attemptCount = new AtomicInteger();
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            if (hasReader) {
+                enlistSession(1).get(key);
+            }
+            enlistSession(0).add(key, 1);
+            if (attemptCount.incrementAndGet() == 1) {
+                nodes.get(0).restart();
+            }
+            manager.commit();
+        });
+        assertEquals(2, attemptCount.get());
+        assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    @Test
+    void retriesDoNotRepeatAfterAnotherResourcesHeuristicCommit() {
+        AtomicInteger attemptCount = new AtomicInteger();
+        assertThrows(HeuristicMixedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            assertEquals(1, attemptCount.incrementAndGet());
+            manager.begin();
+            manager.getTransaction().enlistResource(HookResource.createHeuristicallyCommitted());
+            enlistSession(0).add(key, 1);
+            nodes.get(0).restart();
+            manager.commit();
+        }));
+    }
 }

@@ -1,0 +1,55 @@
+package io.xalog.client.atomikos;
+
+import com.atomikos.icatch.CompositeTransaction;
+import com.atomikos.icatch.CompositeTransactionManager;
+import com.atomikos.icatch.Propagation;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.jta.TransactionManagerImp;
+
+/** Runs listener on each thread that has become associated with a transaction. Atomikos has no event for that. */
+record ObservedTransactionManager(CompositeTransactionManager manager, Runnable listener)
+        implements CompositeTransactionManager {
+
+    /** Wraps the manager of this run of Atomikos, whether or not its JTA plugin has been initialized yet. */
+    static void installListener(Runnable listener) {
+        CompositeTransactionManager observed =
+                new ObservedTransactionManager(Configuration.getCompositeTransactionManager(), listener);
+        Configuration.installCompositeTransactionManager(observed);
+        TransactionManagerImp.installTransactionManager(observed);
+    }
+
+    @Override
+    public CompositeTransaction createCompositeTransaction(long timeout) {
+        CompositeTransaction transaction = manager.createCompositeTransaction(timeout);
+        listener.run();
+        return transaction;
+    }
+
+    @Override
+    public CompositeTransaction recreateCompositeTransaction(Propagation propagation) {
+        CompositeTransaction transaction = manager.recreateCompositeTransaction(propagation);
+        listener.run();
+        return transaction;
+    }
+
+    @Override
+    public void resume(CompositeTransaction transaction) {
+        manager.resume(transaction);
+        listener.run();
+    }
+
+    @Override
+    public CompositeTransaction suspend() {
+        return manager.suspend();
+    }
+
+    @Override
+    public CompositeTransaction getCompositeTransaction() {
+        return manager.getCompositeTransaction();
+    }
+
+    @Override
+    public CompositeTransaction getCompositeTransaction(String transactionId) {
+        return manager.getCompositeTransaction(transactionId);
+    }
+}

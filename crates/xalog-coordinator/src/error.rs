@@ -74,6 +74,9 @@ pub enum TransactionError {
     /// The transaction is either committed or rolled back as a whole, but this process cannot tell.
     #[error("the outcome is unknown: {0}")]
     OutcomeUnknown(String),
+    /// The transaction is committed, and its delivery continues in the background.
+    #[error("the transaction is committed, but the results of its branch on node {node_index} are lost")]
+    ResultsLost { node_index: usize },
     /// The decision holds for every other branch. Never empty.
     #[error("{}", .0.iter().map(ToString::to_string).collect::<Vec<_>>().join("; "))]
     Conflict(Vec<OutcomeConflict>),
@@ -91,7 +94,11 @@ impl TransactionError {
 
     /// Whether the coordinator will never commit any branch of the transaction.
     pub fn is_rolled_back(&self) -> bool {
-        !matches!(self, Self::OutcomeUnknown(_) | Self::Conflict(_))
+        !matches!(self, Self::OutcomeUnknown(_) | Self::ResultsLost { .. } | Self::Conflict(_))
+    }
+
+    pub fn is_committed(&self) -> bool {
+        matches!(self, Self::ResultsLost { .. })
     }
 
     pub fn is_outcome_unknown(&self) -> bool {

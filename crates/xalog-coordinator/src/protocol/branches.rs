@@ -7,6 +7,7 @@ use xalog_client::{Attempt, ClientError, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
+    operation::Kind,
 };
 
 use crate::{
@@ -28,8 +29,7 @@ pub struct Branch {
     pub operations: Vec<Operation>,
 }
 
-/// For each branch of a call, in the call's order, one result for each operation. A branch has none if its
-/// transaction is committed and its response was lost.
+/// For each branch of a call, in the call's order, one result for each operation.
 pub type BranchResults = Vec<Vec<OperationResult>>;
 
 /// How one call takes its locks on several nodes. No node can see a deadlock across nodes, so only
@@ -59,6 +59,12 @@ struct PendingRequest {
     /// Where the operations' results go.
     result_index: Option<usize>,
     key_order: KeyOrder,
+    /// The number of operations, if none of them returns a value.
+    empty_result_count: Option<usize>,
+}
+
+fn has_empty_result(operation: &Operation) -> bool {
+    matches!(operation.kind, Some(Kind::Put(_) | Kind::Delete(_) | Kind::Increment(_) | Kind::Check(_)))
 }
 
 type PendingRequests = SmallVec<[PendingRequest; 4]>;
@@ -73,6 +79,8 @@ pub(crate) struct BranchSet {
     /// The transaction is committed once every vote is durable. Cleared when that has become impossible.
     pub is_marked: bool,
     pub vote_request_count: usize,
+    /// The transaction has proved committed, but this node's response with its results is lost.
+    pub resultless_node_index: Option<usize>,
     pub admission: Admission,
     /// Tagged with their handle indexes. Every round trip reuses it.
     pub responses: ResponseSet,
@@ -274,6 +282,7 @@ impl BranchSet {
                     result_index.map_or(Vec::new(), |index| std::mem::take(&mut branches[index].operations));
                 let key_order =
                     if is_ordered { KeyOrder::sort_operations(&mut operations) } else { KeyOrder::default() };
+                let empty_result_count = operations.iter().all(has_empty_result).then_some(operations.len());
                 let mut request = ExecuteRequest {
                     xid: Some(this.coordinator.get_id().encode_xid(this.id)),
                     branch_token: std::mem::take(&mut this.handles[handle_index].token),
@@ -294,7 +303,7 @@ impl BranchSet {
                 }
                 this.handles[handle_index].status = BranchStatus::Open;
                 this.send_request(handle_index, &Request::Execute(request));
-                PendingRequest { handle_index, result_index, key_order }
+                PendingRequest { handle_index, result_index, key_order, empty_result_count }
             };
 
         let mut results = vec![Vec::new(); handle_indexes.len()];
@@ -334,7 +343,12 @@ impl BranchSet {
                 coordinator_context: self.build_context(),
             };
             self.send_request(handle_index, &Request::Prepare(request));
-            PendingRequest { handle_index, result_index: None, key_order: KeyOrder::default() }
+            PendingRequest {
+                handle_index,
+                result_index: None,
+                key_order: KeyOrder::default(),
+                empty_result_count: Some(0),
+            }
         };
         let requests = (0..handle_count).map(send_prepare).collect();
         self.admission.release_shared_keys(self.coordinator.get_shared());
@@ -399,13 +413,10 @@ impl BranchSet {
                         error.operation_index =
                             error.operation_index.map(|index| request.key_order.restore_index(index));
                     }
-                    if is_committed {
-                        continue;
-                    }
-                    let is_vote_excluded = excludes_vote(&source);
+                    let (node_index, is_vote_excluded) = (handle.node_index, excludes_vote(&source));
                     let state = source.get_node_error().map(|refusal| refusal.state());
-                    let mut error = TransactionError::Node { node_index: handle.node_index, source };
-                    if self.may_be_committed() && !is_vote_excluded {
+                    let mut error = TransactionError::Node { node_index, source };
+                    if !is_committed && self.may_be_committed() && !is_vote_excluded {
                         is_committed = Box::pin(self.withdraw_votes(&mut error)).await? == Decision::Commit;
                     }
                     if !is_committed {
@@ -414,6 +425,11 @@ impl BranchSet {
                             self.handles[request.handle_index].status = BranchStatus::Finished;
                         }
                         return Err(error);
+                    }
+                    match (request.result_index, request.empty_result_count) {
+                        (None, _) => {}
+                        (Some(index), Some(count)) => results[index].resize_with(count, Default::default),
+                        (Some(_), None) => self.resultless_node_index = Some(node_index),
                     }
                 }
             }

@@ -23,7 +23,7 @@ use crate::{
     tuning::OUTCOME_QUERY_INTERVAL,
 };
 
-/// Any error but `OutcomeUnknown` and `Conflict` rolls the whole transaction back. So does dropping it, or the
+/// Any error but `OutcomeUnknown`, `ResultsLost` and `Conflict` rolls the whole transaction back. So does dropping it, or the
 /// future of a call that does not commit.
 pub struct Transaction {
     owner: CoordinatorId,
@@ -51,6 +51,7 @@ impl Transaction {
             keeps_entry: false,
             is_marked: false,
             vote_request_count: 0,
+            resultless_node_index: None,
             admission: Admission::new(id, failure_policy),
             responses: Default::default(),
         };
@@ -168,8 +169,6 @@ impl Transaction {
     /// is durable. The commits are sent by then, and a later read waits for them. Only if `branches` is empty
     /// can a branch of an earlier call vote read-only.
     ///
-    /// If a branch's response is lost but the transaction turns out to have committed, its results are empty.
-    ///
     /// If the future is dropped, the transaction either commits or rolls back, as a whole.
     pub async fn execute_and_decide(
         mut self,
@@ -187,7 +186,12 @@ impl Transaction {
             true => branch_set.prepare_branches().await.map(|()| Vec::new())?,
             false => self.collect_votes(&mut branch_set, branches).await?,
         };
-        Ok((PreparedTransaction::new(branch_set).log_commit().await?, results))
+        let resultless_node_index = branch_set.resultless_node_index;
+        let decided = PreparedTransaction::new(branch_set).log_commit().await?;
+        match resultless_node_index {
+            Some(node_index) => Err(TransactionError::ResultsLost { node_index }),
+            None => Ok((decided, results)),
+        }
     }
 
     /// `execute_and_decide`, and then the wait for every acknowledgement.

@@ -27,20 +27,28 @@ async fn one_phase_commit_whose_outcome_a_successor_has_released_is_not_reported
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn proven_commit_returns_every_result_that_is_not_lost() {
-    let cluster = Cluster::start(2).await;
-    let owner = cluster.open_coordinator().await;
-    cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
-    let transaction = owner.begin();
-    let xid = transaction.get_xid();
-    let build_branch = |node_index| Branch { node_index, operations: vec![operation::add("n", 7, None)] };
-    let booking = tokio::spawn(transaction.execute_and_commit([0, 1].map(build_branch).into()));
-    let _survivor = open_survivor(&cluster).await;
-    cluster.wait_for_states(&xid, &[Committed; 2]).await;
-    cluster.nodes[1].proxy.set_flow(Flow::Closed);
-    let (_, results) = booking.await.unwrap().unwrap();
-    assert_eq!(results[0][0].value.as_deref(), Some(&7i64.to_be_bytes()[..]));
-    assert_eq!(results[1], []);
+async fn proven_commit_is_reported_as_one_although_a_response_is_lost() {
+    for has_value in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let owner = cluster.open_coordinator().await;
+        cluster.nodes[1].proxy.set_flow(Flow::ResponsesHeld);
+        let transaction = owner.begin();
+        let xid = transaction.get_xid();
+        let mut branches = build_puts(0..2, "k");
+        branches[1].operations.push(if has_value {
+            operation::add("n", 7, None)
+        } else {
+            operation::delete("n")
+        });
+        let booking = tokio::spawn(transaction.execute_and_commit(branches));
+        let _survivor = open_survivor(&cluster).await;
+        cluster.wait_for_states(&xid, &[Committed; 2]).await;
+        cluster.nodes[1].proxy.set_flow(Flow::Closed);
+        match booking.await.unwrap() {
+            Ok((_, results)) => assert_eq!((has_value, results[1].len()), (false, 2)),
+            Err(error) => assert!(has_value && error.is_committed() && !error.is_rolled_back(), "{error}"),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

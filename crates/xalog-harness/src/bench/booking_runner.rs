@@ -61,12 +61,13 @@ async fn attempt_booking(
         let (prepared, results) = transaction.execute_and_prepare(last_branches).await?;
         (Instant::now(), prepared.rollback().await?, results)
     } else {
-        let (decided, results) = transaction.execute_and_decide(last_branches).await?;
-        (Instant::now(), decided.deliver().await?, results)
+        match transaction.execute_and_decide(last_branches).await {
+            Ok((decided, results)) => (Instant::now(), decided.deliver().await?, results),
+            Err(error) if error.is_committed() => (Instant::now(), Delivery::Pending, Vec::new()),
+            Err(error) => return Err(error),
+        }
     };
-    // A committed branch whose response was lost has no results.
-    let mut unverified_results =
-        plans.iter().zip(results).filter(|(_, results)| mode == Mode::OneShot && !results.is_empty());
+    let mut unverified_results = plans.iter().zip(results).filter(|_| mode == Mode::OneShot);
     let verification =
         unverified_results.try_for_each(|(plan, results)| plan.verify_one_shot_results(workload, &results));
     Ok(verification.map(|()| FinishedBooking { delivery, decided_time }))

@@ -116,6 +116,7 @@ async fn run_and_report_transaction(
             return result;
         }
         Err(error) if error.is_rolled_back() => false,
+        Err(error) if error.is_committed() => true,
         Err(_) => return result,
     };
     let (format_id, global_transaction_id) = (xid.format_id, xid.global_transaction_id);

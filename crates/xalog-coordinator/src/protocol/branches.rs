@@ -3,6 +3,7 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
+use tokio::time::timeout;
 use xalog_client::{Attempt, ClientError, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
@@ -159,8 +160,13 @@ impl BranchSet {
 
     /// For the first transactions of an epoch on `store`.
     async fn wait_for_voter(&self, store: &Store) -> Result<Voter, ClientError> {
-        send_probe(&store.get_stream(self.id).client).await?;
-        store.get_foreign_ranges(self.coordinator.get_shared()).await?;
+        let (shared, client) = (self.coordinator.get_shared(), &store.get_stream(self.id).client);
+        send_probe(client).await?;
+        // After a failure the waiters try one at a time, so their timeouts would add up.
+        timeout(shared.options.request_timeout, store.get_foreign_ranges(shared)).await.map_err(|_| {
+            let reason = "it has not recorded the coordinator's start within request_timeout".into();
+            ClientError::NotSent { endpoint: client.get_endpoint().into(), reason }
+        })??;
         Ok(store.create_voter(self.id).expect("the stream has had a handshake"))
     }
 

@@ -4,12 +4,7 @@ mod checked_copy;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    path::Path,
-    pin::pin,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{path::Path, pin::pin, sync::Arc, time::Duration};
 
 use tokio::time::timeout;
 use xalog_engine::{
@@ -307,11 +302,10 @@ pub(crate) async fn restore_snapshot(
 ) -> Result<CopyReport> {
     let replica = open_destination(environment, data_directory, Role::Restored)?;
     check_history(&replica, &snapshot)?;
-    // There is no other source, and a node serves the intact rows of a damaged segment.
-    replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
     mark_damaged_files(&replica, &snapshot).await?;
     let transfer = Transfer::new(Pace::CATCH_UP, || Ok((source.connect(), replica.connect())))?;
     let damaged_files = stage_files(&replica, &transfer, &snapshot, progress).await?;
+    // There is no other source, and a node serves the intact rows of a damaged segment.
     let (segments, tables): (Vec<_>, Vec<_>) =
         damaged_files.into_iter().partition(|file| file.get_segment().is_some());
     if !tables.is_empty() {

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_engine::{Engine, EngineOptions, RecoveryProgress, offline::create_overlay};
+use xalog_engine::{Engine, EngineOptions, Failure, RecoveryProgress, offline::create_overlay};
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response, RestoredCut};
@@ -79,6 +79,7 @@ async fn list_damaged_segments(environment: &Environment, data_directory: &Path)
 async fn send_request(engine: &Engine, request: Request) -> Result<Response> {
     match engine.handle_durably(request, &"restore".into()).await {
         Ok(Response::Error(error)) => Err(MirrorError::Refused(error.message)),
+        Err(Failure::Storage(error)) => Err(error.into()),
         result => result.map_err(|failure| MirrorError::Incomplete(failure.to_string())),
     }
 }

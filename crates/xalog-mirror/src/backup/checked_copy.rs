@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use xalog_engine::offline::{TableChecker, create_overlay, is_segment_intact};
@@ -56,7 +56,10 @@ fn check_files(
                     &mut reader,
                     if segment == end.segment { end.offset } else { u32::MAX },
                 ) {
-                    Err(error @ LogError::Io { .. }) if !error.is_resource_exhausted() => Ok(false),
+                    // A file that was just written says nothing about its source if it cannot be read.
+                    Err(error @ LogError::Io { .. }) if !are_staged && !error.is_resource_exhausted() => {
+                        Ok(false)
+                    }
                     result => Ok(result?),
                 }
             }
@@ -105,6 +108,7 @@ pub async fn stage_files(
     snapshot: &Snapshot,
     progress: &TransferProgress,
 ) -> Result<Vec<FileEntry>> {
+    replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
     transfer.copy_files(snapshot, progress).await?;
     find_damaged_files(replica, snapshot, true, &[]).await
 }

@@ -245,3 +245,11 @@ async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_dec
         assert_eq!(store.list_in_doubt_xids().unwrap(), [], "{skip_count}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_destination_is_not_reported_as_damage_of_the_source() {
+    let (source, disk) = (open_source(&create_source(1).await), SimulatedDisk::new(2));
+    (0..100).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, ".segment")));
+    let error = back_up_to_disk(&source, &disk).await.unwrap_err().to_string();
+    assert!(error.starts_with("cannot read /backup/log/"), "{error}");
+}

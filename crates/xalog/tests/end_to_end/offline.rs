@@ -37,7 +37,7 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn find_bytes(directory: &Path, extension: &str, pattern: &str) -> (PathBuf, usize) {
+pub fn find_bytes(directory: &Path, extension: &str, pattern: &str) -> (PathBuf, usize) {
     let files = read_files(directory).into_iter();
     let mut files = files.filter(|(path, _)| path.extension().is_some_and(|other| other == extension));
     let find_offset =

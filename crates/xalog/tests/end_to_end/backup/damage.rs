@@ -1,15 +1,7 @@
 //! Damage in a backup, or in the node from which it is taken.
 
 use super::*;
-
-/// Returns the first file of `directory` with this extension that contains `pattern`, and the pattern's offset.
-fn find_bytes(directory: &Path, extension: &str, pattern: &str) -> (PathBuf, usize) {
-    let paths = compute_file_checksums(directory).into_keys();
-    let mut paths = paths.filter(|path| path.extension().is_some_and(|other| other == extension));
-    let find_offset =
-        |bytes: &[u8]| bytes.windows(pattern.len()).position(|window| window == pattern.as_bytes());
-    paths.find_map(|path| Some((path.clone(), find_offset(&fs::read(path).unwrap())?))).unwrap()
-}
+use crate::offline::find_bytes;
 
 fn flip_bits((path, offset): (PathBuf, usize), mask: &[u8]) {
     let bytes = fs::read(&path).unwrap();

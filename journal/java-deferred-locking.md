@@ -23,7 +23,7 @@ The second guess was to flush in `XAResource.end`, which precedes the prepare. N
 | Buffer everything; a buffering client never votes read-only | 2 | Not if another client in the JVM has the default settings |
 | Buffer everything; no branch votes read-only while one of its transaction in this JVM has locks to acquire | 2 | Unless a participant elsewhere releases read locks at its vote |
 
-The default is the second, since a resource cannot know the transaction's other participants. `setDeferredLocking(true)` selects the fourth. It needs a JVM-wide table of branches by global transaction ID, which `TMJOIN` across two clients needs anyway. A `LocalTransaction` has no other branch, so it always buffers, and a write-only one takes one round trip.
+The default is the second, since a resource cannot know the transaction's other participants. `setDeferredLocking(true)` selects the fourth, now [only where no other participant can vote first](bugs/k91-deferred-write-skew.md). It needs a JVM-wide table of branches by global transaction ID, which `TMJOIN` across two clients needs anyway. A `LocalTransaction` has no other branch, so it always buffers, and a write-only one takes one round trip.
 
 `WriteBufferingTest` runs the schedule above. With the check of the other branches removed, the reader votes `XA_RDONLY` and the test fails.
 

@@ -55,29 +55,35 @@ final class Branch {
     private volatile Supplier<CommitResponse> earlyCommit;
     private final AtomicReference<Runnable> earlyRollback = new AtomicReference<>();
 
-    Branch(XalogClient client, XalogXid xid, Duration timeout, boolean allowsDeferredLocks) {
+    Branch(XalogClient client, XalogXid xid, Duration timeout, boolean isLocal) {
         this.client = client;
         this.xid = xid;
         this.timeout = timeout;
         ManagerAdapter adapter = ManagerAdapter.findAdapter(xid);
         siblingGroup = adapter == null ? null : adapter.findSiblingGroup(xid);
         // Retries repeats the work whether a lock conflict surfaces at a write or at the commit.
-        boolean defersWrites = attempt != null && siblingGroup != null && adapter.isPreparedFirst(xid, siblingGroup);
-        buffer = new WriteBuffer(allowsDeferredLocks ? WriteBuffer.Deferral.ALL
-                : defersWrites ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE);
+        WriteBuffer.Deferral deferral = isLocal || client.usesDeferredLocking() ? WriteBuffer.Deferral.ALL
+                : attempt != null ? WriteBuffer.Deferral.UNCONDITIONAL_WRITES : WriteBuffer.Deferral.NONE;
+        buffer = new WriteBuffer(deferral);
+        // A local transaction has no other participant that could release locks early.
+        if (!isLocal && deferral != WriteBuffer.Deferral.NONE
+                && (adapter == null || !adapter.tryDeferLocks(xid, this::endDeferral))) {
+            buffer.disableDeferral();
+        }
         if (attempt != null) {
             attempt.addBranch(this);
         }
+    }
+
+    /** Ends the deferral if {@link Retries} is its only reason. */
+    private void endDefaultDeferral() {
         if (buffer.defersUnconditionalWrites()) {
-            adapter.runBeforeOtherVotes(xid, this::endDefaultDeferral);
+            endDeferral();
         }
     }
 
-    /** Sends the writes that are deferred only because of {@link Retries}, and sends later ones at once. */
-    void endDefaultDeferral() {
-        if (!buffer.defersUnconditionalWrites()) {
-            return;
-        }
+    /** Sends the operations that have no locks yet, and sends later ones at once. */
+    private void endDeferral() {
         synchronized (executionLock) {
             buffer.disableDeferral();
             if (hasDeferredLocks() && canStartPrepare() && getFailure() == null) {

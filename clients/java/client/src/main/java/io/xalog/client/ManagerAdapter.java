@@ -68,17 +68,13 @@ public abstract class ManagerAdapter {
         return null;
     }
 
-    /** Whether the manager collects the votes of siblingGroup before those of the other participants so far. */
-    protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
-        return false;
-    }
-
     /**
-     * Runs action before the first vote if the transaction then has a resource other than xalog's. An exception rolls
-     * the transaction back. Requires {@link #isPreparedFirst}.
+     * Called when a branch starts. Returns whether it may acquire locks during the prepare phase. The adapter must
+     * then run sender before any resource other than xalog's votes, because that may release its read locks. An
+     * exception from sender must roll the transaction back.
      */
-    protected void runBeforeOtherVotes(Xid xid, Runnable action) {
-        action.run();
+    protected boolean tryDeferLocks(Xid xid, Runnable sender) {
+        return false;
     }
 
     protected static boolean isXalogResource(XAResource resource) {

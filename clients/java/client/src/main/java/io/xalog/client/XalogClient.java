@@ -60,7 +60,6 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         ByteBuffer id = ByteBuffer.allocate(LOCAL_PREFIX_SIZE + Long.BYTES);
         id.put(localPrefix).putLong(localSequence.incrementAndGet());
         XalogXid xid = new XalogXid(LOCAL_FORMAT_ID, id.array(), null);
-        // With no other branch to release locks early, deferring locks is always serializable.
         return new LocalTransaction(new Branch(this, xid, branchTimeout, true));
     }
 
@@ -184,10 +183,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
          * Buffers put, delete, increment and submit until the next read or the prepare, which saves a round
          * trip for each and shortens the time for which their locks are held.
          *
-         * <p>Off by default, because those locks are then acquired during the prepare phase. That breaks
-         * serializability if another participant has already released its read locks. Turn it on when the other
-         * participants are xalog branches in this JVM, which then keep their locks, or resource managers that
-         * hold every lock until the decision. See journal/java-deferred-locking.md.
+         * <p>It applies only under Narayana with a registered client, while the transaction's resources are all
+         * xalog sessions of this JVM. Any other resource could release its read locks at its vote, before these
+         * operations have their locks. Off by default, because their failures then surface at the commit. See
+         * journal/java-deferred-locking.md.
          */
         public Builder setDeferredLocking(boolean isEnabled) {
             usesDeferredLocking = isEnabled;

@@ -70,7 +70,7 @@ final class XalogXaResource implements XAResource, Serializable {
     }
 
     private Branch startBranch(XalogXid xid) throws XAException {
-        Branch branch = new Branch(getClient(), xid, getTimeout(), getClient().usesDeferredLocking());
+        Branch branch = new Branch(getClient(), xid, getTimeout(), false);
         branch.getAssociations().addActive();
         if (!BranchTable.addBranch(branch)) {
             throw createException(XAException.XAER_DUPID, "XID " + xid + " is already started");

@@ -8,16 +8,74 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.xalog.client.log.DecisionLog;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which writes wait for the prepare, and when a read-only vote is safe. */
 class WriteBufferingTest extends NodeFixture {
+    /** The manager of these XIDs has only xalog's resources. */
+    private static final int DEFERRING_FORMAT_ID = 2;
+    private static DecisionLog log;
+
+    private final XalogXid deferringXid = createDeferringXid();
+
+    @BeforeAll
+    static void installAdapter(@TempDir Path logDirectory) throws Exception {
+        log = DecisionLog.openLog(logDirectory.resolve("test.decisions"));
+        new ManagerAdapter(DEFERRING_FORMAT_ID, log) {
+            @Override
+            protected boolean tryDeferLocks(Xid branchXid, Runnable sender) {
+                return true;
+            }
+
+            @Override
+            protected boolean lacksRecord(Xid branchXid) {
+                return false;
+            }
+
+            @Override
+            protected boolean acceptsUnmarkedBranch(Xid branchXid) {
+                return false;
+            }
+
+            @Override
+            protected Object getCurrentTransaction() {
+                return null;
+            }
+
+            @Override
+            protected ManagedTransaction findManagedTransaction() {
+                return null;
+            }
+        }.installAdapter();
+    }
+
+    @AfterAll
+    static void closeLog() {
+        log.close();
+    }
+
+    private static XalogXid createDeferringXid() {
+        return new XalogXid(createXid().message().toBuilder().setFormatId(DEFERRING_FORMAT_ID).build());
+    }
+
+    @Test
+    void writeIsNotDeferredUnderAnUnknownManager() throws Exception {
+        useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
+        runBranch(xid, branch -> branch.put(KEY, VALUE));
+        assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(KEY));
+    }
+
     @Test
     void writeToAnUnlockedKeyTakesItsLockAtOnce() throws Exception {
         runBranch(xid, branch -> branch.put(KEY, VALUE));
@@ -49,18 +107,20 @@ class WriteBufferingTest extends NodeFixture {
     @Test
     void deferredOperationFailsThePrepare() throws Exception {
         useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
-        runBranch(xid, branch -> branch.submit(Operations.put(KEY, VALUE), Operations.add(OTHER_KEY, -1, 0)));
-        assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranch(xid).getState());
-        assertXaError(XAException.XA_RBINTEGRITY, () -> resource.prepare(xid));
+        runBranch(deferringXid,
+                branch -> branch.submit(Operations.put(KEY, VALUE), Operations.add(OTHER_KEY, -1, 0)));
+        assertEquals(BranchState.BRANCH_STATE_UNSPECIFIED, client.getNode().getBranch(deferringXid).getState());
+        assertXaError(XAException.XA_RBINTEGRITY, () -> resource.prepare(deferringXid));
         assertNull(client.get(KEY));
     }
 
     @Test
     void fullBufferIsSentEarly() throws Exception {
         useClient(configureClient(node.getEndpoint()).setDeferredLocking(true));
-        runBranch(xid, branch -> IntStream.range(0, 2500).forEach(index -> branch.put(encode("k" + index), VALUE)));
+        runBranch(deferringXid,
+                branch -> IntStream.range(0, 2500).forEach(index -> branch.put(encode("k" + index), VALUE)));
         assertError(ErrorCode.ERROR_CODE_LOCK_CONFLICT, () -> client.get(encode("k0")));
-        resource.commit(xid, true);
+        resource.commit(deferringXid, true);
         assertEquals(2500, client.scan(encode("k"), encode("l")).size());
     }
 
@@ -84,14 +144,14 @@ class WriteBufferingTest extends NodeFixture {
         XalogSession firstWriter = session;
         useClient(configureClient(secondNode.getEndpoint()).setDeferredLocking(true));
         XalogSession secondWriter = session;
-        Xid otherXid = createXid();
-        startCopy(xid, firstReader, secondWriter);
+        Xid otherXid = createDeferringXid();
+        startCopy(deferringXid, firstReader, secondWriter);
         startCopy(otherXid, secondReader, firstWriter);
 
-        assertEquals(XA_OK, firstReader.getXAResource().prepare(xid));
+        assertEquals(XA_OK, firstReader.getXAResource().prepare(deferringXid));
         assertEquals(XA_OK, secondReader.getXAResource().prepare(otherXid));
-        assertXaError(XAException.XA_RBDEADLOCK, () -> secondWriter.getXAResource().prepare(xid));
-        firstReader.getXAResource().rollback(xid);
+        assertXaError(XAException.XA_RBDEADLOCK, () -> secondWriter.getXAResource().prepare(deferringXid));
+        firstReader.getXAResource().rollback(deferringXid);
         assertEquals(XA_OK, firstWriter.getXAResource().prepare(otherXid));
     }
 
@@ -99,8 +159,8 @@ class WriteBufferingTest extends NodeFixture {
     void readerVotesReadOnlyOnceTheDeferredLocksAreHeld() throws Exception {
         XalogSession reader = session;
         useClient(configureClient(startNode("second").getEndpoint()).setDeferredLocking(true));
-        startCopy(xid, reader, session);
-        assertEquals(XA_OK, resource.prepare(xid));
-        assertEquals(XA_RDONLY, reader.getXAResource().prepare(xid));
+        startCopy(deferringXid, reader, session);
+        assertEquals(XA_OK, resource.prepare(deferringXid));
+        assertEquals(XA_RDONLY, reader.getXAResource().prepare(deferringXid));
     }
 }

@@ -1,11 +1,7 @@
 package io.xalog.client.narayana;
 
-import com.arjuna.ats.arjuna.coordinator.ActionManager;
-import com.arjuna.ats.arjuna.coordinator.AddOutcome;
 import com.arjuna.ats.arjuna.coordinator.BasicAction;
-import com.arjuna.ats.arjuna.coordinator.TwoPhaseCoordinator;
 import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
-import com.arjuna.ats.internal.jta.resources.arjunacore.SynchronizationImple;
 import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionImple;
 import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.recovery.XAResourceOrphanFilter;
@@ -14,10 +10,10 @@ import com.arjuna.ats.jta.xa.XATxConverter;
 import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
-import jakarta.transaction.Synchronization;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to Narayana's log and to each thread's transaction. */
@@ -97,42 +93,12 @@ final class NarayanaAdapter extends ManagerAdapter {
 
     /** A subclass is a subordinate transaction, whose parent may already have collected votes. */
     @Override
-    protected boolean isPreparedFirst(Xid xid, Object siblingGroup) {
+    protected boolean tryDeferLocks(Xid xid, Runnable sender) {
         TransactionImple transaction = findTransaction(xid);
-        return siblingGroup.equals(0) && transaction != null && transaction.getClass() == TransactionImple.class;
-    }
-
-    /** Narayana prepares a FirstResource first, even if it is enlisted last. */
-    @Override
-    protected void runBeforeOtherVotes(Xid xid, Runnable action) {
-        Runnable checkResources = () -> {
-            if (!Objects.equals(findSiblingGroup(xid), 0)) {
-                action.run();
-            }
-        };
-        // Synchronizations can enlist resources. An interposed one that is added during the commit follows them.
-        addSynchronization(xid, false, () -> addSynchronization(xid, true, checkResources, action), action);
-    }
-
-    /** Runs fallback at once if Narayana rejects the synchronization. */
-    private static void addSynchronization(Xid xid, boolean isInterposed, Runnable action, Runnable fallback) {
-        SynchronizationImple synchronization = new SynchronizationImple(new BeforeCompletion(action), isInterposed);
-        BasicAction transaction = ActionManager.manager().get(new XidImple(xid).getTransactionUid());
-        if (!(transaction instanceof TwoPhaseCoordinator coordinator)
-                || coordinator.addSynchronization(synchronization) != AddOutcome.AR_ADDED) {
-            fallback.run();
-        }
-    }
-
-    private record BeforeCompletion(Runnable action) implements Synchronization {
-        @Override
-        public void beforeCompletion() {
-            action.run();
-        }
-
-        @Override
-        public void afterCompletion(int status) {
-        }
+        BooleanSupplier hasOtherResources = () -> !Objects.equals(findSiblingGroup(xid), 0);
+        return transaction != null && transaction.getClass() == TransactionImple.class
+                && !hasOtherResources.getAsBoolean()
+                && DeferralCheck.tryAddSender(transaction, hasOtherResources, sender);
     }
 
     private static TransactionImple findTransaction(Xid xid) {

@@ -259,14 +259,7 @@ class NarayanaTest extends TransactionManagerTest {
     }
 
     private boolean isLockedOnFirstNode() {
-        try (XalogClient reader =
-                XalogClient.newBuilder(nodes.get(0).getEndpoint()).setLockTimeout(Duration.ZERO).build()) {
-            reader.get(key);
-            return false;
-        } catch (XalogException exception) {
-            assertEquals(ErrorCode.ERROR_CODE_LOCK_CONFLICT, exception.getCode());
-            return true;
-        }
+        return isLocked(0);
     }
 
     @Test
@@ -318,31 +311,65 @@ class NarayanaTest extends TransactionManagerTest {
         });
     }
 
-    /** The resource is enlisted as late as possible, as by the flush of a persistence context. */
-    @Test
-    void retriedWorkLocksBeforeAFirstResourceVotes() throws Exception {
+    private record BeforeCompletion(Runnable action) implements Synchronization {
+        @Override
+        public void beforeCompletion() {
+            action.run();
+        }
+
+        @Override
+        public void afterCompletion(int status) {
+        }
+    }
+
+    /**
+     * The resource is enlisted as late as possible, as by the flush of a persistence context. Each level of
+     * nestingDepth is a synchronization that registers the next one during the commit.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void retriedWorkLocksBeforeAFirstResourceVotes(int nestingDepth) throws Exception {
         AtomicBoolean wasLocked = new AtomicBoolean();
         FutureTask<Boolean> enlistment = new FutureTask<>(() -> manager.getTransaction()
                 .enlistResource(new FirstHookResource(() -> wasLocked.getAndSet(isLockedOnFirstNode()))));
         Retries.runTransaction(Duration.ofMinutes(1), () -> {
             manager.begin();
             enlistSession(0).increment(key, 1);
-            jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry()
-                    .registerInterposedSynchronization(new Synchronization() {
-                        @Override
-                        public void beforeCompletion() {
-                            enlistment.run();
-                        }
-
-                        @Override
-                        public void afterCompletion(int status) {
-                        }
-                    });
+            if (nestingDepth == 0) {
+                registerInterposed(0, enlistment);
+            } else {
+                manager.getTransaction().registerSynchronization(
+                        new BeforeCompletion(() -> registerInterposed(nestingDepth - 1, enlistment)));
+            }
             manager.commit();
         });
         assertTrue(enlistment.get());
         assertTrue(wasLocked.get());
         assertEquals(List.of(1L, 0L), readCounters(key));
+    }
+
+    private static void registerInterposed(int nestingDepth, Runnable action) {
+        jtaPropertyManager.getJTAEnvironmentBean().getTransactionSynchronizationRegistry()
+                .registerInterposedSynchronization(new BeforeCompletion(
+                        nestingDepth == 0 ? action : () -> registerInterposed(nestingDepth - 1, action)));
+    }
+
+    @Test
+    void writeOfALateSynchronizationIsLockedBeforeAFirstResourceVotes() throws Exception {
+        AtomicBoolean wasLocked = new AtomicBoolean();
+        FutureTask<Boolean> lateWork = new FutureTask<>(() -> {
+            enlistSession(0).increment(key, 1);
+            return manager.getTransaction()
+                    .enlistResource(new FirstHookResource(() -> wasLocked.getAndSet(isLockedOnFirstNode())));
+        });
+        Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            manager.begin();
+            enlistThirdSession().increment(key, 1);
+            registerInterposed(1, lateWork);
+            manager.commit();
+        });
+        assertTrue(lateWork.get());
+        assertTrue(wasLocked.get());
     }
 
     @Test

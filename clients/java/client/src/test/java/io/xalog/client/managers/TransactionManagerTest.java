@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static javax.transaction.xa.XAResource.TMSTARTRSCAN;
 import static javax.transaction.xa.XAResource.TMSUCCESS;
 import static javax.transaction.xa.XAResource.TMSUSPEND;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.xalog.client.ConditionFailedException;
 import io.xalog.client.Operations;
 import io.xalog.client.Retries;
 import io.xalog.client.XalogClient;
@@ -16,6 +18,7 @@ import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.testing.HookResource;
 import io.xalog.testing.XalogNode;
+import io.xalog.v1.ErrorCode;
 import jakarta.transaction.HeuristicMixedException;
 import jakarta.transaction.RollbackException;
 import jakarta.transaction.Transaction;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -102,6 +106,17 @@ abstract class TransactionManagerTest {
                 .map(client -> client.get(counterKey))
                 .map(value -> value == null ? 0 : ByteBuffer.wrap(value).getLong())
                 .toList();
+    }
+
+    boolean isLocked(int nodeIndex) {
+        try (XalogClient reader =
+                XalogClient.newBuilder(nodes.get(nodeIndex).getEndpoint()).setLockTimeout(Duration.ZERO).build()) {
+            reader.get(key);
+            return false;
+        } catch (XalogException exception) {
+            assertEquals(ErrorCode.ERROR_CODE_LOCK_CONFLICT, exception.getCode());
+            return true;
+        }
     }
 
     private void completeTransaction(boolean commits) throws Exception {
@@ -264,12 +279,17 @@ abstract class TransactionManagerTest {
     void deferredFailureRollsBackThePreparedParticipant() throws Exception {
         manager.begin();
         enlistSession(0).add(key, 1);
-        enlistSession(1).submit(Operations.add(key, -1, 0));
+        Executable submit = () -> enlistSession(1).submit(Operations.add(key, -1, 0));
+        if (managerKind == Manager.NARAYANA) {
+            assertDoesNotThrow(submit);
+        } else {
+            assertThrows(ConditionFailedException.class, submit);
+        }
         assertThrows(RollbackException.class, manager::commit);
         assertEquals(List.of(0L, 0L), readCounters(key));
     }
 
-    /** The second client defers its locks, so its failure reaches the application as a RollbackException. */
+    /** Under Narayana the second client defers its locks, so the application gets a RollbackException. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void retriesCommitOnceAfterANodeFails(int nodeIndex) throws Exception {
@@ -498,5 +518,19 @@ abstract class TransactionManagerTest {
             nodes.get(0).restart();
             manager.commit();
         }));
+    }
+
+    /** That resource may release its read locks at its vote. The second client has setDeferredLocking. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deferredWriteIsLockedBeforeAnotherResourceVotes(boolean isWriterFirst) throws Exception {
+        AtomicBoolean wasLocked = new AtomicBoolean();
+        manager.begin();
+        XalogSession session = isWriterFirst ? enlistSession(1) : null;
+        manager.getTransaction().enlistResource(new HookResource(() -> wasLocked.getAndSet(isLocked(1)), null));
+        (isWriterFirst ? session : enlistSession(1)).increment(key, 1, 0);
+        manager.commit();
+        assertTrue(wasLocked.get());
+        assertEquals(List.of(0L, 1L), readCounters(key));
     }
 }

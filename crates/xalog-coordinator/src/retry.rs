@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use xalog_client::Attempt;
+use xalog_client::{Attempt, CommitRecord};
 
 use crate::{
     Coordinator, Transaction, TransactionError, scheduling::admission::FailurePolicy, tuning::MAX_OUTAGE_WAIT,
@@ -20,6 +20,9 @@ impl Coordinator {
     /// Calls `attempt` with a new transaction until it succeeds, fails for good, or could not
     /// start again within `retry_timeout`. Between attempts it holds nothing, for as long as the node advises.
     /// An attempt on several nodes is rolled back as soon as one of them stops responding.
+    ///
+    /// An attempt that may have committed a transaction is not repeated. If it then fails with an error that
+    /// would promise a rollback, the result is `OutcomeUnknown`.
     pub async fn run_with_retries<T, F: Future<Output = Result<T, TransactionError>>>(
         &self,
         mut attempt: impl FnMut(Transaction) -> F,
@@ -28,13 +31,20 @@ impl Coordinator {
         let mut next_attempt = Attempt::new(options.retry_timeout);
         let (mut priority, mut failure_policy) = (None, FailurePolicy::Abort);
         loop {
-            let mut transaction = Transaction::begin(self, failure_policy);
-            transaction.options.attempt = Some(next_attempt);
-            transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
+            let run_attempt = async {
+                let mut transaction = Transaction::begin(self, failure_policy);
+                transaction.options.attempt = Some(next_attempt);
+                transaction.options.priority = *priority.get_or_insert(transaction.options.priority);
+                attempt(transaction).await
+            };
             let retry_count = next_attempt.get_retry_count();
-            let error = match attempt(transaction).await {
-                Err(error) if error.is_retryable() => error,
-                result => return Retried { result, retry_count },
+            let error = match CommitRecord::observe_attempt(run_attempt).await {
+                (Err(error), true) if error.is_rolled_back() => {
+                    let message = format!("the attempt may have committed before it failed with: {error}");
+                    return Retried { result: Err(TransactionError::OutcomeUnknown(message)), retry_count };
+                }
+                (Err(error), false) if error.is_retryable() => error,
+                (result, _) => return Retried { result, retry_count },
             };
             if matches!(error, TransactionError::Unavailable { .. }) {
                 failure_policy = FailurePolicy::Avoid;

@@ -4,7 +4,7 @@ use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
 use tokio::time::timeout;
-use xalog_client::{Attempt, ClientError, ResponseSet};
+use xalog_client::{Attempt, ClientError, CommitRecord, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
     BranchState, Completion, ExecuteRequest, Operation, OperationResult, PrepareRequest, Request, Response,
@@ -82,6 +82,8 @@ pub(crate) struct BranchSet {
     pub vote_request_count: usize,
     /// The transaction has proved committed, but this node's response with its results is lost.
     pub resultless_node_index: Option<usize>,
+    /// Keeps `run_with_retries` from starting another attempt, in whichever task this one goes on.
+    pub commit_record: Option<CommitRecord>,
     pub admission: Admission,
     /// Tagged with their handle indexes. Every round trip reuses it.
     pub responses: ResponseSet,
@@ -96,6 +98,9 @@ impl Drop for BranchSet {
         if self.may_be_committed() {
             self.abandon_votes();
             return self.admission.release_keys(shared);
+        }
+        if let Some(commit_record) = self.commit_record.take() {
+            commit_record.record_rollback();
         }
         // A client needs a runtime. If a request is not sent or is lost, a scan finds a prepared
         // branch and the release of its range ends an active one.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use xalog_client::ClientError;
+use xalog_client::{ClientError, CommitRecord};
 use xalog_proto::{BranchState, Completion, Operation, OperationResult, Xid};
 
 use crate::{
@@ -52,6 +52,7 @@ impl Transaction {
             is_marked: false,
             vote_request_count: 0,
             resultless_node_index: None,
+            commit_record: Some(CommitRecord::begin()),
             admission: Admission::new(id, failure_policy),
             responses: Default::default(),
         };
@@ -220,19 +221,24 @@ impl Transaction {
                 branch.node_index, handle.node_index
             )));
         }
-        let results = match branch_set.execute_branches(vec![branch], Completion::Commit, self.options).await
-        {
-            Ok(mut results) => results.swap_remove(0),
-            Err(TransactionError::Node { node_index, source }) if !proves_rollback(&source) => {
-                if !settle_one_phase_commit(&branch_set, &source).await? {
-                    return Err(TransactionError::Node { node_index, source });
-                }
-                Vec::new()
+        // Dropping the branch set no longer implies a rollback.
+        let commit_record = branch_set.commit_record.take();
+        let error = match branch_set.execute_branches(vec![branch], Completion::Commit, self.options).await {
+            Ok(mut results) => {
+                branch_set.handles[0].status = BranchStatus::Finished;
+                return Ok(results.swap_remove(0));
             }
-            Err(error) => return Err(error),
+            Err(error) => error,
         };
-        branch_set.handles[0].status = BranchStatus::Finished;
-        Ok(results)
+        if let TransactionError::Node { source, .. } = &error
+            && !proves_rollback(source)
+            && settle_one_phase_commit(&branch_set, source).await?
+        {
+            branch_set.handles[0].status = BranchStatus::Finished;
+            return Ok(Vec::new());
+        }
+        branch_set.commit_record = commit_record;
+        Err(error)
     }
 }
 

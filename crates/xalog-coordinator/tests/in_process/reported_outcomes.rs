@@ -88,3 +88,28 @@ async fn commit_that_a_process_with_a_copy_of_the_log_has_rolled_back_is_not_rep
     let result = prepared.commit().await;
     assert!(matches!(result, Err(TransactionError::Conflict(_))), "{result:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempt_that_fails_after_its_commit_is_neither_repeated_nor_reported_as_rolled_back() {
+    let cluster = Cluster::start(1).await;
+    let coordinator = cluster.open_coordinator().await;
+    for call in ["one_sync", "logged", "one_phase"] {
+        let commit = move |transaction: Transaction| async move {
+            let branch = Branch { node_index: 0, operations: vec![operation::add(call, 1, None)] };
+            match call {
+                "one_sync" => transaction.execute_and_commit(vec![branch]).await.map(drop),
+                "logged" => transaction.execute_and_prepare(vec![branch]).await?.0.commit().await.map(drop),
+                _ => transaction.commit_one_phase(branch).await.map(drop),
+            }
+        };
+        let mut later_error = Some(TransactionError::KeyTimeout(SHORT_WAIT));
+        let retried = coordinator.run_with_retries(|transaction| {
+            let later_result = later_error.take().map_or(Ok(()), Err);
+            async move { tokio::spawn(commit(transaction)).await.unwrap().and(later_result) }
+        });
+        let result = retried.await.result;
+        let value = cluster.nodes[0].create_client().read_value(call).await.unwrap();
+        assert_eq!(value, Some(1i64.to_be_bytes().into()), "{call}");
+        assert!(!result.unwrap_err().is_rolled_back(), "{call}");
+    }
+}

@@ -36,7 +36,8 @@ tests:
       - {series: 'xalog_throttled{instance="throttled"}', values: 1x40}
       - {series: 'xalog_request_errors_total{instance="healthy",code="OVERLOADED"}', values: 0x40}
       - {series: 'xalog_request_errors_total{instance="overloaded",code="OVERLOADED"}', values: 0+10x40}
-      - {series: 'xalog_serving{instance="unconfirmed"}', values: 1x40}
+      - {series: 'xalog_serving{instance="unconfirmed"}', values: 0x40}
+      - {series: 'xalog_blocked{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_counting_mirrors{instance="unconfirmed"}', values: 0x40}
       - {series: 'xalog_mirrors{instance="unconfirmed"}', values: 1x40}
       - {series: 'xalog_serving{instance="blocked"}', values: 0x40}
@@ -76,7 +77,8 @@ tests:
           - {labels: '{alertname="XalogStoreStale",instance="stale"}', value: 1}
           - {labels: '{alertname="XalogNodeNotServing",instance="blocked"}', value: 1}
           - {labels: '{alertname="XalogNoMirrorCounts",instance="blocked"}', value: 1}
-          - {labels: '{alertname="XalogMirrorDegraded",instance="blocked"}', value: 1}
+          - {labels: '{alertname="XalogGroupDegraded",instance="blocked"}', value: 1}
+          - {labels: '{alertname="XalogNodeNotServing",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogNoMirrorCounts",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogMirrorDegraded",instance="unconfirmed"}', value: 1}
           - {labels: '{alertname="XalogMirrorDegraded",instance="degraded"}', value: 1}

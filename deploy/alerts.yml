@@ -14,8 +14,8 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is still recovering, joining its group or without a quorum"
-          description: xalog status shows which, and the progress of an index rebuild.
+          summary: "{{ $labels.instance }} is still recovering, joining its group, without a quorum or blocked"
+          description: xalog status shows which, and the progress of an index rebuild. A blocked node waits for its disk or for a mirror.
       - alert: XalogStoreStale
         expr: xalog_stale == 1
         labels: {severity: critical}
@@ -23,19 +23,26 @@ groups:
           summary: "{{ $labels.instance }} lacks records that it acknowledged"
           description: It runs on an old copy of its disk and refuses every request.
       - alert: XalogNoMirrorCounts
-        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and (xalog_serving == 1 or xalog_member_leader == 1)
+        expr: xalog_counting_mirrors == 0 and xalog_mirrors > 0 and (xalog_serving == 1 or xalog_blocked == 1 or xalog_member_leader == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no mirror that can confirm records"
           description: Unless its first mirror is still being added, it answers nothing. xalog mirrors shows why.
       - alert: XalogMirrorDegraded
-        expr: xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors
+        expr: (xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors) unless xalog_member_leader
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has a mirror that is failing or catching up"
           description: The node cannot restart without hearing from it. Repair it, or run xalog drop-mirror.
+      - alert: XalogGroupDegraded
+        expr: (xalog_failing_mirrors > 0 or xalog_counting_mirrors < xalog_mirrors) and xalog_member_leader
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a peer that is failing or catching up"
+          description: The failure or restart of another member would stop the group. Start the peer, or run xalog replace-member.
       - alert: XalogNoSecondCopy
         expr: xalog_mirrors == 0 and xalog_serving == 1
         for: 15m

@@ -41,14 +41,14 @@ The first version bounded only what came after decoding. Under a 1 GiB memory ca
 | 40 streams, each sending one request of 64 MiB | Killed | 286 MiB |
 | 150 idle streams that had each carried 8 MiB both ways | Killed | 90 MiB |
 
-tonic gives no access to those buffers, so `Multiplex` is an HTTP route that frames its own messages. A large request takes its whole length from one semaphore before it is read, because partial shares could deadlock. A stream waits for its share. A unary call is refused instead: the unread bytes of calls that waited would fill the connection's window that the admitted ones need. A sender that stalls loses its share after 10 s.
+tonic gives no access to those buffers, so `Multiplex` is an HTTP route that frames its own messages. A large request takes its whole length from one semaphore before it is read, because partial shares could deadlock. Without a free share it is refused. At first only a unary call was, and a stream waited, with [every decision behind it](bugs/streams-of-one-connection-deadlock.md). A sender that stalls loses its share after 10 s.
 
 ## Flow control
 
 | Memory | For each stream | For the node | Beyond that |
 |---|---|---|---|
-| Requests of 64 KiB or more that are being received | One request | 144 MiB | The stream is not read |
-| Responses not yet sent | 16 MiB, and 16,384 responses | 128 MiB | The stream is not read |
+| Requests of 64 KiB or more that are being received | One request | 144 MiB | The request is discarded and gets `OVERLOADED` |
+| Responses not yet written to the socket | 16 MiB, and 16,384 responses | 128 MiB | The stream is not read. At 256 MiB, [stalled connections are closed](bugs/paused-client-memory.md). |
 | `Execute` and `Read` requests that wait | 128 MiB, about 32,000 requests | 256 MiB | Further requests run with `lock_timeout_ms` 0. The stream is still read, so decisions get through. |
 | Other requests that wait, as for an outcome on disk | 4 MiB, about 1,000 requests | 64 MiB | The stream is not read |
 
@@ -58,6 +58,6 @@ So bound a pipelined load, to about 32 MiB in flight, and retry what is refused.
 A stream's limit shrinks in proportion to the part of the node's total that other streams hold, but never below 1 MiB of responses and 64 KiB of waiting requests.
 So clients that stop reading cannot stop others. If many waiting requests finish with large values while their client reads nothing, each `Read` is run again later, and past 256 MiB on the node an `Execute` is answered with `UNAVAILABLE`.
 
-Unary calls have the same bounds on responses, for each connection, and on waiting requests, for all of them together. A unary request that exceeds the bound on requests being received is refused with `OVERLOADED`, so send large writes on `Multiplex`.
+Unary calls have the same bounds on responses, for each connection, and on waiting requests, for all of them together.
 
-Beyond these totals, a connection that is stalled holds its HTTP/2 window (2 MiB for each stream, 8 MiB in all) and one request and one response for each stream. An idle one holds no message buffer. Connections may take half of the process's limit on open files; the node closes further ones at once. Open segments and open index tables take at most an eighth each.
+Beyond these totals, a stream that is stalled holds its HTTP/2 window of 2 MiB, and up to 1 MiB of small responses. An idle one holds no message buffer. Connections may take half of the process's limit on open files; the node closes further ones at once. Open segments and open index tables take at most an eighth each.

@@ -1,6 +1,7 @@
 //! A sequence number that only grows, and the tasks that wait for it.
 
 use std::{
+    collections::BTreeMap,
     future::poll_fn,
     sync::atomic::{AtomicU64, Ordering},
     task::{Poll, Waker},
@@ -12,8 +13,26 @@ use crate::error::LogError;
 
 #[derive(Default)]
 struct Waiters {
-    wakers: Vec<(u64, Waker)>,
+    /// By the awaited sequence number, and then by the number of the wait.
+    wakers: BTreeMap<(u64, u64), Waker>,
+    wait_count: u64,
     error: Option<LogError>,
+}
+
+/// Removes the waker of a wait that is dropped. Its sequence number may never be reached.
+struct Registration<'a> {
+    watermark: &'a Watermark,
+    key: (u64, u64),
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        // Otherwise `advance_to` removes it. A waker may own a task, so it is dropped without the lock.
+        if self.watermark.get_sequence() < self.key.0 {
+            let waker = self.watermark.waiters.lock().wakers.remove(&self.key);
+            drop(waker);
+        }
+    }
 }
 
 pub struct Watermark {
@@ -34,7 +53,7 @@ impl Watermark {
     pub fn advance_to(&self, sequence: u64) {
         self.sequence.fetch_max(sequence, Ordering::AcqRel);
         let ready: Vec<_> =
-            self.waiters.lock().wakers.extract_if(.., |(target, _)| *target <= sequence).collect();
+            self.waiters.lock().wakers.extract_if(..=(sequence, u64::MAX), |_, _| true).collect();
         ready.into_iter().for_each(|(_, waker)| waker.wake());
     }
 
@@ -44,11 +63,11 @@ impl Watermark {
         waiters.error.get_or_insert(error);
         let wakers = std::mem::take(&mut waiters.wakers);
         drop(waiters);
-        wakers.into_iter().for_each(|(_, waker)| waker.wake());
+        wakers.into_values().for_each(Waker::wake);
     }
 
     pub async fn wait_for(&self, sequence: u64) -> Result<(), LogError> {
-        let mut registered_waker: Option<Waker> = None;
+        let mut registration = None;
         poll_fn(|context| {
             if self.get_sequence() >= sequence {
                 return Poll::Ready(Ok(()));
@@ -61,12 +80,37 @@ impl Watermark {
             if let Some(error) = &waiters.error {
                 return Poll::Ready(Err(error.clone()));
             }
-            if !registered_waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
-                registered_waker = Some(context.waker().clone());
-                waiters.wakers.push((sequence, context.waker().clone()));
-            }
+            let registration = registration.get_or_insert_with(|| {
+                waiters.wait_count += 1;
+                Registration { watermark: self, key: (sequence, waiters.wait_count) }
+            });
+            let previous_waker = waiters.wakers.insert(registration.key, context.waker().clone());
+            drop((waiters, previous_waker));
             Poll::Pending
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// A leader's monitor starts and drops a wait for failure 20 times a second.
+    #[test]
+    fn a_day_of_dropped_waits_leaves_only_the_waiter_that_is_alive() {
+        let watermark = Watermark::new(0);
+        let mut live_wait = watermark.wait_for(2).boxed();
+        for _ in 0..20 * 86_400 {
+            assert!(watermark.wait_for(u64::MAX).now_or_never().is_none());
+            assert!((&mut live_wait).now_or_never().is_none());
+        }
+        watermark.advance_to(1);
+        assert_eq!(watermark.waiters.lock().wakers.len(), 1);
+        watermark.advance_to(2);
+        assert_eq!(watermark.waiters.lock().wakers.len(), 0);
+        assert!(live_wait.now_or_never().unwrap().is_ok());
     }
 }

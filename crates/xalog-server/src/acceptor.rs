@@ -10,8 +10,11 @@ use xalog_mirror::{AppendServer, ConnectionKind};
 use xalog_tls::{HANDSHAKE_TIMEOUT, TlsContext, accept_handshake, warn_of_rejection};
 
 use crate::{
-    budget::{Budget, Pool},
-    connection::{Connection, ConnectionGuard, ConnectionInfo, PrefaceTimer, report_preface_timeout},
+    connection::{
+        CloseSignal, Connection, ConnectionGuard, ConnectionInfo, PrefaceTimer, report_preface_timeout,
+    },
+    eviction::ReplyPool,
+    replies::ReplyBudget,
 };
 
 const TLS_HANDSHAKE_RECORD_TYPE: u8 = 22;
@@ -21,7 +24,7 @@ pub(crate) struct Acceptor {
     pub tls: Option<TlsContext>,
     /// Set if this process accepts the appends of a node.
     pub append_server: Option<AppendServer>,
-    pub reply_pool: Arc<Pool>,
+    pub reply_pool: Arc<ReplyPool>,
 }
 
 impl Acceptor {
@@ -48,16 +51,19 @@ impl Acceptor {
                 return server.accept_connection(kind, socket, self.tls.clone(), guard).map(|()| None);
             }
             let (socket, caller) = accept_handshake(socket, self.tls.as_ref()).await?;
+            let close_signal = CloseSignal::new(address);
             let info = ConnectionInfo {
                 client: address.to_string().into(),
                 caller,
-                reply_budget: Budget::new(&self.reply_pool),
+                reply_budget: ReplyBudget::new(&self.reply_pool, close_signal.clone()),
+                close_signal: close_signal.clone(),
                 socket_read_count: Arc::default(),
             };
             Ok(Some(Connection {
                 socket,
                 read_count: info.socket_read_count.clone(),
                 info,
+                close_signal: Some(close_signal),
                 preface_timer: Some(PrefaceTimer::new(address, deadline)),
                 _guard: guard,
             }))

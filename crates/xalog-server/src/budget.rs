@@ -1,10 +1,14 @@
 //! Memory accounting for one stream, within a total for the node.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::Context,
 };
 
+use futures::task::AtomicWaker;
 use tokio::sync::Notify;
 
 /// The limits of one kind of memory, and its use by all streams together.
@@ -24,6 +28,15 @@ impl Pool {
     pub fn get_total_bytes(&self) -> usize {
         self.total_bytes.load(Relaxed)
     }
+
+    pub fn exceeds_total_limit(&self) -> bool {
+        self.get_total_bytes() >= self.total_limit
+    }
+
+    /// Whether the streams' minimums and last reservations have added as much again to the total limit.
+    pub fn is_exhausted(&self) -> bool {
+        self.get_total_bytes() >= 2 * self.total_limit
+    }
 }
 
 /// One stream's share of a [`Pool`]. The limits are soft: the last reservation may exceed them.
@@ -31,6 +44,7 @@ pub(crate) struct Budget {
     pool: Arc<Pool>,
     stream_bytes: AtomicUsize,
     release_signal: Notify,
+    release_waker: AtomicWaker,
 }
 
 impl Budget {
@@ -39,6 +53,7 @@ impl Budget {
             pool: pool.clone(),
             stream_bytes: AtomicUsize::new(0),
             release_signal: Notify::new(),
+            release_waker: AtomicWaker::new(),
         })
     }
 
@@ -53,10 +68,17 @@ impl Budget {
         stream_bytes < available_bytes * pool.stream_limit / pool.total_limit
     }
 
+    /// [`Self::has_capacity`]. If that is false, the next release wakes the task of `context`.
+    pub fn poll_capacity(&self, context: &Context<'_>) -> bool {
+        self.has_capacity() || {
+            self.release_waker.register(context.waker());
+            self.has_capacity()
+        }
+    }
+
     /// Whether this stream is over its own limit while the node holds twice its total.
     pub fn exceeds_hard_limit(&self) -> bool {
-        self.stream_bytes.load(Relaxed) >= self.pool.stream_limit
-            && self.pool.get_total_bytes() >= 2 * self.pool.total_limit
+        self.stream_bytes.load(Relaxed) >= self.pool.stream_limit && self.pool.is_exhausted()
     }
 
     /// Accounts for `size` bytes whether or not there is capacity.
@@ -87,6 +109,7 @@ impl Drop for Reservation {
         self.budget.stream_bytes.fetch_sub(self.size, Relaxed);
         self.budget.pool.total_bytes.fetch_sub(self.size, Relaxed);
         self.budget.release_signal.notify_one();
+        self.budget.release_waker.wake();
     }
 }
 

@@ -6,11 +6,12 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll},
 };
 
+use futures::task::AtomicWaker;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::OwnedSemaphorePermit,
@@ -19,7 +20,7 @@ use tokio::{
 use tonic::transport::server::Connected;
 use xalog_tls::{Caller, HANDSHAKE_TIMEOUT, Socket, warn_of_rejection};
 
-use crate::budget::Budget;
+use crate::replies::ReplyBudget;
 
 /// Of HTTP/2, whose keepalive pings start only after it. No HTTP/1.1 request is shorter.
 const PREFACE_LENGTH: usize = 24;
@@ -30,7 +31,8 @@ pub(crate) struct ConnectionInfo {
     pub client: Arc<str>,
     pub caller: Arc<Caller>,
     /// For the responses of unary calls. Each `Multiplex` stream has its own.
-    pub reply_budget: Arc<Budget>,
+    pub reply_budget: Arc<ReplyBudget>,
+    pub close_signal: Arc<CloseSignal>,
     /// Increases while the client sends anything, answers to pings included.
     pub socket_read_count: Arc<AtomicU64>,
 }
@@ -38,6 +40,26 @@ pub(crate) struct ConnectionInfo {
 impl ConnectionInfo {
     pub fn from_extensions(extensions: &tonic::Extensions) -> Self {
         extensions.get::<Self>().expect("every call arrives on a Connection").clone()
+    }
+}
+
+/// Lets another task close a connection.
+pub(crate) struct CloseSignal {
+    client_address: SocketAddr,
+    is_closed: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl CloseSignal {
+    pub fn new(client_address: SocketAddr) -> Arc<Self> {
+        Arc::new(Self { client_address, is_closed: AtomicBool::new(false), waker: AtomicWaker::new() })
+    }
+
+    pub fn close_connection(&self, reason: &str) {
+        if !self.is_closed.swap(true, Relaxed) {
+            tracing::warn!(client = %self.client_address, reason, "closing a connection");
+            self.waker.wake();
+        }
     }
 }
 
@@ -75,7 +97,21 @@ pub(crate) struct Connection<Info = ConnectionInfo> {
     pub read_count: Arc<AtomicU64>,
     /// `None` once the preface has arrived.
     pub preface_timer: Option<PrefaceTimer>,
+    pub close_signal: Option<Arc<CloseSignal>>,
     pub _guard: ConnectionGuard,
+}
+
+impl<Info> Connection<Info> {
+    /// Fails an operation that would wait, once the connection is to be closed.
+    fn fail_if_closed<T>(&self, context: &Context<'_>, result: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        if let Some(signal) = self.close_signal.as_ref().filter(|_| result.is_pending()) {
+            signal.waker.register(context.waker());
+            if signal.is_closed.load(Relaxed) {
+                return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+            }
+        }
+        result
+    }
 }
 
 impl Connected for Connection {
@@ -106,7 +142,7 @@ impl<Info: Unpin> AsyncRead for Connection<Info> {
         {
             return Poll::Ready(Err(report_preface_timeout(timer.client_address)));
         }
-        result
+        self.fail_if_closed(context, result)
     }
 }
 
@@ -116,7 +152,8 @@ impl<Info: Unpin> AsyncWrite for Connection<Info> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let result = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.fail_if_closed(context, result)
     }
 
     fn poll_write_vectored(
@@ -124,7 +161,8 @@ impl<Info: Unpin> AsyncWrite for Connection<Info> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let result = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.fail_if_closed(context, result)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -132,10 +170,12 @@ impl<Info: Unpin> AsyncWrite for Connection<Info> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let result = Pin::new(&mut self.socket).poll_flush(context);
+        self.fail_if_closed(context, result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        let result = Pin::new(&mut self.socket).poll_shutdown(context);
+        self.fail_if_closed(context, result)
     }
 }

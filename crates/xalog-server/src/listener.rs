@@ -64,6 +64,7 @@ impl axum::serve::Listener for BoundedListener {
         let (socket, address, permit) = self.accept_socket().await;
         (
             Connection {
+                close_signal: None,
                 socket: Box::new(socket),
                 info: (),
                 read_count: Default::default(),

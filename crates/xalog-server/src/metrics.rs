@@ -36,10 +36,11 @@ impl Snapshot {
         let state = node.get_state(&phase).await;
         let mut metrics = list_metrics! {
             serving = u8::from(state == NodeState::Serving), "1 if the node has recovered and answers requests";
+            blocked = u8::from(state == NodeState::Blocked), "1 while responses wait for a stalled sync, a mirror or an admitted follower";
             following = u8::from(state == NodeState::Following), "1 if this is an admitted member that follows a leader";
             rebuilding = u8::from(state == NodeState::Rebuilding), "1 while the index is rebuilt from the log";
             stale = u8::from(state == NodeState::Stale), "1 if the store lacks records that it acknowledged";
-            unsent_response_bytes = node.pools.replies.get_total_bytes(), "Responses that wait for a sync or for their client";
+            unsent_response_bytes = node.pools.replies.memory.get_total_bytes(), "Responses that wait for a sync or for their client";
         };
         metrics.extend(crate::mirror::list_node_metrics(&node.mirroring));
         metrics.extend(node.member.iter().flat_map(|member| crate::group::list_member_metrics(member)));

@@ -9,6 +9,7 @@
 
 use std::{
     collections::VecDeque,
+    future::ready,
     pin::{Pin, pin},
     sync::Arc,
     task::{Context, Poll, Waker},
@@ -27,15 +28,16 @@ use xalog_tls::Caller;
 
 use crate::{
     authorization::authorize_request,
-    budget::{Budget, Reservation},
+    budget::Reservation,
     connection::ConnectionInfo,
-    framing::{decode_stream, encode_stream},
+    framing::encode_stream,
     group::add_member_addresses,
     node::{OpenEngine, ServerState},
     pools::PendingBudgets,
     presence::PresenceMonitor,
-    replies::{copy_read, reserve_reply, wait_for_reply_capacity},
+    replies::{ReplyBudget, copy_read},
     request_metrics::{Call, RequestRecorder},
+    requests::{ReceivedRequest, Refusal, decode_stream},
     sessions::{SessionGate, SessionRegistry},
     status_code::{convert_to_status, create_error, create_stopping_error},
     tuning::MAX_HELD_REPLY_COUNT,
@@ -48,7 +50,7 @@ struct Session {
     client: Arc<str>,
     caller: Arc<Caller>,
     presence: StreamPresence,
-    reply_budget: Arc<Budget>,
+    reply_budget: Arc<ReplyBudget>,
     gate: Arc<SessionGate>,
     sessions: Arc<SessionRegistry>,
 }
@@ -89,7 +91,11 @@ impl Session {
     }
 
     fn reserve_reply(&self, header: RequestHeader, reply: Reply) -> HeldReply {
-        HeldReply { header, _reservation: reserve_reply(&self.reply_budget, &reply), reply }
+        HeldReply {
+            header,
+            _reservation: self.reply_budget.reserve_reply(reply.response.encoded_len()),
+            reply,
+        }
     }
 }
 
@@ -98,7 +104,7 @@ struct DurableWaiter {
     is_durable: BoxFuture<'static, bool>,
 }
 
-type RequestStream = BoxStream<'static, Result<MultiplexRequest, Status>>;
+type RequestStream = BoxStream<'static, Result<ReceivedRequest, Status>>;
 
 pub(crate) async fn open_stream(
     State(node): State<Arc<ServerState>>,
@@ -108,8 +114,10 @@ pub(crate) async fn open_stream(
     let connection = ConnectionInfo::from_extensions(&parts.extensions);
     match node.wait_for_engine(&MetadataMap::from_headers(parts.headers)).await {
         Ok(engine) => {
-            let requests = decode_stream(body, node.pools.receive_permits.clone()).boxed();
-            encode_stream(MultiplexStream::new(&node, engine, connection, requests))
+            let requests = decode_stream(body, node.request_limits.clone()).boxed();
+            let responses = MultiplexStream::new(&node, engine, connection, requests);
+            let reply_budget = responses.session.reply_budget.clone();
+            encode_stream(responses, move |batch| reply_budget.reserve_batch(batch))
         }
         Err(status) => status.into_http(),
     }
@@ -165,21 +173,26 @@ impl MultiplexStream {
                 client: connection.client,
                 caller: connection.caller,
                 presence,
-                reply_budget: Budget::new(&node.pools.replies),
+                reply_budget: ReplyBudget::new(&node.pools.replies, connection.close_signal),
                 gate: Arc::default(),
                 sessions: node.sessions.clone(),
             }),
         }
     }
 
-    fn start_request(&mut self, message: MultiplexRequest) {
-        let call = message.request.as_ref().map(Call::from);
-        let header = RequestHeader { request_id: message.request_id, call, arrival_time: Instant::now() };
-        let Some(mut request) = message.request else {
+    fn refuse_request(&mut self, Refusal { request_id, error }: Refusal) {
+        let header = RequestHeader { request_id, call: None, arrival_time: Instant::now() };
+        self.hold_reply(self.session.reserve_reply(header, Reply::new(Response::Error(*error), 0)));
+    }
+
+    fn start_request(&mut self, MultiplexRequest { request_id, request }: MultiplexRequest) {
+        let Some(mut request) = request else {
             let message = "MultiplexRequest.request is unset, or is a call that this node does not know";
-            let response = Response::Error(create_error(ErrorCode::InvalidArgument, message));
-            return self.hold_reply(self.session.reserve_reply(header, Reply::new(response, 0)));
+            let error = create_error(ErrorCode::InvalidArgument, message).into();
+            return self.refuse_request(Refusal { request_id, error });
         };
+        let header =
+            RequestHeader { request_id, call: Some(Call::from(&request)), arrival_time: Instant::now() };
         if matches!(&request, Request::Execute(execute) if execute.bind_to_stream) {
             self.presence_monitor.start_checks();
         }
@@ -194,24 +207,31 @@ impl MultiplexStream {
             }
             None => ReusableBoxFuture::new(future),
         };
-        // A pending future is polled again by its task, so this poll needs no waker.
-        match reply.poll_unpin(&mut Context::from_waker(Waker::noop())) {
-            Poll::Ready(result) => {
+        // A pending future is polled again by its task, so each of these polls needs no waker.
+        let mut context = Context::from_waker(Waker::noop());
+        let first_poll = reply.poll_unpin(&mut context);
+        let is_finished = first_poll.is_ready();
+        if let Poll::Ready(result) = first_poll {
+            let (budget, size) = (&self.session.reply_budget, result.response.encoded_len());
+            if !budget.exceeds_node_memory(size) {
                 self.spare_future = Some(reply);
-                self.hold_reply(self.session.reserve_reply(header, result));
+                let _reservation = budget.reserve_reply(size);
+                return self.hold_reply(HeldReply { header, reply: result, _reservation });
             }
-            Poll::Pending => {
-                let (session, reservation) = (self.session.clone(), charge.reserve_memory());
-                self.tasks.spawn(async move {
-                    let _reservation = reservation;
-                    let handle_request = |request| session.handle_request(request);
-                    let reply =
-                        wait_for_reply_capacity(&session.reply_budget, reply.await, read, handle_request)
-                            .await;
-                    session.reserve_reply(header, reply)
-                });
-            }
+            reply.set(ready(result));
         }
+        let (session, reservation) = (self.session.clone(), charge.reserve_memory());
+        let mut task = Box::pin(async move {
+            let _reservation = reservation;
+            let handle_request = |request| session.handle_request(request);
+            let reply = session.reply_budget.wait_for_capacity(reply.await, read, handle_request).await;
+            session.reserve_reply(header, reply)
+        });
+        // This frees a reply that does not fit, before the next request produces another.
+        if is_finished && let Poll::Ready(held) = task.poll_unpin(&mut context) {
+            return self.hold_reply(held);
+        }
+        self.tasks.spawn(task);
     }
 
     fn hold_reply(&mut self, held: HeldReply) {
@@ -265,18 +285,21 @@ impl MultiplexStream {
     }
 
     fn poll_requests(&mut self, context: &mut Context<'_>) -> bool {
-        // Each condition clears when a reply is sent or a task ends, and both wake this stream.
+        // The first and the last condition clear when a reply is sent or a task ends, and both wake this stream.
         let has_capacity = self.count_held_replies() < MAX_HELD_REPLY_COUNT
-            && self.session.reply_budget.has_capacity()
+            && self.session.reply_budget.memory.poll_capacity(context)
             && self.pending_budgets.can_accept_request();
         let Some(requests) = self.requests.as_mut().filter(|_| has_capacity) else { return false };
         // A long burst yields now and then, so that its first responses are written meanwhile.
         let Poll::Ready(task_budget) = coop::poll_proceed(context) else { return false };
         match requests.poll_next_unpin(context) {
             Poll::Pending => return false,
-            Poll::Ready(Some(Ok(message))) => {
+            Poll::Ready(Some(Ok(received))) => {
                 task_budget.made_progress();
-                self.start_request(message);
+                match received {
+                    Ok(message) => self.start_request(message),
+                    Err(refusal) => self.refuse_request(refusal),
+                }
             }
             Poll::Ready(end) => {
                 self.requests = None;

@@ -3,7 +3,10 @@
 use std::{
     ops::Deref,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use futures::future::OptionFuture;
@@ -23,6 +26,7 @@ use crate::{
     group::{create_not_leader_error, get_follower_state},
     pools::Pools,
     request_metrics::RequestMetrics,
+    requests::RequestLimits,
     sessions::SessionRegistry,
     status_code::{convert_to_status, create_error, create_stopping_error},
     tuning::RECOVERY_WAIT,
@@ -33,6 +37,8 @@ pub(crate) struct OpenEngine {
     pub engine: Engine,
     /// Cancelled before the engine closes. It ends the streams, so none outlives its incarnation.
     pub stop_token: CancellationToken,
+    /// See [`crate::stall_monitor`].
+    pub is_stalled: AtomicBool,
 }
 
 impl Deref for OpenEngine {
@@ -76,6 +82,7 @@ pub(crate) struct ServerState {
     identity_path: PathBuf,
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
+    pub request_limits: RequestLimits,
     pub mirroring: Arc<MirroredNode>,
     pub member: Option<Arc<GroupMember>>,
     pub sessions: Arc<SessionRegistry>,
@@ -86,6 +93,7 @@ pub(crate) struct ServerState {
 impl ServerState {
     pub fn new(
         data_directory: &Path,
+        request_limits: RequestLimits,
         mirroring: Arc<MirroredNode>,
         member: Option<Arc<GroupMember>>,
         tls: Option<TlsContext>,
@@ -96,6 +104,7 @@ impl ServerState {
             member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
             pools: Pools::default(),
+            request_limits,
             sessions: Arc::default(),
             request_metrics: RequestMetrics::default(),
             tls,
@@ -126,6 +135,7 @@ impl ServerState {
                     _ if self.member.as_deref().is_some_and(GroupMember::is_leader_without_quorum) => {
                         NodeState::Blocked
                     }
+                    _ if engine.is_stalled.load(Relaxed) => NodeState::Blocked,
                     _ => NodeState::Serving,
                 }
             }

@@ -7,34 +7,31 @@
 
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
-use xalog_proto::Request;
+use xalog_proto::{Operation, Request};
 
 use crate::{
     budget::{Budget, Pool, Reservation},
-    tuning::{RECEIVE_LIMIT, REQUEST_OVERHEAD},
+    eviction::ReplyPool,
+    tuning::REQUEST_OVERHEAD,
 };
 
 const MIB: usize = 1 << 20;
 
 pub(crate) struct Pools {
-    /// Responses that are not yet handed to the transport.
-    pub replies: Arc<Pool>,
+    /// Responses that the transport has not written yet.
+    pub replies: Arc<ReplyPool>,
     /// Waiting `Execute` and `Read` requests.
     pub operation_waiters: Arc<Pool>,
     /// All other waiting requests. The engine refuses none of them for overload.
     pub other_waiters: Arc<Pool>,
-    /// One permit for each byte of the large requests that are being received.
-    pub receive_permits: Arc<Semaphore>,
 }
 
 impl Default for Pools {
     fn default() -> Self {
         Self {
-            replies: Pool::new(MIB, 16 * MIB, 128 * MIB),
+            replies: ReplyPool::new(Pool::new(MIB, 16 * MIB, 128 * MIB)),
             operation_waiters: Pool::new(MIB / 16, 128 * MIB, 256 * MIB),
             other_waiters: Pool::new(MIB / 16, 4 * MIB, 64 * MIB),
-            receive_permits: Arc::new(Semaphore::new(RECEIVE_LIMIT)),
         }
     }
 }
@@ -70,14 +67,17 @@ impl PendingBudgets {
 
     pub fn assign_budget(&self, request: &mut Request) -> WaiterCharge<'_> {
         let size = request.encoded_len() + REQUEST_OVERHEAD;
-        let lock_timeout_ms = match request {
-            Request::Execute(request) => &mut request.lock_timeout_ms,
-            Request::Read(request) => &mut request.lock_timeout_ms,
+        let (operations, lock_timeout_ms) = match request {
+            Request::Execute(request) => (&request.operations, &mut request.lock_timeout_ms),
+            Request::Read(request) => (&request.operations, &mut request.lock_timeout_ms),
             _ => return WaiterCharge { budget: &self.other_waiters, size },
         };
         if !self.operation_waiters.has_capacity() {
             *lock_timeout_ms = Some(0);
         }
-        WaiterCharge { budget: &self.operation_waiters, size }
+        WaiterCharge {
+            budget: &self.operation_waiters,
+            size: size + operations.len() * size_of::<Operation>(),
+        }
     }
 }

@@ -1,56 +1,148 @@
-//! Accounts for the memory of responses, from the engine's reply until the transport has them.
+//! Accounts for the memory of responses, from the engine's reply until the transport has written them.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::body::Body;
 use http_body_util::BodyExt;
 use prost::bytes::Bytes;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 use xalog_engine::Reply;
 use xalog_proto::{ErrorCode, ReadRequest, Request, Response};
 
 use crate::{
     budget::{Budget, Reservation},
+    connection::CloseSignal,
+    eviction::{ReplyPool, SendProgress},
     status_code::create_error,
-    tuning::MIN_RESERVED_REPLY_SIZE,
+    tuning::{
+        MAX_REPLY_MEMORY_WAIT, MIN_LARGE_REPLY_SIZE, MIN_RESERVED_REPLY_SIZE, PRESENCE_CHECK_INTERVAL,
+        SEND_BATCH_SIZE,
+    },
 };
 
-pub(crate) fn reserve_reply(budget: &Arc<Budget>, reply: &Reply) -> Option<Reservation> {
-    let size = reply.response.encoded_len();
-    (size >= MIN_RESERVED_REPLY_SIZE).then(|| budget.reserve_bytes(size))
-}
-
-/// Copies the one kind of request that [`wait_for_reply_capacity`] may run again.
+/// Copies the one kind of request that [`ReplyBudget::wait_for_capacity`] may run again.
 pub(crate) fn copy_read(request: &Request) -> Option<ReadRequest> {
     if let Request::Read(read) = request { Some(read.clone()) } else { None }
 }
 
-/// Returns the reply to reserve, for a request that started without knowing that its reply would
-/// fit. Thousands of those can finish, with large values, while their client reads nothing.
-pub(crate) async fn wait_for_reply_capacity<F: Future<Output = Reply>>(
-    budget: &Arc<Budget>,
-    reply: Reply,
-    read: Option<ReadRequest>,
-    handle_request: impl FnOnce(Request) -> F,
-) -> Reply {
-    let size = reply.response.encoded_len();
-    if size < MIN_RESERVED_REPLY_SIZE || budget.has_capacity() {
-        return reply;
+/// The responses of one stream, or of the unary calls of one connection.
+pub(crate) struct ReplyBudget {
+    pub memory: Arc<Budget>,
+    pool: Arc<ReplyPool>,
+    progress: Arc<SendProgress>,
+    _eviction_task: AbortOnDropHandle<()>,
+}
+
+impl ReplyBudget {
+    pub fn new(pool: &Arc<ReplyPool>, close_signal: Arc<CloseSignal>) -> Arc<Self> {
+        let progress = Arc::<SendProgress>::default();
+        let task = tokio::spawn(pool.clone().evict_when_stalled(progress.clone(), close_signal));
+        let memory = Budget::new(&pool.memory);
+        Arc::new(Self { memory, pool: pool.clone(), progress, _eviction_task: AbortOnDropHandle::new(task) })
     }
-    if let Some(read) = read {
-        // A read has no effect, so it can run again once the client has caught up.
-        drop(reply);
-        let _reservation = budget.wait_to_reserve(size).await;
-        return Box::pin(handle_request(Request::Read(read))).await;
+
+    pub fn reserve_reply(&self, size: usize) -> Option<Reservation> {
+        (size >= MIN_RESERVED_REPLY_SIZE).then(|| self.memory.reserve_bytes(size))
     }
-    if !budget.exceeds_hard_limit() {
-        return reply;
+
+    /// Whether the node has no memory for a reply of `size` bytes, whatever this stream holds.
+    pub fn exceeds_node_memory(&self, size: usize) -> bool {
+        size >= MIN_LARGE_REPLY_SIZE && self.pool.memory.is_exhausted()
     }
-    let message = format!("a response of {size} bytes was discarded: too many responses are unread");
-    Reply::new(Response::Error(create_error(ErrorCode::Unavailable, message)), 0)
+
+    /// Returns the reply to reserve, for a request that started without knowing that its reply would
+    /// fit. Thousands of those can finish, with large values, while their client reads nothing.
+    pub async fn wait_for_capacity<F: Future<Output = Reply>>(
+        &self,
+        mut reply: Reply,
+        read: Option<ReadRequest>,
+        handle_request: impl Fn(Request) -> F,
+    ) -> Reply {
+        let refuse = |code, message| Reply::new(Response::Error(create_error(code, message)), 0);
+        loop {
+            let size = reply.response.encoded_len();
+            if size < MIN_RESERVED_REPLY_SIZE {
+                return reply;
+            }
+            let (has_capacity, exceeds_node_memory) =
+                (self.memory.has_capacity(), self.exceeds_node_memory(size));
+            if has_capacity && !exceeds_node_memory {
+                return reply;
+            }
+            if has_capacity {
+                self.pool.shortage_signal.notify_waiters();
+            }
+            let Some(read) = &read else {
+                let has_values = matches!(reply.response, Response::Execute(_));
+                if self.memory.exceeds_hard_limit() || (has_values && exceeds_node_memory) {
+                    let message =
+                        format!("a response of {size} bytes was discarded: too many responses are unread");
+                    return refuse(ErrorCode::Unavailable, message);
+                }
+                return reply;
+            };
+            // A read has no effect, so it can run again once there is memory for its response.
+            drop(reply);
+            let may_wait = read.lock_timeout_ms != Some(0);
+            let Some(reservation) = self.wait_to_reserve(size, may_wait).await else {
+                let message =
+                    format!("a response of {size} bytes does not fit: too many responses are unread");
+                return refuse(ErrorCode::Overloaded, message);
+            };
+            // The reservation can pause the stream, so it is not held while the read waits for a lock: the
+            // decision that frees the lock may be the stream's next request.
+            reply = Box::pin(handle_request(Request::Read(ReadRequest {
+                lock_timeout_ms: Some(0),
+                ..read.clone()
+            })))
+            .await;
+            drop(reservation);
+            if !(may_wait
+                && matches!(&reply.response, Response::Error(error) if error.code() == ErrorCode::LockConflict))
+            {
+                return reply;
+            }
+            reply = Box::pin(handle_request(Request::Read(read.clone()))).await;
+        }
+    }
+
+    /// Waits for this stream's client without a timeout, which pauses the stream. Waiting for other clients
+    /// does not, so it requires `may_wait`, which is false beyond the budget of waiting requests.
+    async fn wait_to_reserve(&self, size: usize, may_wait: bool) -> Option<Reservation> {
+        let mut deadline = None;
+        loop {
+            drop(self.memory.wait_to_reserve(0).await);
+            if !self.exceeds_node_memory(size) {
+                return Some(self.memory.reserve_bytes(size));
+            }
+            self.pool.shortage_signal.notify_waiters();
+            if !may_wait || Instant::now() >= *deadline.get_or_insert(Instant::now() + MAX_REPLY_MEMORY_WAIT)
+            {
+                return None;
+            }
+            sleep(PRESENCE_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Reserves a full batch of a stream until the transport frees it. The transport bounds smaller ones.
+    pub fn reserve_batch(self: &Arc<Self>, batch: Vec<u8>) -> Bytes {
+        if batch.len() < SEND_BATCH_SIZE {
+            return batch.into();
+        }
+        let reservation = Arc::new(self.memory.reserve_bytes(batch.len()));
+        self.track_bytes(batch.into(), reservation)
+    }
+
+    fn track_bytes(self: &Arc<Self>, bytes: Bytes, reservation: Arc<Reservation>) -> Bytes {
+        self.progress.queued_count.fetch_add(1, Relaxed);
+        Bytes::from_owner(ReservedBytes { bytes, budget: self.clone(), _reservation: reservation })
+    }
 }
 
 struct ReservedBytes {
     bytes: Bytes,
+    budget: Arc<ReplyBudget>,
     _reservation: Arc<Reservation>,
 }
 
@@ -60,10 +152,22 @@ impl AsRef<[u8]> for ReservedBytes {
     }
 }
 
+impl Drop for ReservedBytes {
+    fn drop(&mut self) {
+        self.budget.progress.written_count.fetch_add(1, Relaxed);
+    }
+}
+
+/// An extension of a unary response.
+#[derive(Clone)]
+pub(crate) struct UnaryReservation(pub Arc<ReplyBudget>, pub Arc<Reservation>);
+
 /// Moves the reservation in a unary response's extensions into its bytes. HTTP/2 buffers a unary
 /// response whole, and frees those bytes only when the client's window has let them all through.
 pub(crate) async fn attach_reservation(mut response: axum::response::Response) -> axum::response::Response {
-    let Some(reservation) = response.extensions_mut().remove::<Arc<Reservation>>() else { return response };
-    let attach = move |bytes| Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation.clone() });
+    let Some(UnaryReservation(budget, reservation)) = response.extensions_mut().remove() else {
+        return response;
+    };
+    let attach = move |bytes| budget.track_bytes(bytes, reservation.clone());
     response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach))))
 }

@@ -11,7 +11,7 @@ use crate::{
     group::add_member_addresses,
     node::{ServerState, check_store_id},
     pools::PendingBudgets,
-    replies::{copy_read, reserve_reply, wait_for_reply_capacity},
+    replies::{UnaryReservation, copy_read},
     request_metrics::Call,
     status_code::{convert_to_status, create_error, create_stopping_error},
 };
@@ -48,15 +48,15 @@ impl ResourceManagerService {
         let run_request = async {
             let (read, handle_request) =
                 (copy_read(&request), |request| engine.handle_request(request, &client));
-            wait_for_reply_capacity(&reply_budget, handle_request(request).await, read, handle_request).await
+            reply_budget.wait_for_capacity(handle_request(request).await, read, handle_request).await
         };
         let stopping = || convert_to_status(create_stopping_error());
         let mut reply = engine.stop_token.run_until_cancelled(run_request).await.ok_or_else(stopping)?;
         drop(reservation);
         add_member_addresses(self.node.member.as_deref(), &mut reply.response);
         let mut extensions = Extensions::new();
-        if let Some(reservation) = reserve_reply(&reply_budget, &reply) {
-            extensions.insert(Arc::new(reservation));
+        if let Some(reservation) = reply_budget.reserve_reply(reply.response.encoded_len()) {
+            extensions.insert(UnaryReservation(reply_budget, Arc::new(reservation)));
         }
         engine.wait_until_sendable(&reply).await.map_err(|_| stopping())?;
         self.node.request_metrics.create_recorder().record_response(

@@ -28,18 +28,19 @@ use crate::{
     acceptor::Acceptor,
     admin::AdminService,
     authorization::AuthorizationLayer,
-    framing::receive_unary_request,
     health::HealthService,
     multiplex::open_stream,
     node::{OpenEngine, Phase, ServerState},
     prometheus,
     replies::attach_reservation,
+    requests::{RequestLimits, receive_unary_request},
     resource_manager::ResourceManagerService,
+    stall_monitor::monitor_stalls,
     transport::{Router, ServerBuilder, start_transport},
     tuning::{
         CLOSE_TIMEOUT, CONNECTION_WINDOW_SIZE, DRAIN_TIMEOUT, KEEPALIVE_INTERVAL, KEEPALIVE_TIMEOUT,
-        LISTEN_BACKLOG, MAX_CONTROL_SIZE, MAX_FRAME_SIZE, PING_INTERVAL, PROGRESS_INTERVAL,
-        STREAM_WINDOW_SIZE,
+        LISTEN_BACKLOG, MAX_CONTROL_SIZE, MAX_FRAME_SIZE, MAX_UNSTARTED_CANCELLED_CALL_COUNT, PING_INTERVAL,
+        PROGRESS_INTERVAL, STREAM_WINDOW_SIZE,
     },
 };
 
@@ -98,6 +99,7 @@ pub(crate) fn configure_server() -> ServerBuilder {
         .initial_stream_window_size(STREAM_WINDOW_SIZE)
         .initial_connection_window_size(CONNECTION_WINDOW_SIZE)
         .max_frame_size(MAX_FRAME_SIZE)
+        .http2_max_pending_accept_reset_streams(Some(MAX_UNSTARTED_CANCELLED_CALL_COUNT))
         .http2_keepalive_interval(Some(KEEPALIVE_INTERVAL))
         .http2_keepalive_timeout(Some(KEEPALIVE_TIMEOUT))
         .layer(AuthorizationLayer)
@@ -117,10 +119,7 @@ fn build_router(node: &Arc<ServerState>) -> Router {
     // A layer applies only to the routes before it, which are the unary calls.
     let routes = routes
         .layer(middleware::map_response(attach_reservation))
-        .route_layer(middleware::from_fn_with_state(
-            node.pools.receive_permits.clone(),
-            receive_unary_request,
-        ))
+        .route_layer(middleware::from_fn_with_state(node.request_limits.clone(), receive_unary_request))
         .route("/xalog.v1.ResourceManager/Multiplex", any(open_stream).with_state(node.clone()));
     builder
         .add_routes(routes.into())
@@ -197,8 +196,14 @@ pub async fn run_server(
         let vm_generation = vm_clock_path.as_deref().and_then(VmGeneration::open);
         GroupMember::start(mirroring.clone(), own_address.clone(), vm_generation)
     });
-    let node =
-        Arc::new(ServerState::new(&options.data_directory, mirroring, member.clone(), options.tls.clone()));
+    let request_limits = RequestLimits::new(options.engine.limits.max_branch_operation_count);
+    let node = Arc::new(ServerState::new(
+        &options.data_directory,
+        request_limits,
+        mirroring,
+        member.clone(),
+        options.tls.clone(),
+    ));
     let router = build_router(&node);
     let (listener, address) = bind_listener(options.listen_address)?;
     if let Some((listener, address)) = options.metrics_address.map(bind_listener).transpose()? {
@@ -252,12 +257,19 @@ async fn run_engine(
     let ((), mut engine) = tokio::try_join!(announce, recovery.wait_for_engine(node))?;
     loop {
         let stop_token = CancellationToken::new();
-        node.phase.send_replace(Phase::Serving(Arc::new(OpenEngine {
+        let open_engine = Arc::new(OpenEngine {
             engine: engine.clone(),
             stop_token: stop_token.clone(),
-        })));
+            is_stalled: false.into(),
+        });
+        node.phase.send_replace(Phase::Serving(open_engine.clone()));
         log_start(&engine);
-        match engine.wait_for_failure().await {
+        let failure = tokio::select! {
+            failure = engine.wait_for_failure() => failure,
+            never = monitor_stalls(&open_engine) => match never {},
+        };
+        drop(open_engine);
+        match failure {
             Failure::IndexDamaged(reason) => {
                 tracing::error!(reason, "the index is damaged; reopening the store to rebuild it")
             }

@@ -16,10 +16,15 @@ pub const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub const GRPC_DESCRIPTOR_DIVISOR: u64 = 2;
 /// The same for the metrics port, which has few clients.
 pub const METRICS_DESCRIPTOR_DIVISOR: u64 = 32;
-/// Unread requests that one stream may buffer. A connection's window is larger, so that a stalled
-/// stream does not stall the others on its connection.
+/// Unread requests that one stream may buffer.
 pub const STREAM_WINDOW_SIZE: u32 = 2 << 20;
-pub const CONNECTION_WINDOW_SIZE: u32 = 4 * STREAM_WINDOW_SIZE;
+/// HTTP/2's maximum, so that only the streams' windows apply, and paused streams stall no other. Also, h2
+/// closes a connection whose unread small frames, at up to 255 bytes each, exceed half of this window.
+pub const CONNECTION_WINDOW_SIZE: u32 = i32::MAX as u32;
+const _: () = assert!(255 * STREAM_WINDOW_SIZE < CONNECTION_WINDOW_SIZE / 2);
+/// h2 closes a connection with more calls that were cancelled before they started. Any number of deadlines
+/// can expire while a thread syncs, and a cancelled call costs no more than another, of which none is refused.
+pub const MAX_UNSTARTED_CANCELLED_CALL_COUNT: usize = usize::MAX;
 /// HTTP/2's default of 16 KiB would split a large request into many frames.
 pub const MAX_FRAME_SIZE: u32 = 256 << 10;
 /// A connection that stays silent for both, as that of a vanished client does, is closed.
@@ -56,6 +61,12 @@ pub const INITIAL_SEND_CAPACITY: usize = 1 << 10;
 pub const MAX_HELD_REPLY_COUNT: usize = 16_384;
 /// Smaller replies are bounded by their count alone, which keeps shared counters off the fast path.
 pub const MIN_RESERVED_REPLY_SIZE: usize = 256;
+/// Smaller replies are sent even while other clients have exhausted the node's memory for replies.
+pub const MIN_LARGE_REPLY_SIZE: usize = 64 << 10;
+/// How long a `Read` waits for that memory. Closing the connections that hold it takes a quarter of this.
+pub const MAX_REPLY_MEMORY_WAIT: Duration = Duration::from_secs(10);
+/// In which a closed connection frees its replies, before the next one is closed.
+pub const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 
 // Replication
 
@@ -74,6 +85,9 @@ pub const DEFAULT_BRANCH_LIMIT: usize = 1000;
 pub const METRICS_SHARD_COUNT: usize = 16;
 /// The longest delay with which a health `Watch` reports a change.
 pub const HEALTH_WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A node is `blocked` while a probe has waited this long for the log's sync or for a mirror.
+pub const STALL_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+pub const STALL_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Between the log lines of a long recovery.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// At shutdown, the time for sending finished responses, and then for closing the engine.

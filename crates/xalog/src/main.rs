@@ -7,6 +7,7 @@ mod exit_status;
 mod file_system_check;
 mod fleet;
 mod linked_directories;
+mod log_writer;
 mod narayana;
 mod output;
 mod transaction_xid;

@@ -1,9 +1,10 @@
 //! What `serve` and `mirror` share: listeners, messages and signals.
 
 use std::{
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     net::{SocketAddr, ToSocketAddrs},
     str::FromStr,
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -17,11 +18,14 @@ use xalog_client::{TlsContext, TlsFiles};
 use crate::{
     arguments::TlsArguments,
     exit_status::{ExitStatus, find_exit_status},
+    log_writer::{LogWriter, flush_lines},
     output::print_line,
 };
 
 /// Threads for reads that miss the cache, and so the disk's queue depth.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+/// How long an exit waits for the reader of standard error.
+const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum LogFormat {
@@ -82,12 +86,9 @@ pub struct ListenOptions {
 }
 
 pub fn start_logging(log_level: Level, log_format: LogFormat) {
-    // By default a failed write is reported with `eprintln!`, which panics when the log's disk is full.
-    let subscriber = tracing_subscriber::fmt()
-        .with_writer(io::stderr)
-        .with_max_level(log_level)
-        .with_target(false)
-        .log_internal_errors(false);
+    LogWriter::start_thread();
+    let subscriber =
+        tracing_subscriber::fmt().with_writer(|| LogWriter).with_max_level(log_level).with_target(false);
     match log_format {
         LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => subscriber.json().flatten_event(true).init(),
@@ -142,12 +143,14 @@ impl DaemonArguments {
         });
         // A recovery or a worker may still be running, and needs the runtime until the process exits.
         std::mem::forget(runtime);
-        result.inspect_err(|error| {
-            if self.log_format == LogFormat::Json {
-                tracing::error!("{error:#}");
-                std::process::exit(find_exit_status(error) as i32);
-            }
-        })
+        // The error is not returned, because `main` would wait for standard error without a timeout.
+        match (&result, self.log_format) {
+            (Ok(()), _) => {}
+            (Err(error), LogFormat::Json) => tracing::error!("{error:#}"),
+            (Err(error), LogFormat::Text) => LogWriter.write_all(format!("error: {error:#}\n").as_bytes())?,
+        }
+        flush_lines(LOG_FLUSH_TIMEOUT);
+        result.map_err(|error| std::process::exit(find_exit_status(&error) as i32))
     }
 }
 

@@ -1,6 +1,9 @@
 //! Clients that ask for too much at once, stall or vanish, under a memory cap. Throughout each test,
 //! another client's decisions must get through.
 
+mod connections;
+mod monitoring;
+
 use std::{os::unix::fs::PermissionsExt, time::Duration};
 
 use bytes::Bytes;

@@ -1,7 +1,7 @@
 # Outcomes expired while the node answered nothing
 
 Status: fixed
-Scripts: contracts/outcomes-expire-while-nothing-is-served
+Scripts: contracts/outcomes-expire-while-nothing-is-served, core1/paused-node-expires-outcomes
 
 - **Found by:** a model tester, on real processes.
 - **Symptom:** The only mirror was down for longer than `--outcome-retention`. The first `Rollback` afterwards reported

@@ -94,6 +94,8 @@ pub struct EngineOptions {
     pub sync_interval: Duration,
     /// The incarnation that the mirrors have promised to follow. `xalog-mirror` sets it.
     pub incarnation: Option<u64>,
+    /// The last record that the log had when it was compared with its other copies. `xalog-mirror` sets it.
+    pub agreed_sequence: u64,
     /// A mirror can repair damage, so the engine reports it even where it could go on.
     pub has_mirrors: bool,
 }
@@ -118,6 +120,7 @@ impl Default for EngineOptions {
             syncs_inline: false,
             sync_interval: Duration::ZERO,
             incarnation: None,
+            agreed_sequence: 0,
             has_mirrors: false,
         }
     }

@@ -121,6 +121,7 @@ pub struct RecoveringLog {
     synced_files: BTreeMap<SegmentId, Arc<dyn File>>,
     /// The last batch, if this process has followed the log up to it. Nothing is written after it.
     followed_tip: Option<LogTip>,
+    required_sequence: u64,
 }
 
 impl RecoveringLog {
@@ -135,7 +136,13 @@ impl RecoveringLog {
             end: None,
             synced_files: BTreeMap::new(),
             followed_tip,
+            required_sequence: 0,
         }
+    }
+
+    /// Proves that the records up to `sequence` were synced, so that a replay reports their loss as corruption.
+    pub fn require_records(&mut self, sequence: u64) {
+        self.required_sequence = sequence;
     }
 
     pub fn get_directory(&self) -> &Arc<LogDirectory> {
@@ -210,7 +217,10 @@ impl RecoveringLog {
         }
         // Searching for the end would evict the last segment, and read all of it from the device.
         let is_end_known = followed_tip.is_some() && cursor.end.tip == followed_tip;
-        let manifest = self.directory.get_manifest();
+        let mut manifest = self.directory.get_manifest();
+        if manifest.synced_sequence < self.required_sequence {
+            Arc::make_mut(&mut manifest).synced_sequence = self.required_sequence;
+        }
         let mut replay = Replay::new(&self.directory, &manifest, &mut cursor);
         replay.synced_files = std::mem::take(&mut self.synced_files);
         loop {

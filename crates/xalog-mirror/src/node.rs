@@ -125,7 +125,11 @@ impl MirroredNode {
         self.close_store().await;
         let mut damage: Option<LogError> = None;
         let (engine, agreement) = loop {
-            let agreement = self.prepare_directory(&progress, damage.clone()).await?;
+            let (agreement, tip) = self.prepare_directory(&progress, damage.clone()).await?.unzip();
+            let options = EngineOptions {
+                agreed_sequence: tip.flatten().map_or(0, |tip| tip.sequence),
+                ..options.clone()
+            };
             match self.recover_engine(agreement.as_ref(), &options, &progress, None).await {
                 // The same damage twice is in the mirror's copy as well.
                 Err(MirrorError::Store(StoreError::Log(error @ LogError::Corrupted { .. })))
@@ -236,12 +240,12 @@ impl MirroredNode {
         Ok(())
     }
 
-    /// Returns `None` for a store that has never had a mirror.
+    /// Also returns the tip that was compared with the mirrors. Returns `None` for a store that has never had one.
     async fn prepare_directory(
         self: &Arc<Self>,
         progress: &RecoveryProgress,
         damage: Option<LogError>,
-    ) -> Result<Option<Agreement>> {
+    ) -> Result<Option<(Agreement, Option<LogTip>)>> {
         let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
         let (has_addresses, node) = (!self.configured_addresses.is_empty(), self.clone());
         let job = move || {
@@ -281,9 +285,10 @@ impl MirroredNode {
         }
         let agreement =
             Startup { node: self, replica: replica.clone(), state, progress }.reach_agreement().await?;
+        let tip = replica.get_tip();
         let job = move || replica.delete_staged_files().map(|()| replica.close());
         run_blocking(&self.environment, job).await?;
-        Ok(Some(agreement))
+        Ok(Some((agreement, tip)))
     }
 
     fn start_mirror_set(self: &Arc<Self>, store: &Arc<OpenStore>, statuses: &Statuses) {

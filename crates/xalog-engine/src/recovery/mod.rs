@@ -140,6 +140,9 @@ pub(crate) fn recover_node(
         Some(promotion) => (promotion.environment.clone(), promotion.reserve.clone()),
         None => attach_reserve(environment, data_directory),
     };
+    // A member was elected with its tip. Damage since then must not pass for a torn tail, in any attempt.
+    let elected_tip = promotion.as_ref().and_then(|promotion| promotion.log.get_tip());
+    let required_sequence = options.agreed_sequence.max(elected_tip.map_or(0, |tip| tip.sequence));
     let (mut must_rebuild, mut has_table_failed) = (false, false);
     loop {
         let log_options = LogOptions {
@@ -147,7 +150,7 @@ pub(crate) fn recover_node(
             syncs_inline: options.syncs_inline,
             sync_interval: options.sync_interval,
         };
-        let (log, replays) = match promotion.take() {
+        let (mut log, replays) = match promotion.take() {
             Some(Promotion { log, replays, .. }) => {
                 (log.into_recovering_log(&environment, log_options)?, replays)
             }
@@ -156,6 +159,7 @@ pub(crate) fn recover_node(
                 (RecoveringLog::open(&environment, &log_directory, log_options)?, StandbyReplays::default())
             }
         };
+        log.require_records(required_sequence);
         let source = if must_rebuild { StateSource::WholeLog } else { StateSource::Checkpoint(replays) };
         check_standalone(&environment, log.get_directory().get_path(), &options)?;
         progress.report_locked();

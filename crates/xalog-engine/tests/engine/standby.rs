@@ -325,6 +325,37 @@ async fn a_standby_forgets_a_discarded_tail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_that_is_damaged_after_its_tip_was_compared_is_not_cut() {
+    for case in ["damaged checkpoint", "missing checkpoint", "restart"] {
+        let mut pair = Pair::create(1, get_small_options()).await;
+        sleep(SETTLING_TIME).await;
+        pair.leader.start("confirmed", vec![put("key", "value")], Completion::Prepare).await.unwrap();
+        pair.send_batches();
+        let Pair { environment, standby, log, mut options, disk, .. } = pair;
+        let tip = log.get_tip().unwrap();
+        disk.flip_bit(
+            log.get_directory().get_segment_path(tip.last_batch.segment),
+            tip.last_batch.offset.into(),
+            0,
+        );
+        let mut promotion = Some(standby.stop_for_promotion(log));
+        match case {
+            "damaged checkpoint" => disk.flip_bit("/data/index/checkpoint", 20, 0),
+            "missing checkpoint" => disk.delete_file("/data/index/checkpoint"),
+            _ => (promotion, options.agreed_sequence) = (None, tip.sequence),
+        }
+        let progress = RecoveryProgress::default();
+        let error =
+            Engine::open_promoted(environment, Path::new(DATA_DIRECTORY), options, &progress, promotion)
+                .err();
+        assert!(
+            error.as_ref().is_some_and(|error| error.to_string().contains("corruption in")),
+            "{case}: {error:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_tail_delays_no_branch_until_the_first_checkpoint() {
     let Pair { scheduler, environment, standby, log, options, mut leader, .. } =
         create_pair_with_long_tail(get_small_options()).await;

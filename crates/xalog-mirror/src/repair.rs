@@ -42,11 +42,38 @@ fn is_of_own_segment(directory: &LogDirectory, batch: &Batch<'_>) -> Result<bool
     }
 }
 
-/// Returns false, without any effect, if `bytes` cannot be the batch that was at `location`.
-fn overwrite_batch(log: &Log, location: Location, bytes: &[u8]) -> Result<bool, LogError> {
+/// A mirror that this node has not matched may have a discarded tail. An incarnation writes each location once,
+/// so a batch with records of this log's history is this log's.
+fn is_of_own_history(log: &Log, batch: &Batch<'_>) -> Result<bool, LogError> {
+    let (tip, manifest) = (batch.compute_tip(), log.get_manifest());
+    if !manifest.contains_point(tip.incarnation, tip.sequence, log.get_tip().sequence) {
+        return Ok(false);
+    }
+    let mut later_incarnations = manifest.incarnations.iter().filter(|listed| listed.id > tip.incarnation);
+    let successor = later_incarnations.next().filter(|next| next.first_sequence == tip.sequence + 1);
+    let Some(successor) = successor.filter(|_| batch.header.body_length == 0) else { return Ok(true) };
+    // This log may have the first batch of `successor` here instead. If that is a marker too, and `successor` has
+    // a later batch, either marker gives the same history.
+    if !manifest.segments.contains_key(&tip.next_batch.segment) {
+        return Ok(false);
+    }
+    let next_header = log.open_reader(tip.next_batch.segment)?.read_header(tip.next_batch.offset)?;
+    Ok(next_header.is_some_and(|header| {
+        header.first_sequence == tip.sequence + 1
+            && [tip.incarnation, successor.id].contains(&header.incarnation)
+    }))
+}
+
+/// Returns false, without any effect, if `bytes` may not be the batch that was at `location`. `is_matched` says
+/// that their sender has this log's head segments.
+fn overwrite_batch(log: &Log, location: Location, bytes: &[u8], is_matched: bool) -> Result<bool, LogError> {
     let tag = SegmentTag::new(log.get_identity().salt, location.segment);
     let Some(batch) = Batch::parse(bytes, tag, location).filter(Batch::is_intact) else { return Ok(false) };
-    if !location.segment.is_head() && !is_of_own_segment(log, &batch)? {
+    let is_own = match location.segment.is_head() {
+        true => is_matched || is_of_own_history(log, &batch)?,
+        false => is_of_own_segment(log, &batch)?,
+    };
+    if !is_own {
         return Ok(false);
     }
     log.overwrite_batch(&batch).map(|()| true)
@@ -125,8 +152,9 @@ impl MirrorSet {
         }
     }
 
-    /// Returns `None` once the mirror has refused, or its session has ended. A failed call shows neither.
-    async fn fetch_batch(&self, address: &str, location: Location) -> Option<Bytes> {
+    /// Returns the batch and whether the mirror is matched, or `None` if it refuses or is silent without a session.
+    /// During a session a failed call shows neither.
+    async fn fetch_batch(&self, address: &str, location: Location) -> Option<(Bytes, bool)> {
         let (link, own_address) = (self.connect(address).ok()?, address.to_owned());
         // Only a mirror that this node has matched has the same head segments.
         let is_unmatched = move |state: &SetState| {
@@ -144,9 +172,12 @@ impl MirrorSet {
         };
         tokio::select! {
             biased;
-            () = self.state.wait_until(is_unmatched) => None,
-            bytes = request_batch => bytes,
+            () = self.state.wait_until(is_unmatched) => {}
+            bytes = request_batch => return Some((bytes?, true)),
         }
+        // Matching the mirror may need the damaged batch.
+        let reply = timeout(HEARTBEAT_TIMEOUT, link.call(Request::ReadBatch { location })).await;
+        Some((reply.ok()?.ok()?, false))
     }
 
     async fn repair_batch(self: &Arc<Self>, location: Location) -> Result<()> {
@@ -156,8 +187,8 @@ impl MirrorSet {
         let mut replies: FuturesUnordered<_> =
             addresses.iter().map(String::as_str).map(fetch_batch).collect();
         while let Some((address, reply)) = replies.next().await {
-            let (Some(bytes), set) = (reply, self.clone()) else { continue };
-            let job = move || Ok(overwrite_batch(set.engine.get_log(), location, &bytes)?);
+            let (Some((bytes, is_matched)), set) = (reply, self.clone()) else { continue };
+            let job = move || Ok(overwrite_batch(set.engine.get_log(), location, &bytes, is_matched)?);
             if run_blocking(&self.node.environment, job).await? {
                 tracing::warn!(segment = %location.segment, offset = location.offset, address, "repaired a damaged batch");
                 return Ok(());

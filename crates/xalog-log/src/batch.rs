@@ -37,6 +37,19 @@ impl SegmentTag {
         read_u64(block, 0) == self.0 || read_u64(block, BLOCK_SIZE - TAG_SIZE) == self.0
     }
 
+    /// Returns the block that follows a batch from its sync until the next batch overwrites it at `offset`.
+    pub(crate) fn encode_sync_stamp(self, offset: u32) -> [u8; BLOCK_SIZE] {
+        let mut block = [0; BLOCK_SIZE];
+        block[..TAG_SIZE].copy_from_slice(&(!self.0).to_le_bytes());
+        block[TAG_SIZE..][..4].copy_from_slice(&offset.to_le_bytes());
+        block
+    }
+
+    /// Whether `block`, which is at `offset`, proves that the segment was synced up to there.
+    pub(crate) fn is_sync_stamp(self, block: &[u8], offset: u32) -> bool {
+        read_u64(block, 0) == !self.0 && read_u32(block, TAG_SIZE) == offset
+    }
+
     /// Of every batch of the segment that is not staged.
     pub(crate) fn get_seed(self) -> ChecksumSeed {
         ChecksumSeed::from_bits(self.0)

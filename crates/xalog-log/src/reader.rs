@@ -96,7 +96,7 @@ impl<'a> Batch<'a> {
 
 /// What follows an offset at which no complete batch starts.
 pub(crate) struct Remainder {
-    /// A batch starts later in the segment, so the one at the offset had been synced.
+    /// A batch or a sync stamp is later in the segment, so the one at the offset had been synced.
     pub has_later_batch: bool,
     /// The end of the last block that belongs to a batch of this segment.
     pub written_end: u32,
@@ -244,6 +244,10 @@ impl SegmentReader {
         let mut offset = start_offset;
         while let Some(index) = self.load_range(offset as usize, BLOCK_SIZE, READ_SIZE)? {
             let block = &self.buffer[index..index + BLOCK_SIZE];
+            if offset > start_offset && self.tag.is_sync_stamp(block, offset) {
+                remainder.has_later_batch = true;
+                break;
+            }
             if self.tag.is_in_block(block) {
                 let header = BatchHeader::parse(block, self.tag, offset);
                 if offset > start_offset && header.is_some() {

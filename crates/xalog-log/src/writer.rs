@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
-    batch::{BLOCK_SIZE, BatchBuilder},
+    batch::{BLOCK_SIZE, BatchBuilder, SegmentTag},
     checksum_seed::format_seed_property,
     error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
@@ -243,6 +243,12 @@ pub(crate) async fn write_batch(
     yield_at("log.before_sync").await;
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();
+    // Not synced, so it outlasts only a crash of the process. A mirror's copy is the better proof.
+    if replication.is_none() && tip.next_batch.segment == head.segment && end_offset < head.length {
+        let stamp = SegmentTag::new(shared.directory.identity.salt, head.segment)
+            .encode_sync_stamp(end_offset as u32);
+        head.file.write_at(&stamp, end_offset).with_path(IoAction::Write, &head.path)?;
+    }
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);
     yield_at("log.after_sync").await;

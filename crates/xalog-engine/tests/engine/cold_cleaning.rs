@@ -81,15 +81,22 @@ async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_th
     let deletes = (0..ROW_COUNT).filter(is_deleted).map(|position| delete(&format_key(position)));
     commit_in_two_phases(&node, "delete", deletes).await;
     // Tombstones of 80% of the live data. Cleaning starts after about 180 rounds.
+    let mut pinned_shares = Vec::new();
     for round in 0..600 {
         let list_keys = || (0..50).map(|index| format!("queue/{round:03}/{index:0190}"));
         node.start(&format!("put/{round}"), list_keys().map(|key| put(&key, "")).collect(), Commit)
             .await
             .unwrap();
         commit_in_two_phases(&node, &format!("take/{round}"), list_keys().map(|key| delete(&key))).await;
+        let status = node.engine.get_status();
+        pinned_shares.push(status.pinned_bytes as f64 / status.live_bytes as f64);
     }
-    let status = node.engine.get_status();
-    assert!(status.pinned_bytes < status.live_bytes / 12, "{status:?}");
+    // The share rises to twice its limit, or about 9%, and then falls, so one sample would depend on the phase.
+    let mean_share = pinned_shares[200..].iter().sum::<f64>() / 400.0;
+    assert!(
+        mean_share < 1.0 / 16.0 && pinned_shares.iter().all(|share| *share < 1.0 / 8.0),
+        "{pinned_shares:.3?}"
+    );
     node.engine.clean_log().await.unwrap();
     let copied_count = cold_segments.difference(&list_sealed_segments(&node)).count();
     assert!(copied_count * 10 < cold_segments.len(), "{copied_count} of {} were copied", cold_segments.len());

@@ -170,15 +170,37 @@ async fn damage_that_takes_the_last_batches_with_their_marker_is_corruption() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn damage_to_the_very_last_batch_is_cut_off_and_saved() {
+/// Runs `crash` right after the sync of record 1, and then damages that record. Also returns its file.
+async fn damage_last_batch(crash: fn(&SimulatedDisk)) -> (SimulatedDisk, PathBuf) {
     let disk = create_disk(1);
+    disk.set_writeback(Writeback::Nothing);
     let (log, ..) = open_log(&disk, None).unwrap();
     append_durably(&log, 0).await;
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_millis(1100)).await;
     let location = append_durably(&log, 1).await.location;
-    disk.lose_power();
-    disk.flip_bit(get_segment_path(location.segment), location.offset.into(), 0);
+    crash(&disk);
+    let path = get_segment_path(location.segment);
+    disk.flip_bit(&path, location.offset.into(), 0);
+    (disk, path)
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_very_last_batch_is_corruption_after_a_process_crash() {
+    let (disk, path) = damage_last_batch(SimulatedDisk::crash_process).await;
+    assert_corrupted(&disk, &path);
+}
+
+/// An open bug; see `journal/bugs/k2-damaged-last-batch-is-cut.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "expected corruption")]
+async fn damage_to_the_very_last_batch_is_corruption_after_a_power_loss() {
+    let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
+    assert_corrupted(&disk, &path);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_the_very_last_batch_is_cut_off_and_saved() {
+    let (disk, _) = damage_last_batch(SimulatedDisk::lose_power).await;
     let (_, numbers, end) = open_log(&disk, None).unwrap();
     assert_eq!((numbers, end.torn_tail.unwrap().length), (vec![0], 4096));
     let copy = disk

@@ -7,6 +7,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -36,13 +37,19 @@ pub struct IndexRepair {
     /// True from a request for the mirrors' copies until all of them have been tried.
     needs_copies: watch::Sender<bool>,
     repair_count: AtomicU64,
+    /// Why the last repair from the log failed, until one succeeds.
+    failure: Mutex<Option<String>>,
 }
 
 impl IndexRepair {
     /// `UNAVAILABLE` would make clients leave a node that serves its other keys.
     pub fn refuse_read(&self, error: &StoreError) -> RequestError {
         self.trigger.wake_workers();
-        let mut refusal = RequestError::new(ErrorCode::Overloaded, error.to_string());
+        let message = match &*self.failure.lock() {
+            Some(failure) => format!("{error}; the last attempt failed: {failure}"),
+            None => error.to_string(),
+        };
+        let mut refusal = RequestError::new(ErrorCode::Overloaded, message);
         refusal.error.retry_after_us = DAMAGED_READ_RETRY_DELAY.as_micros() as u32;
         refusal
     }
@@ -59,6 +66,7 @@ impl IndexRepair {
 
     pub fn record_repair(&self, checkpointer: &Checkpointer) {
         self.repair_count.fetch_add(1, Ordering::Relaxed);
+        self.failure.lock().take();
         checkpointer.compaction_trigger.wake_workers();
     }
 
@@ -108,6 +116,7 @@ impl IndexRepair {
                 continue;
             };
             tracing::error!(%error, "the repair of the index has failed");
+            *self.failure.lock() = Some(error.to_string());
             // The cleaner gets at least half of the time.
             retry_delay = Some(start_time.elapsed().max(MIN_REPAIR_RETRY_DELAY));
             match &error {

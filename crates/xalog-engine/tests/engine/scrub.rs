@@ -43,6 +43,41 @@ async fn scrubbing_replaces_a_damaged_checkpoint_and_reports_a_damaged_segment()
     assert!(!node.lose_power().await.engine.get_status().recovery.was_rebuilt);
 }
 
+/// Damages a table, and the only record of a deleted key. Returns the result of reading another key.
+async fn read_after_table_and_record_damage() -> Result<xalog_proto::OperationResult, xalog_proto::Error> {
+    let node = TestNode::create(get_small_options());
+    for (name, operation) in
+        [("first", put("dead key", "")), ("second", delete("dead key")), ("third", put("key", "value"))]
+    {
+        node.start(name, vec![operation], Completion::Commit).await.unwrap();
+    }
+    node.engine.write_checkpoint().await.unwrap();
+    let node = node.lose_power().await;
+    let path = "/data/log/head-000000000000.segment";
+    let offset = node.disk.read_file(path).windows(8).position(|bytes| bytes == b"dead key").unwrap();
+    node.disk.flip_bit(path, offset as u64, 0);
+    let paths = node.disk.list_files("/data/index");
+    paths.iter().filter(|path| !path.ends_with("checkpoint")).for_each(|path| node.disk.flip_bit(path, 0, 0));
+    sleep(FIRST_PASS_DURATION).await;
+    node.read(get("key")).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_a_failing_repair_names_the_damaged_record() {
+    let message = read_after_table_and_record_damage().await.unwrap_err().message;
+    assert!(
+        message.contains(".table") && message.contains("head-000000000000.segment at offset"),
+        "{message}"
+    );
+}
+
+/// An open bug; see `journal/bugs/k26-repair-fails-at-dead-record.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an intact row is unreadable")]
+async fn a_table_is_repaired_although_a_dead_record_is_damaged() {
+    read_after_table_and_record_damage().await.expect("an intact row is unreadable");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_start_without_any_table_lists_heuristic_decisions_without_a_rebuild() {
     let node = create_checkpointed_node().await;

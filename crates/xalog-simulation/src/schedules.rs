@@ -150,14 +150,14 @@ impl World {
         Ok(())
     }
 
-    /// Repeats the life of one more process, with two consecutive errors at each of its opens and reads in turn.
+    /// Repeats the life of one more process, with one error or two at each of its opens and reads in turn.
     fn run_read_error_schedules(&mut self) -> Result<()> {
-        let seed = self.random.random();
+        let (seed, repeats_read_error) = self.random.random();
         for kind in [IoKind::Open, IoKind::Read] {
             for skip_count in 0.. {
                 let mut world = self.fork(seed);
                 let fault = Some(Fault { skip_count, ..Fault::fail_next(kind, "") });
-                let plan = Plan { action_count: 10, fault, repeats_read_error: true, ..Plan::default() };
+                let plan = Plan { action_count: 10, fault, repeats_read_error, ..Plan::default() };
                 let mut run_schedule = || -> Result<bool> {
                     let has_fault_occurred = world.run_plan(&plan)?;
                     world.run_process(async |process, workload| process.check_rows(workload).await)?;

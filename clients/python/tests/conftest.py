@@ -44,6 +44,7 @@ class Node:
 
     def start(self):
         command = [BINARY, "serve", "--data-directory", self.directory, "--listen", self.endpoint]
+        command.append("--allow-unsafe-file-system")
         self.process = subprocess.Popen(
             [*command, *self.serve_arguments], env=ENVIRONMENT, stdout=subprocess.PIPE, text=True
         )

@@ -375,6 +375,8 @@ impl LocalNode {
             command = Command::new("setpriv");
             command.args(["--pdeathsig", "KILL", "--"]).arg(&self.executable);
         }
+        // These stores are disposable, and the temporary directory may be a tmpfs.
+        command.env("XALOG_ALLOW_UNSAFE_FILE_SYSTEM", "true");
         command.args([subcommand, "--data-directory"]).arg(&self.data_directory);
         command
     }

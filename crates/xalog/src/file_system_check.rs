@@ -1,15 +1,30 @@
-//! Says at startup which guarantees the file systems of a data directory do not provide.
+//! Says at startup which guarantees the file systems of a data directory do not provide, and refuses those that
+//! are known to lose acknowledged commits.
 
 use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::Path};
 
+use anyhow::Result;
+use clap::Args;
 use rustix::fs::{major, minor, statfs};
 use xalog_engine::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME};
+
+use crate::exit_status::ExitStatus;
 
 const COPY_ON_WRITE: &str = "an overwrite needs new space, so a full volume can stop the process, decisions \
                              included, and prevent its restart until space is freed";
 const VOLATILE: &str = "a reboot or a power loss destroys the store, acknowledged commits included";
 const UNJOURNALLED: &str = "a power loss can damage the file system, and so lose acknowledged commits";
+const REMOTE: &str = "the server reports a failed write late, when the node may take it for a full volume";
 const UNTESTED: &str = "neither durability after a power loss nor service on a full volume is tested";
+/// Some virtual machines have only ext4 without a journal, which is therefore not among them.
+const REFUSED_LIMITATIONS: [&str; 2] = [VOLATILE, REMOTE];
+
+#[derive(Args)]
+pub struct FileSystemArguments {
+    /// Start on tmpfs, ramfs or NFS, which can lose acknowledged commits
+    #[arg(long, env = "XALOG_ALLOW_UNSAFE_FILE_SYSTEM", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_unsafe_file_system: bool,
+}
 
 /// Returns the name of the file system and its limitation, or `None` if it is supported. `magic` is the
 /// `f_type` of `statfs`.
@@ -24,7 +39,7 @@ fn find_limitation(magic: u32, device: u64) -> Option<(&'static str, &'static st
         0x0102_1994 => Some(("tmpfs", VOLATILE)),
         0x8584_58f6 => Some(("ramfs", VOLATILE)),
         0x794c_7630 => Some(("overlayfs", UNTESTED)),
-        0x6969 => Some(("NFS", UNTESTED)),
+        0x6969 => Some(("NFS", REMOTE)),
         _ => Some(("this file system", UNTESTED)),
     }
 }
@@ -38,9 +53,9 @@ fn lacks_ext4_journal(device: u64) -> bool {
     read_journal_task().is_some_and(|task| task.trim() == "<none>")
 }
 
-/// Logs one warning for each unsupported volume of the store.
-pub fn warn_of_unsupported_file_systems(data_directory: &Path) {
-    let Ok(data_directory) = std::path::absolute(data_directory) else { return };
+/// Refuses each unsupported volume of the store, or logs one warning for it.
+pub fn check_file_systems(data_directory: &Path, arguments: &FileSystemArguments) -> Result<()> {
+    let data_directory = std::path::absolute(data_directory)?;
     let mut devices = BTreeSet::new();
     for directory in [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME].map(|name| data_directory.join(name)) {
         // A missing directory is going to be created on the volume of its nearest ancestor.
@@ -50,10 +65,19 @@ pub fn warn_of_unsupported_file_systems(data_directory: &Path) {
             && devices.insert(device)
             && let Some((name, limitation)) = find_limitation(magic, device)
         {
+            // The index is derived from the log.
+            let holds_log = directory.ends_with(LOG_DIRECTORY_NAME);
+            if holds_log && REFUSED_LIMITATIONS.contains(&limitation) && !arguments.allow_unsafe_file_system {
+                return Err(ExitStatus::InvalidArgument.with_message(format!(
+                    "{directory:?} is on {name}: {limitation}; use XFS or ext4 with a journal, or pass \
+                     --allow-unsafe-file-system"
+                )));
+            }
             tracing::warn!(
                 ?directory,
                 "{name} is not supported: {limitation}; use XFS, or ext4 with a journal"
             );
         }
     }
+    Ok(())
 }

@@ -22,7 +22,7 @@ use super::daemon::{DaemonArguments, ListenAddress, ListenOptions};
 use crate::{
     arguments::ConnectionArguments,
     exit_status::ExitStatus,
-    file_system_check::warn_of_unsupported_file_systems,
+    file_system_check::{FileSystemArguments, check_file_systems},
     linked_directories::claim_linked_directories,
     output::{escape_bytes, print_line, print_table},
 };
@@ -48,13 +48,15 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:7430")]
     listen: ListenAddress,
     #[command(flatten)]
+    file_system: FileSystemArguments,
+    #[command(flatten)]
     daemon: DaemonArguments,
 }
 
-pub fn run(Arguments { data_directory, listen, daemon }: Arguments) -> Result<()> {
+pub fn run(Arguments { data_directory, listen, file_system, daemon }: Arguments) -> Result<()> {
     daemon.run(async |announce, shutdown| {
         let ListenOptions { listen_address, metrics_address, tls } = daemon.build_listen_options(&listen)?;
-        warn_of_unsupported_file_systems(&data_directory);
+        check_file_systems(&data_directory, &file_system)?;
         claim_linked_directories(&data_directory)?;
         let options = MirrorOptions { data_directory, listen_address, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)

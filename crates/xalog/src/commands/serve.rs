@@ -19,7 +19,7 @@ use crate::{
     allocator::configure_heap,
     arguments::{DEFAULT_ENDPOINT, parse_duration, parse_size, parse_store_id},
     exit_status::ExitStatus,
-    file_system_check::warn_of_unsupported_file_systems,
+    file_system_check::{FileSystemArguments, check_file_systems},
     linked_directories::claim_linked_directories,
 };
 
@@ -87,6 +87,8 @@ pub struct Arguments {
     #[arg(long, env = "XALOG_SYNC_INTERVAL", value_name = "DURATION", default_value = "0ms")]
     #[arg(value_parser = parse_sync_interval)]
     sync_interval: Duration,
+    #[command(flatten)]
+    file_system: FileSystemArguments,
     #[command(flatten)]
     daemon: DaemonArguments,
 }
@@ -183,7 +185,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.daemon.run(async |announce, shutdown| {
         let mut options = options?;
         configure_heap(&mut options.engine);
-        warn_of_unsupported_file_systems(&options.data_directory);
+        check_file_systems(&options.data_directory, &arguments.file_system)?;
         claim_linked_directories(&options.data_directory)?;
         Ok(run_server(options, announce, shutdown).await?)
     })

@@ -2,6 +2,7 @@
 
 mod cleaning;
 mod corruption;
+mod damaged_member;
 mod decisions;
 mod fixture;
 mod full_volume;
@@ -16,3 +17,4 @@ mod stalled_member;
 #[path = "../support/mod.rs"]
 mod support;
 mod tracer;
+mod volatile_volume;

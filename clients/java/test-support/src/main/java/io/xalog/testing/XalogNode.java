@@ -60,6 +60,7 @@ public final class XalogNode implements AutoCloseable {
     public void start() throws IOException {
         List<String> command = new ArrayList<>(
                 List.of(getBinary(), "serve", "--data-directory", getDataDirectory().toString(), "--listen", endpoint));
+        command.add("--allow-unsafe-file-system");
         command.addAll(serveArguments);
         process = new ChildProcess(command, getLogFile());
         process.readUntil("listening on ");

@@ -262,6 +262,15 @@ impl LogDirectory {
         *is_dirty = true;
     }
 
+    /// Durably forgets the incarnations after `last_id`, whose batches were all cut off. Otherwise the batches that
+    /// replace those would list one twice, or extend an incarnation that seems to have ended.
+    pub(crate) fn remove_later_incarnations(&self, last_id: u64) -> Result<(), LogError> {
+        if self.get_manifest().incarnations.last().is_none_or(|last| last.id <= last_id) {
+            return Ok(());
+        }
+        self.update_manifest(|manifest| manifest.incarnations.retain(|listed| listed.id <= last_id))
+    }
+
     /// Sets a property in memory, for the next write of the manifest.
     pub(crate) fn set_volatile_property(&self, name: String, value: String) {
         let mut is_dirty = self.is_manifest_dirty.lock();

@@ -150,6 +150,7 @@ impl FollowerLog {
         self.allocator.check_failure()?;
         self.clean_up()?;
         directory.upgrade_format_version()?;
+        directory.remove_later_incarnations(previous.incarnation)?;
         let start = previous.next_batch;
         let end_offset = start.offset + bytes.len() as u32;
         let path = directory.get_segment_path(start.segment);

@@ -165,6 +165,26 @@ async fn a_damaged_last_group_is_cut_off_and_appended_again() {
     assert!(follower.get_tip() > Some(tip));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_incarnation_whose_marker_was_cut_off_is_listed_once_after_its_batches_arrive_again() {
+    let (disk, directory) = (SimulatedDisk::new(1), Path::new(DIRECTORY));
+    let environment = SimulatedScheduler::new(1).create_environment(&disk);
+    create_log(&environment, directory).unwrap();
+    let start_log = || {
+        let mut log = RecoveringLog::open(&environment, directory, LogOptions::default()).unwrap();
+        log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+        log.start().unwrap()
+    };
+    start_log().close().await;
+    let source = start_log();
+    source.persist_incarnations().unwrap();
+    let (copy, marker) = (disk.fork(1), source.get_tip().last_batch);
+    copy.flip_bit(source.get_segment_path(marker.segment), marker.offset.into(), 0);
+    let mut follower = open_follower(&copy).unwrap();
+    append_next_batch(&source, &mut follower).await.unwrap();
+    assert_eq!(follower.get_directory().get_manifest().incarnations, source.get_manifest().incarnations);
+}
+
 /// On a real disk, because the promotion must interrupt another thread.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_is_promoted_while_it_fills_a_spare_segment() {

@@ -4,14 +4,14 @@ The full rules and their safety argument. [The manual](../docs/replication.md) h
 
 ## Protocol
 
-A mirror's directory is a physical copy: the same batches at the same offsets, the cleaner's output, and a checkpoint with its index tables. The node's incarnation is the **epoch**, and is in every batch header. An epoch writes each location once, so two logs with a batch of the same epoch at the same location are identical up to there. Logs are ordered by the epoch of their last batch, then by length, as in Raft. `log/replica` holds a mirror's random ID, its promised epoch, the **membership** (the versioned list of mirrors), and whether it is **admitted**: every member lists it, and it has caught up since it last lost anything. An admitted member whose ID and promise are as the node knew them is a **witness**: every successor has to fence it.
+A mirror's directory is a physical copy: the same batches at the same offsets, the cleaner's output, and a checkpoint with its index tables. The node's incarnation is the **epoch**, and is in every batch header. An epoch writes each location once, so two logs with a batch of the same epoch at the same location are identical up to there. Logs are ordered by the epoch of their last batch, then by length, as in Raft. `log/replica` holds a mirror's random ID, its promised epoch, the **membership** (the versioned list of mirrors), and whether it is **admitted**: every member lists it, and it has caught up since it last lost anything. `log/replica.copy` repeats it. Every successor has to fence each member that was ever admitted. Such a member is a **witness** that there is none if it shows its ID, its promise and, intact, the last batch that it is known to have confirmed. [That rule](bugs/old-mirror-is-witness-after-restart.md) has no exception for a damaged or unadmitted copy.
 
 **Startup**
 
-1. Ask the mirrors in the flags and in the latest membership that any copy has, until all have answered or are dropped.
-2. If the node's own disk is empty, damaged, promoted, restored or visibly old, require every member to be admitted. A member's promise of a later epoch shows that the disk is old, unless the node has stored that epoch as its own. Otherwise require a witness, or that no member has lost its promise.
-3. Choose an epoch above every promise. Each mirror durably promises to refuse earlier epochs, unless it has stored a later membership meanwhile. Then ask again that all promises still hold.
-4. Adopt the latest log. Records that it lacks stop the startup, before step 3 too, unless they are provably unacknowledged: they are on the node's disk, in an epoch that the latest log shares; no header shows them confirmed; the membership is unchanged; and every member has answered with an intact copy.
+1. Ask the mirrors in the flags and in the latest membership that any copy has, until all have answered or are dropped. A mirror that has promised a later epoch than that membership's adds the members of its own.
+2. If the node's own disk is empty, damaged, promoted, restored or visibly old, require every member to be admitted, with a promise no older than the latest log. A member's promise of a later epoch shows that the disk is old, unless the node has stored that epoch as its own. Otherwise require a witness, unless no member was ever admitted, and wait for the drop of each member that has lost its copy.
+3. Choose an epoch above every promise. Each mirror durably promises to refuse earlier epochs, unless its promise or its membership has changed meanwhile. Then ask again that all promises still hold.
+4. A damaged node appends its intact batches that continue the latest log to that mirror. Adopt the latest log. Records that it lacks stop the startup, before step 3 too, unless they are provably unacknowledged: they are on the node's disk, in an epoch that the latest log shares; no header shows them confirmed; the membership is unchanged; and every member has answered with an intact copy.
 5. Write the epoch's first batch, and serve once an admitted mirror has it.
 
 **Writing.** The writer sends a batch to the mirrors, writes and syncs it, and takes the next without waiting for a reply. It stops while 32 batches or 8 MiB are unconfirmed. A batch is durable once it is synced locally and a mirror that counts has confirmed it or a later one.
@@ -32,7 +32,7 @@ Each mirror gets its batches on a TCP or TLS connection of their own, to the por
 | A snapshot fits only without the old segments, and the mirror lacks confirmed records or another one confirms that it has them all | The mirror stops counting, creates `log/incomplete` and deletes them. It cannot be promoted until it has caught up, also after a crash. A node with an old disk does the same. |
 | A snapshot does not fit otherwise | `xalog mirrors` names the bytes needed. The only complete mirror is never discarded. |
 
-**Membership.** A new mirror is listed once it has caught up, and counts once every member has stored that list. A dropped one stays listed until another member has everything up to the drop. A mirror that comes back with another ID, an earlier promise or less than it had confirmed loses its admission, and the node asks the other members for their promises before it fills it again. Unless it is only damaged, one of them must be a witness. The node keeps trying to tell the last eight mirrors that left the membership, across restarts, so that they no longer pass for complete copies. Dropping every mirror of a stopped node tells none, and so detaches a copy of its directory.
+**Membership.** A new mirror is listed once it has caught up, and counts once every member has stored that list. A dropped one stays listed until another member has everything up to the drop. A mirror that comes back with another ID, an earlier promise or less than it had confirmed loses its admission, and the node asks the other members for their promises before it fills it again. Unless it is a witness itself, one of them must be. The membership names the last eight mirrors that left it, and every later node keeps trying to tell them, so that they no longer pass for complete copies. Dropping every mirror of a stopped node tells none, and so detaches a copy of its directory.
 
 ## Why it is safe
 
@@ -48,8 +48,8 @@ These cases are outside the argument. Each takes two faults or mistakes, or an a
 | Case | Result |
 |---|---|
 | The node's disk is lost, and a mirror is empty or damaged | The node waits. Dropping that mirror accepts the loss of whatever only it had confirmed. |
-| The node's disk and the only mirror that had a record both lose it, and no mirror is newer than the node's old disk | The protocol cannot tell. A client that remembers a later point marks the store stale. |
-| The node's disk is damaged, and the only mirror that had a record is rolled back | The node refuses to start if its disk shows a later confirmed batch: one that 32 batches or the marker of an idle log follow. A smaller loss looks like an unconfirmed tail. |
-| A replaced node runs, and reaches a mirror that its successor dropped and cannot reach, or an only mirror that was rolled back to the moment of the replacement | Both acknowledge, and neither overwrites the other. |
+| The node's disk and the only mirror that had a record are both rolled back, and no mirror is newer than the node's old disk | The protocol cannot tell. A client that remembers a later point marks the store stale. |
+| The node's disk is damaged, and the only mirror that had a record is rolled back | The node refuses to start if its disk shows a later confirmed batch: one that 32 batches or the marker of an idle log follow. It keeps a shorter tail that is intact. A damaged last batch looks like a torn one. |
+| A replaced node runs, and reaches a mirror that its successor dropped and cannot reach, or a witness that was [rolled back to its last confirmation](bugs/k8-mirror-rolled-back-to-replacement.md) | Both acknowledge, and neither overwrites the other. |
 | A mirror was dropped while it was unreachable, is not emptied, and is promoted or used by an old or empty disk before the node reaches it | They serve their old state, until a client marks the store stale. |
 | A node and its mirrors are all rolled back or copied, and the node's newer disk later starts with those mirrors | It is refused, unless all that it has in addition is fewer than 33 batches of one epoch, directly before a crash. Those look like an unconfirmed tail. |

@@ -19,8 +19,8 @@ use crate::{
     snapshot::MAX_CHUNK_SIZE,
     state::Membership,
     tuning::{
-        CATCH_UP_CHECK_INTERVAL, CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT,
-        MAX_STREAMED_SEGMENT_COUNT, SESSION_RETRY_DELAY,
+        CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
+        SESSION_RETRY_DELAY,
     },
 };
 
@@ -63,7 +63,7 @@ async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) ->
 /// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.
 async fn watch_writes(link: &Link) -> Result<Infallible> {
     loop {
-        sleep(CATCH_UP_CHECK_INTERVAL).await;
+        sleep(HEARTBEAT_INTERVAL).await;
         let Ok(result) = timeout(HEARTBEAT_TIMEOUT, link.call(Request::WaitForWrites)).await else {
             fail!(Unreachable, "it has not finished a write within {HEARTBEAT_TIMEOUT:?}")
         };

@@ -362,6 +362,10 @@ impl Startup<'_> {
     async fn attempt_startup(&mut self) -> Result<Agreement> {
         let dropped_addresses = self.node.get_dropped_addresses();
         let (base, mut statuses) = self.collect_statuses().await?;
+        // Otherwise nothing could replace a damaged copy, which can still serve its other rows.
+        if !statuses.is_empty() && statuses.values().all(|status| status.is_admitted) {
+            self.replica.check_segment_lengths()?;
+        }
         self.check_completeness(&base, &statuses)?;
         self.check_promises(&base, &statuses)?;
         self.check_lost_members(&base, &statuses)?;

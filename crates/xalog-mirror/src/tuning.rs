@@ -23,8 +23,6 @@ pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A mirror answers a heartbeat only between appends, so this also limits one sync.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(6);
-/// Each check delays a catch-up by one write.
-pub const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Further behind than this, parallel copies of whole files are faster than the stream of batches.
 pub const MAX_STREAMED_SEGMENT_COUNT: u64 = 4;
 /// A mirror that lags further is sent batches from the disk.
@@ -94,6 +92,8 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 pub const ELECTION_TIMEOUT_TICKS: u32 = 8;
 /// A returning member is reported as caught up once its log is at most this far behind the leader's.
 pub const MAX_LAG_TICKS: u32 = 3;
+/// It no longer is once its log is this far behind, so that a rolling restart does not rely on it.
+pub const STALLED_FOLLOWER_TICKS: u32 = 40;
 /// A member waits this long for each better candidate, which avoids split votes.
 pub const CANDIDATE_DELAY_TICKS: u32 = 3;
 /// After this many failed elections in a row, a member lets the others go first. The first failure may be

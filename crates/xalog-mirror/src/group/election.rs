@@ -14,7 +14,8 @@ use crate::{
     state::{Member, Membership},
     tuning::{
         CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, MAX_LAG_TICKS,
-        PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, SYNC_TIMEOUT_TICKS,
+        PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, STALLED_FOLLOWER_TICKS,
+        SYNC_TIMEOUT_TICKS,
     },
 };
 
@@ -85,7 +86,8 @@ pub struct MemberReport {
     pub store_id: Option<StoreId>,
     pub is_admitted: bool,
     /// It has been within `MAX_LAG_TICKS` of a leader since its admission, which needs only a tip that
-    /// may be seconds old. A later admission would leave the group without a quorum for longer.
+    /// may be seconds old, and has not lagged by `STALLED_FOLLOWER_TICKS` since. A later admission would leave
+    /// the group without a quorum for longer.
     pub has_caught_up: bool,
     pub promised_epoch: u64,
     /// Of its last synced record.
@@ -136,6 +138,8 @@ pub struct Election {
     stalled_tick_count: u32,
     log_phase: LogPhase,
     recent_tip: Option<RecentTip>,
+    /// A tip of the leader that this follower has not reached since it heard of it.
+    awaited_tip: Option<RecentTip>,
     has_caught_up: bool,
     slow_recovery_tick_count: u32,
     /// Since a leader last recovered.
@@ -158,6 +162,7 @@ impl Election {
             stalled_tick_count: 0,
             log_phase: LogPhase::Recovering,
             recent_tip: None,
+            awaited_tip: None,
             has_caught_up: false,
             slow_recovery_tick_count: 0,
             failed_election_count: 0,
@@ -258,8 +263,10 @@ impl Election {
         {
             (self.leader_id, self.successor_id) = (Some(heartbeat.status.id), None);
             self.unresponsive_tick_count = 0;
-            if self.recent_tip.is_none() {
-                self.recent_tip = heartbeat.status.tip.map(|tip| RecentTip { tip, age_tick_count: 0 });
+            for known_tip in
+                [&mut self.recent_tip, &mut self.awaited_tip].into_iter().filter(|tip| tip.is_none())
+            {
+                *known_tip = heartbeat.status.tip.map(|tip| RecentTip { tip, age_tick_count: 0 });
             }
             if heartbeat.status.tip.is_some_and(|tip| tip.incarnation == heartbeat.status.promised_epoch) {
                 (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
@@ -293,6 +300,11 @@ impl Election {
             recent.age_tick_count += 1;
             recent.age_tick_count > MAX_LAG_TICKS
         });
+        self.awaited_tip.take_if(|awaited| self.leader_id.is_none() || self.status.tip >= Some(awaited.tip));
+        if let Some(awaited) = &mut self.awaited_tip {
+            awaited.age_tick_count = awaited.age_tick_count.saturating_add(1);
+            self.has_caught_up &= awaited.age_tick_count <= STALLED_FOLLOWER_TICKS;
+        }
         self.eligible_tick_count = self.count_better_candidates().map_or(0, |_| self.eligible_tick_count + 1);
         if !self.status.membership.has_elections {
             return;
@@ -591,6 +603,18 @@ mod tests {
             assert_eq!(group.0[2].create_report().has_caught_up, expected_phase == MirrorPhase::Counting);
             assert_eq!(group.run_ticks(ELECTION_TIMEOUT_TICKS, isolate_leader), [2]);
         }
+    }
+
+    #[test]
+    fn a_follower_that_stops_confirming_is_no_longer_reported_as_caught_up() {
+        let mut group = readmit_lagging_follower(MAX_LAG_TICKS);
+        group.run_ticks(STALLED_FOLLOWER_TICKS - MAX_LAG_TICKS, |_, _| true);
+        assert!(group.0[2].create_report().has_caught_up);
+        group.run_ticks(2 * MAX_LAG_TICKS, |_, _| true);
+        assert!(!group.0[2].create_report().has_caught_up);
+        group.0[2]
+            .observe_follower(ReplicaStatus { tip: group.0[0].status.tip, ..group.0[2].status.clone() });
+        assert!(group.0[2].create_report().has_caught_up);
     }
 
     #[test]

@@ -194,6 +194,24 @@ impl Replica {
         Ok(())
     }
 
+    /// Reports a segment that is shorter than its listed length as damage. Opening the log finds that only in the
+    /// segments that it replays.
+    pub fn check_segment_lengths(&self) -> Result<()> {
+        let Some((directory, _)) = self.get_log() else { return Ok(()) };
+        for (&segment, &listed_length) in &directory.get_manifest().segments {
+            let path = directory.get_segment_path(segment);
+            let length = self.files.get_length(&path)?;
+            if length < listed_length.into() {
+                let reason = format!("file has {length} bytes, but the manifest lists {listed_length}");
+                let error = LogError::from_corruption(&path, length, reason);
+                tracing::error!(%error, "the store is damaged; trying to repair it from a mirror");
+                self.report_damage(error);
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// [`Self::check_segment`] while the copy awaits its repair, which then replaces this segment too if necessary.
     pub(super) fn check_segment_of_damaged_copy(&self, segment: SegmentId) -> Result<bool> {
         let _guard = self.removed_segments.lock();

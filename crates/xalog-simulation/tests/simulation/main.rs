@@ -6,6 +6,7 @@ mod fuzzing;
 mod group;
 mod mirror_damage;
 mod mirror_evidence;
+mod mirror_open_bugs;
 mod mirror_rejoin;
 mod mirror_setup;
 mod mirror_space;

@@ -193,3 +193,27 @@ fn a_promoted_mirror_deletes_the_files_of_an_unfinished_snapshot() {
         assert!(!setup.node_disk.list_files("/data/log").contains(&path));
     });
 }
+
+#[test]
+fn a_node_fetches_a_truncated_segment_at_its_start() {
+    for is_head in [true, false] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            setup.write_rows(0..20, Some(1)).await;
+            setup.write_rows((0..20).step_by(2), Some(2)).await;
+            setup.clean_log().await;
+            setup.write_rows(20..40, Some(1)).await;
+            setup.get_engine().write_checkpoint().await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            setup.crash_node();
+            let log = setup.get_engine().get_log();
+            let segment =
+                log.list_segments().into_iter().find(|segment| segment.is_head() == is_head).unwrap();
+            let path = log.get_segment_path(segment);
+            setup.node_disk.write_file(&path, &[]);
+            setup.start_node().await;
+            assert!(!setup.node_disk.read_file(&path).is_empty());
+            setup.audit_rows(setup.get_engine()).await;
+        });
+    }
+}

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc, time::Durati
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use xalog_engine::{Engine, EngineOptions, create_store};
+use xalog_engine::{Engine, EngineOptions, StoreId, create_store};
 use xalog_log::{LogError, MIN_SEGMENT_SIZE};
 use xalog_mirror::{
     Mirror, MirrorError, MirroredNode, promote_mirror,
@@ -159,8 +159,15 @@ impl Setup {
 
     /// After the first start, an empty `node_disk` becomes a replacement of the node.
     pub fn create_node_with_mirrors(&self, indices: Range<usize>) -> Arc<MirroredNode> {
+        self.create_node_of_store(indices, self.process.as_ref().map(|(_, engine)| engine.get_store_id()))
+    }
+
+    pub fn create_node_of_store(
+        &self,
+        indices: Range<usize>,
+        store_id: Option<StoreId>,
+    ) -> Arc<MirroredNode> {
         let addresses = indices.map(|index| index.to_string()).collect();
-        let store_id = self.process.as_ref().map(|(_, engine)| engine.get_store_id());
         let (environment, transport) =
             (self.create_environment(&self.node_disk), Arc::new(self.network.clone()));
         MirroredNode::new(environment, transport, Path::new(DATA_DIRECTORY), addresses, store_id)

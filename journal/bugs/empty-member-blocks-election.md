@@ -1,0 +1,10 @@
+# A group needs the operator after one lost disk and one restart
+
+Status: open
+Scripts: record/empty-member-blocks-election (K31)
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** one member comes back empty, and another restarts before it is refilled. All three run, but nothing is served until `admit-member --accept-data-loss-risk`. Nothing is lost.
+- **Cause:** the empty directory has a new ID, which only an admitted follower can witness, and the restarted one is admitted only by the old ID.
+- **Tried:** I considered taking the empty directory as proof that the one permitted loss has happened, so that the restarted member is intact. That is unsafe. The empty directory may be a substitute under the same name, while the real member is only cut off. The restarted member may then be the one that lost data: it elected the real member, confirmed its commits and was rolled back. The old leader sees the same replies in both cases. The manual now names the remedy.
+- **Test:** none; the `--group` simulation accepts this stop.

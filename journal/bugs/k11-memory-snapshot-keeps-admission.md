@@ -1,0 +1,19 @@
+# A member that is restored from a memory snapshot stays admitted
+
+Status: open
+Scripts: none, because it needs a hypervisor (K11)
+
+- **Found by:** reasoning in the previous round.
+- **Symptom:** without a readable `/dev/vmclock0` that has a generation counter, the restored member votes or confirms with an old log and promise.
+- **Cause:** its admission is in memory, which the snapshot restores.
+- **Tried:** nothing new in this round. The member already exits if that counter changes.
+- **Test:** none. The simulation cannot copy a running process.
+
+## Proof
+
+A leads, and C is cut off. B is admitted at time t.
+
+- **One.** B is paused at t. A is lost. B resumes, and B and C must elect a leader.
+- **Two.** A snapshot of B is taken at t. B confirms a commit to A. A is lost, and B is restored from the snapshot.
+
+B and C have the same memory and disks in both, and A is gone. Only the hypervisor knows the difference. A member could give up its admission after any jump of its clock, but a restored guest's clock need not jump, and a pause beside one failed member would then stop the store.

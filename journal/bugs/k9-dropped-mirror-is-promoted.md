@@ -1,0 +1,19 @@
+# A mirror that has been unreachable since its drop can be promoted
+
+Status: open
+Scripts: mirrors/known-k9-dropped-mirror-is-promoted (K9)
+
+- **Found by:** reasoning at the end of the previous round; a model tester then showed it on real processes.
+- **Symptom:** the only mirror is stopped, dropped with `--accept-split-brain-risk`, and not emptied. The store goes on. `promote` accepts that directory, which serves old rows until a client's history point marks it stale.
+- **Cause:** nothing has reached the directory since before the drop.
+- **Tried:** the cases in which something can reach it are fixed: [a full volume](full-mirror-is-not-told-of-drop.md) and [a successor](successor-forgets-dropped-mirror.md). One of two mirrors must hear from the other before it serves.
+- **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `a_mirror_that_has_been_stopped_since_its_drop_cannot_be_promoted`, which is expected to fail.
+
+## Proof
+
+The only mirror M stops at time t.
+
+- **A.** The node, which can acknowledge nothing without M, is lost. M has every commit, and its promotion is the documented recovery.
+- **B.** The operator drops M, and the node commits, alone or with a new mirror. Then it is lost.
+
+M's directory is the same in both, and the only address in it is its own. So `promote` does the same in both, and must succeed in A. A flag for every such promotion would say nothing that the command does not.

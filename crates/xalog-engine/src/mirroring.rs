@@ -50,7 +50,7 @@ pub struct StorePin {
 impl StoreView<'_> {
     /// The cleaner starts before the replicator is set.
     pub(crate) fn may_have_mirrors(&self) -> bool {
-        self.options.has_mirrors || self.log.get_replicator().is_some()
+        self.log.get_replicator().map_or(self.options.has_mirrors, |replicator| replicator.has_members())
     }
 
     fn can_mirrors_follow_cleaner(&self) -> bool {

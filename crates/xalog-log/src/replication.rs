@@ -82,6 +82,8 @@ pub trait Replicator: Send + Sync {
     fn send_requested_round(&self);
     /// False while it is known that no copy can confirm a batch or a round.
     fn is_connected(&self) -> bool;
+    /// False while no other copy belongs to the store, although one may be catching up.
+    fn has_members(&self) -> bool;
     /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
     fn permits_cleaning(&self, manifest: &Manifest) -> bool;
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.

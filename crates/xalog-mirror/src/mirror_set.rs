@@ -58,6 +58,10 @@ impl Replicator for SetReplicator {
         });
     }
 
+    fn has_members(&self) -> bool {
+        !self.state.lock().membership.members.is_empty()
+    }
+
     fn is_connected(&self) -> bool {
         self.state.lock().get_released_tip().is_some()
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -17,7 +18,10 @@ use xalog_log::{
     batch::{BATCH_HEADER_SIZE, BatchHeader},
     metadata_file, retry_failed_read,
 };
-use xalog_platform::{Environment, file_system::ReadMode};
+use xalog_platform::{
+    Environment,
+    file_system::{File, ReadMode},
+};
 
 use crate::error::{MirrorError, Result, fail};
 
@@ -150,9 +154,14 @@ impl StoreFiles {
         self.index_directory.join(CHECKPOINT_FILE_NAME)
     }
 
+    /// Callers take a failure for damage, so one is not enough.
+    fn open_file(&self, path: &Path) -> Result<Arc<dyn File>, LogError> {
+        retry_failed_read(|| self.environment.file_system.open_for_reading(path))
+            .with_path(IoAction::Open, path)
+    }
+
     pub fn get_length(&self, path: &Path) -> Result<u64, LogError> {
-        let file = self.environment.file_system.open_for_reading(path);
-        file.and_then(|file| file.get_length()).with_path(IoAction::Open, path)
+        self.open_file(path)?.get_length().with_path(IoAction::Open, path)
     }
 
     pub fn open_segment(
@@ -161,7 +170,7 @@ impl StoreFiles {
         segment: SegmentId,
         salt: u64,
     ) -> Result<SegmentReader, LogError> {
-        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+        let file = self.open_file(&path)?;
         SegmentReader::new(file, path, segment, salt)
     }
 
@@ -171,7 +180,7 @@ impl StoreFiles {
             fail!(Refused, "length is {length}, which exceeds the limit of {MAX_CHUNK_SIZE}");
         }
         let mut bytes = vec![0; length as usize];
-        let file = self.environment.file_system.open_for_reading(&path).with_path(IoAction::Open, &path)?;
+        let file = self.open_file(&path)?;
         match retry_failed_read(|| file.read_at(&mut bytes, offset, ReadMode::Blocking))
             .with_path(IoAction::Read, &path)
         {

@@ -147,6 +147,9 @@ struct SilentReplicator;
 impl Replicator for SilentReplicator {
     fn send_batch(&self, _: LogTip, _: &[u8]) {}
     fn send_requested_round(&self) {}
+    fn has_members(&self) -> bool {
+        true
+    }
     fn is_connected(&self) -> bool {
         true
     }

@@ -30,6 +30,10 @@ impl Replicator for RecordingReplicator {
 
     fn send_requested_round(&self) {}
 
+    fn has_members(&self) -> bool {
+        true
+    }
+
     fn is_connected(&self) -> bool {
         true
     }

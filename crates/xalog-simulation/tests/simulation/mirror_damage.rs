@@ -15,7 +15,7 @@ use xalog_platform::{
 use xalog_proto::Response;
 use xalog_simulation::requests::{build_get, build_read};
 
-use crate::mirror_setup::{CAPACITY, Setup, start_idle_store};
+use crate::mirror_setup::{CAPACITY, Setup, add_mirror, start_idle_store};
 
 #[test]
 fn a_snapshot_does_not_replace_a_lost_head_segment_with_a_shorter_one() {
@@ -216,4 +216,22 @@ fn a_node_fetches_a_truncated_segment_at_its_start() {
             setup.audit_rows(setup.get_engine()).await;
         });
     }
+}
+
+#[test]
+fn a_mirror_that_has_never_caught_up_does_not_keep_the_cleaner_from_a_dead_damaged_value() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(0, CAPACITY).await;
+        setup.write_rows(0..20, Some(7)).await;
+        damage_first_value(&setup);
+        setup.mirror_disks.push(SimulatedDisk::new(3));
+        setup.start_mirror(0);
+        add_mirror(setup.get_node(), 0).await;
+        setup.wait_until("the failure", || setup.get_node().list_mirrors()[0].last_error.is_some()).await;
+        setup.write_rows([0], Some(1)).await;
+        let cleaning = setup.get_engine().clean_segments(vec![SegmentId::from_head_number(0)]);
+        assert_eq!(setup.wait_for("the cleaning", cleaning).await.unwrap(), []);
+        setup.wait_for_mirror().await;
+        setup.audit_mirror().await;
+    });
 }

@@ -11,7 +11,7 @@ use crate::{
     key::{compare_keys, get_key_space, hash_key},
     memtable::get_shard_index,
     shard::MAX_PREFETCHED_KEY_COUNT,
-    table::{FoundPartition, Table},
+    table::{FilterHash, FoundPartition, Table},
     tree::{Run, Snapshot},
 };
 
@@ -101,7 +101,11 @@ impl Index {
                         Err(IndexError::WouldBlock) if mode == ReadMode::Blocking => {
                             let table =
                                 run.find_overlap(lookup.key, lookup.key).expect("a table was searched");
-                            table.file.search_blocking(&self.storage, lookup.key, lookup.hash)
+                            table.file.search_blocking(
+                                &self.storage,
+                                lookup.key,
+                                FilterHash::from_key(lookup.key),
+                            )
                         }
                         result => result,
                     };
@@ -115,7 +119,7 @@ impl Index {
     fn search_cached_run(&self, run: &Run, lookups: &[Lookup]) -> Vec<LookupResult> {
         let guard = pin_epoch();
         let mut previous: Option<(&Table, FoundPartition)> = None;
-        let find_partition = |Lookup { key, hash, .. }: &Lookup| {
+        let find_partition = |Lookup { key, .. }: &Lookup| {
             let is_covering = |(table, found): &(&Table, FoundPartition)| {
                 found.covers_later_key(key) && compare_keys(key, &table.last_key).is_le()
             };
@@ -127,7 +131,7 @@ impl Index {
                 }
             };
             if let Ok(found) = found {
-                found.partition.prefetch_filter(*hash);
+                found.partition.prefetch_filter(FilterHash::from_key(key));
                 previous = Some((table, found));
             }
             Some((&table.file, found.map(|found| found.partition)))
@@ -135,7 +139,13 @@ impl Index {
         let partitions: Vec<_> = lookups.iter().map(find_partition).collect();
         let results = lookups.iter().zip(partitions).map(|(lookup, found)| {
             let Some((file, partition)) = found else { return Ok(None) };
-            file.search_partition(&self.storage, partition?, lookup.key, lookup.hash, &guard)
+            file.search_partition(
+                &self.storage,
+                partition?,
+                lookup.key,
+                FilterHash::from_key(lookup.key),
+                &guard,
+            )
         });
         results.collect()
     }

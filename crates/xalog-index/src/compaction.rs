@@ -9,9 +9,9 @@ use crate::{
     Index, IndexError, Key, ObsoleteFilter,
     cache::pin_epoch,
     index::Catalog,
-    key::{are_keys_equal, hash_key},
+    key::are_keys_equal,
     merge::{Merge, Precedence},
-    table::{Table, writer::RunWriter},
+    table::{FilterHash, Table, writer::RunWriter},
     tree::{Role, Run, Snapshot, Tree},
     tuning::{MAX_RUN_COUNT, MAX_TABLES_PER_STEP, MIN_MERGE_WIDTH, TOMBSTONE_RATIO},
 };
@@ -167,7 +167,7 @@ impl Step<'_> {
     /// Whether an older run may hold an entry that a tombstone of `key` hides.
     fn is_tombstone_needed(&self, key: &[u8]) -> bool {
         let mut tables = self.older_runs.iter().filter_map(|run| run.find_overlap(key, key));
-        tables.any(|table| table.file.may_contain(key, hash_key(key), &pin_epoch()))
+        tables.any(|table| table.file.may_contain(key, FilterHash::from_key(key), &pin_epoch()))
     }
 
     /// Writes at most one table. Returns it and whether an entry was dropped, or `None` after `stop`.

@@ -27,7 +27,7 @@ use crate::{
     shard::ActiveShard,
     sort::write_sorted_entries,
     storage::Storage,
-    table::{Table, TableFile, writer::RunWriter},
+    table::{FilterHash, Table, TableFile, writer::RunWriter},
     tree::{Role, Run, Snapshot, split_by_key_space},
 };
 
@@ -247,10 +247,11 @@ impl Index {
         let runs = tree.runs.iter().take_while(|run| run.generation >= since);
         let mut files = runs.filter_map(|run| Some(&*run.find_overlap(key, key)?.file)).peekable();
         let is_full_search = since == 0 && files.peek().is_some();
+        let filter_hash = FilterHash::from_key(key);
         let entry = match mode {
-            ReadMode::CachedOnly => self.search_cached_tables(files, key, hash)?,
+            ReadMode::CachedOnly => self.search_cached_tables(files, key, filter_hash)?,
             ReadMode::Blocking => files
-                .find_map(|file| file.search_blocking(&self.storage, key, hash).transpose())
+                .find_map(|file| file.search_blocking(&self.storage, key, filter_hash).transpose())
                 .transpose()?,
         };
         if is_full_search && entry.is_none() {
@@ -264,7 +265,7 @@ impl Index {
         &self,
         files: impl Iterator<Item = &'a TableFile>,
         key: &[u8],
-        hash: u64,
+        hash: FilterHash,
     ) -> Result<Option<Entry>, IndexError> {
         let guard = pin_epoch();
         // The cached filters are located first, so that their cache misses overlap.

@@ -6,6 +6,7 @@ use std::{
     fmt,
     hash::{Hash, Hasher},
     ops::Deref,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -121,10 +122,18 @@ impl<'de> Deserialize<'de> for Key {
     }
 }
 
-/// Part of the table format, because filters are built from it.
+/// Fixed unless it is set, so that tests and the simulation are deterministic.
+static HASH_SEED: AtomicU64 = AtomicU64::new(0);
+
+/// Must precede every use of [`hash_key`] in the process. With a secret seed, nobody can choose keys that collide.
+pub fn set_hash_seed(seed: u64) {
+    HASH_SEED.store(seed, Relaxed);
+}
+
+/// For tables in memory. It differs between processes, so it must never be stored.
 #[inline]
-pub(crate) fn hash_key(key: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(key)
+pub fn hash_key(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, HASH_SEED.load(Relaxed))
 }
 
 /// The empty key sorts first, so it belongs to key space 0.

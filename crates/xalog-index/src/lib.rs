@@ -38,7 +38,7 @@ pub use builder::{IndexBuilder, SortBuffer, SortOptions};
 pub use direction::Direction;
 pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
-pub use key::Key;
+pub use key::{Key, hash_key, set_hash_seed};
 pub use relocation::Replacement;
 pub use repair::RepairPlan;
 pub use scan::{ScanPage, ScanWitness};

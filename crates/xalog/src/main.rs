@@ -25,6 +25,7 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
+    xalog_index::set_hash_seed(rand::random());
     match CommandLine::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit_status::report_error(&error),

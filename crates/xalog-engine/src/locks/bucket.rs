@@ -4,11 +4,8 @@
 //! mutex, the search and the release sequences take one line. A lock itself is in memory that its first
 //! requester allocated, which other cores read only when they ask for the same key.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use xalog_index::Key;
+use xalog_index::{Key, hash_key};
 use xalog_platform::prefetch::prefetch_for_write;
 
 use super::{LockMode, ReleaseSequence, key_lock::KeyLock};
@@ -20,9 +17,8 @@ const SLOT_COUNT: usize = 3;
 pub struct KeyHash(u64);
 
 impl KeyHash {
-    /// The seed is fixed, so that the simulation is deterministic.
     pub fn from_key(key: &[u8]) -> Self {
-        Self(FixedState::default().hash_one(key))
+        Self(hash_key(key))
     }
 
     /// `bucket_count` is a power of two.

@@ -13,17 +13,28 @@ struct Line([u64; 8]);
 /// Has at least one line.
 pub(crate) struct Filter(Box<[Line]>);
 
-fn get_line_index(hash: u64, line_count: usize) -> usize {
+/// Part of the table format, unlike [`crate::hash_key`]. A collision costs only one read of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct FilterHash(u64);
+
+impl FilterHash {
+    #[inline]
+    pub fn from_key(key: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(key))
+    }
+}
+
+fn get_line_index(FilterHash(hash): FilterHash, line_count: usize) -> usize {
     (((hash >> 32) * line_count as u64) >> 32) as usize
 }
 
-fn get_masks(hash: u64) -> [u64; 8] {
+fn get_masks(FilterHash(hash): FilterHash) -> [u64; 8] {
     let bits = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 16;
     std::array::from_fn(|index| 1 << ((bits >> (6 * index)) & 63))
 }
 
 impl Filter {
-    pub fn encode(hashes: &[u64]) -> Vec<u8> {
+    pub fn encode(hashes: &[FilterHash]) -> Vec<u8> {
         let line_count = (hashes.len() * FILTER_BITS_PER_KEY).div_ceil(LINE_SIZE * 8).max(1);
         let mut lines = vec![Line::default(); line_count];
         for hash in hashes {
@@ -48,12 +59,12 @@ impl Filter {
     }
 
     #[inline]
-    pub fn prefetch_line(&self, hash: u64) {
+    pub fn prefetch_line(&self, hash: FilterHash) {
         prefetch_for_read(&self.0[get_line_index(hash, self.0.len())]);
     }
 
     #[inline]
-    pub fn may_contain(&self, hash: u64) -> bool {
+    pub fn may_contain(&self, hash: FilterHash) -> bool {
         let line = &self.0[get_line_index(hash, self.0.len())];
         line.0.iter().zip(get_masks(hash)).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0
     }

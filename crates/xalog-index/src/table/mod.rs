@@ -15,6 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use xalog_platform::file_system::ReadMode;
 
+pub(crate) use self::filter::FilterHash;
 use self::{
     block::Block,
     fences::{Extent, Fences},
@@ -77,7 +78,7 @@ pub(crate) struct Partition {
 
 impl Partition {
     #[inline]
-    pub fn prefetch_filter(&self, hash: u64) {
+    pub fn prefetch_filter(&self, hash: FilterHash) {
         self.filter.prefetch_line(hash);
     }
 
@@ -294,7 +295,7 @@ impl TableFile {
         storage: &Storage,
         partition: &Partition,
         key: &[u8],
-        hash: u64,
+        hash: FilterHash,
         guard: &Guard,
     ) -> Result<Option<Entry>, IndexError> {
         if !partition.filter.may_contain(hash) {
@@ -312,7 +313,7 @@ impl TableFile {
         &self,
         storage: &Storage,
         key: &[u8],
-        hash: u64,
+        hash: FilterHash,
     ) -> Result<Option<Entry>, IndexError> {
         let root = self.get_root(storage, ReadMode::Blocking)?;
         let partition =
@@ -327,7 +328,7 @@ impl TableFile {
 
     /// Returns false only if a cached filter excludes `key`. Reads nothing. The replacement of a damaged
     /// table may have keys that its filters lack.
-    pub fn may_contain(&self, key: &[u8], hash: u64, guard: &Guard) -> bool {
+    pub fn may_contain(&self, key: &[u8], hash: FilterHash, guard: &Guard) -> bool {
         self.is_damaged()
             || self
                 .find_cached_partition(key, guard)

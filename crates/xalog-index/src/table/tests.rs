@@ -61,7 +61,7 @@ fn decoders_accept_or_reject_mutated_blocks_without_a_panic() {
             accepted_counts[0] += 1;
         }
         if let Some(partition) = Partition::decode(bytes.clone()) {
-            partition.filter.may_contain(random.random());
+            partition.filter.may_contain(FilterHash::from_key(&random.random::<[u8; 8]>()));
             assert!(partition.fences.find_child(&key) < partition.fences.extents.len());
             accepted_counts[1] += 1;
         }

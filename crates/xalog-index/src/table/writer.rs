@@ -16,9 +16,10 @@ use super::{
 use crate::{
     Entry, IndexError, Key,
     entry::EncodedEntry,
-    key::{get_key_space, hash_key},
+    key::get_key_space,
     padded_key::PaddedKey,
     storage::Storage,
+    table::FilterHash,
     tuning::{
         BLOCKS_PER_PARTITION, MAX_COPIED_TABLE_SIZE, MAX_OUTCOME_SAMPLE_COUNT, MAX_PARTITION_COUNT,
         TABLE_WRITE_SIZE,
@@ -39,7 +40,7 @@ struct TableWriter {
     block: BlockBuilder,
     block_fence: Key,
     blocks: Vec<(Key, Extent)>,
-    hashes: Vec<u64>,
+    hashes: Vec<FilterHash>,
     partitions: Vec<(Key, Extent)>,
     samples: Vec<(Key, [u8; Entry::FIXED_SIZE])>,
     /// A power of two.
@@ -92,7 +93,7 @@ impl TableWriter {
         }
         self.block.add(key, shared_length, entry);
         self.last_key.set_key(key);
-        self.hashes.push(hash_key(key));
+        self.hashes.push(FilterHash::from_key(key));
         self.entry_count += 1;
         self.tombstone_count += u32::from(entry.is_tombstone());
         if entry.is_outcome() {

@@ -9,16 +9,17 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_index::{IndexState, PinnedState};
-use xalog_log::{IoAction, IoContext, LogError, LogPosition, StoreId, metadata_file};
+use xalog_log::{IoAction, IoContext, LogError, LogPosition, StoreId, batch::BLOCK_SIZE, metadata_file};
 use xalog_platform::{file_system::FileSystem, thread_priority::ThreadPriority};
 
 use crate::{
@@ -127,6 +128,8 @@ pub struct Checkpointer {
     pub is_removal_urgent: AtomicBool,
     pub index_directory: PathBuf,
     published: Mutex<Arc<PublishedCheckpoint>>,
+    /// The length of the checkpoint's file without its prepared branches.
+    base_length: AtomicU64,
     /// By the start of this process.
     replayed_bytes: u64,
 }
@@ -138,6 +141,7 @@ impl Checkpointer {
             compaction_trigger: Trigger::default(),
             is_removal_urgent: AtomicBool::new(false),
             index_directory,
+            base_length: AtomicU64::new(published.file_length),
             published: Mutex::new(Arc::new(published)),
             replayed_bytes,
         }
@@ -148,12 +152,15 @@ impl Checkpointer {
     }
 }
 
-pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -> Result<(), LogError> {
-    let path = index_directory.join(CHECKPOINT_FILE_NAME);
-    match file_system.remove_file(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        result => result.with_path(IoAction::Delete, &path)?,
+fn remove_if_present(file_system: &dyn FileSystem, path: &Path) -> Result<(), LogError> {
+    match file_system.remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_path(IoAction::Delete, path),
     }
+}
+
+pub fn remove_checkpoint(file_system: &dyn FileSystem, index_directory: &Path) -> Result<(), LogError> {
+    remove_if_present(file_system, &index_directory.join(CHECKPOINT_FILE_NAME))?;
     file_system.sync_directory(index_directory).with_path(IoAction::Sync, index_directory)
 }
 
@@ -190,9 +197,21 @@ impl Checkpointer {
         1.0 + excess_bytes / store.options.checkpoint_memtable_bytes.max(1) as f64
     }
 
+    /// Also for the state that a start has recovered, which is close to that of its checkpoint.
+    pub fn record_base_length(&self, index: &IndexState, segments: &SegmentTable, released: &ReleasedRanges) {
+        let length = serialized_size(&(index, segments, released)).expect("measuring cannot fail");
+        self.base_length.store(length as u64, Ordering::Relaxed);
+    }
+
+    fn get_published_branch_bytes(&self) -> u64 {
+        self.get_published().file_length.saturating_sub(self.base_length.load(Ordering::Relaxed))
+    }
+
     pub fn compute_space_needs(&self, store: StoreView<'_>) -> SpaceNeeds {
-        let checkpoint_length = self.get_published().file_length;
-        SpaceNeeds::new(&store.log.get_manifest(), &store.state.index, checkpoint_length, store.options)
+        let base_length = self.base_length.load(Ordering::Relaxed);
+        SpaceNeeds::new(&store.log.get_manifest(), &store.state.index, base_length, store.options)
+            .with_published_branches(self.get_published_branch_bytes())
+            .with_prepared_bytes(store.admission.get_prepared_bytes())
     }
 
     fn has_space_for_compaction(&self, store: StoreView<'_>) -> bool {
@@ -220,6 +239,9 @@ impl Checkpointer {
         store.state.index.get_memtable_bytes() >= store.options.checkpoint_memtable_bytes.max(1)
             || self.get_replay_bytes(store) as f64 >= interval_share * interval_bytes as f64
             || (has_waited(MAX_REMOVAL_DELAY) && has_removable_files())
+            // Most of the file holds branches that are decided.
+            || (is_storage_full
+                && self.get_published_branch_bytes() > 2 * store.admission.get_prepared_bytes() + BLOCK_SIZE as u64)
             || (self.is_removal_urgent.load(Ordering::Relaxed)
                 && !store.state.segments.lock().retired.is_empty())
             || (has_waited(MAX_CLEANING_DELAY)
@@ -234,6 +256,11 @@ impl Checkpointer {
         report_error: impl Fn(StoreError),
     ) {
         store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
+        // A crash may have left it, with the space that the next flush needs.
+        let partial_path =
+            metadata_file::get_temporary_path(&self.index_directory.join(CHECKPOINT_FILE_NAME));
+        remove_if_present(&*store.environment.file_system, &partial_path)
+            .unwrap_or_else(|error| report_error(error.into()));
         loop {
             let requests = self.trigger.take_requests();
             if !requests.is_empty() || self.is_checkpoint_due(store) {
@@ -289,6 +316,7 @@ impl Checkpointer {
             released: released.clone(),
             prepared: (prepared, counters),
         };
+        self.record_base_length(&checkpoint.index, &checkpoint.segments, &released);
         let bytes = metadata_file::encode(&checkpoint);
         metadata_file::replace(
             &*store.environment.file_system,

@@ -61,6 +61,7 @@ impl Node {
     /// failed write or sync stops the node.
     pub fn report_background_error(&self, error: StoreError) {
         if error.is_storage_full() {
+            self.space.record_failed_work();
             tracing::debug!(%error, "background work waits for free space");
         } else if let StoreError::TableDamaged(_) = error {
             self.index_repair.trigger.wake_workers();
@@ -109,8 +110,19 @@ impl Node {
     }
 
     pub fn get_store_view(&self) -> StoreView<'_> {
-        let Self { environment, options, log, state, space, retention_clock, counters, lifetime, .. } = self;
-        StoreView { environment, options, log, state, space, retention_clock, counters, lifetime }
+        let Self {
+            environment,
+            options,
+            log,
+            state,
+            admission,
+            space,
+            retention_clock,
+            counters,
+            lifetime,
+            ..
+        } = self;
+        StoreView { environment, options, log, state, admission, space, retention_clock, counters, lifetime }
     }
 
     pub fn get_value_reader(&self) -> ValueReader<'_> {

@@ -2,7 +2,11 @@
 //!
 //! Layout: magic (8 bytes), format version (4), a postcard value, CRC-32C of all before it (4).
 
-use std::{io, ops::Range, path::Path};
+use std::{
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use serde::{Serialize, de::DeserializeOwned};
 use xalog_platform::file_system::{FileSystem, ReadMode};
@@ -74,14 +78,28 @@ pub fn read_bytes(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Ve
     Ok(Some(bytes))
 }
 
+/// Where [`replace`] writes the new content of `path`.
+pub fn get_temporary_path(path: &Path) -> PathBuf {
+    path.with_extension("tmp")
+}
+
 /// Durably replaces the file at `path`. An error for which [`LogError::is_storage_full`] holds
 /// leaves the old content; after any other, a crash may leave either.
 pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
-    let temporary_path = path.with_extension("tmp");
-    let file = file_system.create_file(&temporary_path).with_path(IoAction::Create, &temporary_path)?;
-    file.write_at(bytes, 0).with_path(IoAction::Write, &temporary_path)?;
-    file.sync().with_path(IoAction::Sync, &temporary_path)?;
-    file_system.rename_file(&temporary_path, path).with_path(IoAction::Rename, &temporary_path)?;
+    let temporary_path = get_temporary_path(path);
+    let write_and_rename = || {
+        let file = file_system.create_file(&temporary_path).with_path(IoAction::Create, &temporary_path)?;
+        file.write_at(bytes, 0).with_path(IoAction::Write, &temporary_path)?;
+        file.sync().with_path(IoAction::Sync, &temporary_path)?;
+        drop(file);
+        file_system.rename_file(&temporary_path, path).with_path(IoAction::Rename, &temporary_path)
+    };
+    write_and_rename().inspect_err(|error| {
+        // The partial file may hold the volume's last free bytes.
+        if error.is_storage_full() {
+            let _ = file_system.remove_file(&temporary_path);
+        }
+    })?;
     let directory = path.parent().expect("a file path has a parent");
     // The rename has happened, so even ENOSPC must not read as "no effect".
     file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)

@@ -109,6 +109,10 @@ pub trait FileSystem: Send + Sync {
     fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
     /// Returns the free bytes of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// Of the volume that holds `path`. `None` if it has no limit.
+    fn count_free_inodes(&self, _path: &Path) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
     /// Whether the file exists and has another name, under which a write would be visible too. True if
     /// that cannot be determined.
     fn is_hard_linked(&self, _path: &Path) -> bool {
@@ -319,6 +323,11 @@ impl FileSystem for OsFileSystem {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(path)?;
         Ok(convert_free_blocks(statistics.f_bavail, statistics.f_frsize))
+    }
+
+    fn count_free_inodes(&self, path: &Path) -> io::Result<Option<u64>> {
+        let statistics = rustix::fs::statvfs(path)?;
+        Ok((statistics.f_files > 0).then_some(statistics.f_favail))
     }
 
     fn get_volume_id(&self, path: &Path) -> io::Result<u64> {

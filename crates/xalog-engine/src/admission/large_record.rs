@@ -3,20 +3,21 @@
 use std::sync::Arc;
 
 use crate::{
-    node::Node, request_error::RequestError, state::branches::ActiveBranch, tuning::MAX_UNSYNCED_BYTES,
+    node::Node, request_error::RequestError, space::WriteKind, state::branches::ActiveBranch,
+    tuning::MAX_UNSYNCED_BYTES,
 };
 
 impl Node {
     /// Returns when the reserve can take the branch's record. The log is written in order, so a record
     /// that found no space after its admission would block every later decision.
     pub async fn admit_large_record(self: &Arc<Self>, branch: &ActiveBranch) -> Result<(), RequestError> {
-        let (record_bytes, stores_values) = {
+        let (record_bytes, kind) = {
             let workspace = branch.workspace.lock();
-            (workspace.byte_count as u64, workspace.has_puts())
+            (workspace.byte_count as u64, WriteKind::from_workspace(&workspace))
         };
         let mut admitted_bytes = 0;
         loop {
-            self.space.check_write(&self.log, stores_values)?;
+            self.space.check_write(&self.log, kind)?;
             let pending_bytes = self.log.get_pending_bytes();
             let is_covered = self.space.covers_write(pending_bytes + record_bytes);
             if pending_bytes > MAX_UNSYNCED_BYTES {
@@ -30,7 +31,7 @@ impl Node {
                 let node = self.clone();
                 let job = move || {
                     let needs = node.compute_space_needs();
-                    node.space.extend_reserve(&node.log, needs, record_bytes, admitted_bytes, stores_values)
+                    node.space.extend_reserve(&node.log, needs, record_bytes, admitted_bytes, kind)
                 };
                 match self.environment.run_blocking(job).await {
                     Some(Ok(true)) => {}

@@ -3,7 +3,7 @@
 //! In-doubt branches can hold all of `max_branch_memory_bytes` for hours, and more than that after a
 //! restart with a lower limit. Reads of other keys must not depend on it, so they have two more sources.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crossbeam_utils::CachePadded;
 use xalog_proto::ErrorCode;
@@ -12,6 +12,7 @@ use crate::{
     format::records::PrepareRecord,
     options::Limits,
     request_error::RequestError,
+    space::estimate_vote_bytes,
     tuning::{
         BRANCH_OVERHEAD, COUNTER_OVERHEAD, LOCK_OVERHEAD, MEMORY_RESERVATION_STEP, UNRESERVED_READ_BYTES,
     },
@@ -24,6 +25,8 @@ pub struct Usage {
     /// The part of `memory_bytes` that reads outside any branch hold.
     read_memory_bytes: AtomicUsize,
     prepared_count: AtomicUsize,
+    /// The sum of [`estimate_vote_bytes`].
+    prepared_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -137,11 +140,17 @@ impl Admission {
             return Err(RequestError::new(ErrorCode::Overloaded, message));
         }
         self.usage.memory_bytes.fetch_add(estimate_vote_memory(vote).wrapping_sub(reserved_bytes), Relaxed);
+        self.usage.prepared_bytes.fetch_add(estimate_vote_bytes(vote), Relaxed);
         Ok(())
+    }
+
+    pub fn get_prepared_bytes(&self) -> u64 {
+        self.usage.prepared_bytes.load(Relaxed)
     }
 
     pub fn remove_prepared(&self, vote: &PrepareRecord) {
         self.usage.prepared_count.fetch_sub(1, Relaxed);
+        self.usage.prepared_bytes.fetch_sub(estimate_vote_bytes(vote), Relaxed);
         self.usage.memory_bytes.fetch_sub(estimate_vote_memory(vote), Relaxed);
     }
 }

@@ -16,6 +16,9 @@ pub const MAX_UNCOLLECTED_LOG_BYTES: u64 = 8 << 20;
 
 /// The first check of free space precedes the first request.
 pub fn start_monitor(node: &Arc<Node>) -> Result<(), LogError> {
+    let (index, segments) =
+        (node.checkpointer.get_published().index_pin.get_state(), node.state.segments.lock().to_snapshot());
+    node.checkpointer.record_base_length(&index, &segments, &node.state.read_released());
     update_space(node, node.compute_space_needs())?;
     node.spawn_worker("monitor", |node| Box::pin(run_monitor(node)));
     Ok(())
@@ -42,6 +45,7 @@ async fn run_monitor(node: &Arc<Node>) {
                 segments.collect_changes(shards);
                 collected_log_bytes = log_bytes;
             }
+            node.space.check_reserve();
             node.roll_back_expired_branches();
             node.persist_stale_mark().await;
             let is_connected = node
@@ -64,6 +68,7 @@ async fn run_monitor(node: &Arc<Node>) {
 }
 
 fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
+    let needs = needs.with_prepared_bytes(node.admission.get_prepared_bytes());
     node.space.update_state(&node.log, needs, node.cleaner.needs_deletes())?;
     let free_bytes = node.space.get_free_bytes_for_values();
     if node.space.is_full() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes) {

@@ -29,12 +29,6 @@ use crate::{
     tuning::{BRANCH_OVERHEAD, LOCK_OVERHEAD, YIELD_INTERVAL},
 };
 
-pub fn stores_values(operations: &[Operation]) -> bool {
-    operations
-        .iter()
-        .any(|operation| matches!(operation.kind, Some(Kind::Put(_) | Kind::Add(_) | Kind::Increment(_))))
-}
-
 /// The memory that a request takes until it is answered, without the values that it reads.
 pub fn estimate_request_memory(operations: &[Operation]) -> usize {
     let get_size = |operation: &Operation| match &operation.kind {

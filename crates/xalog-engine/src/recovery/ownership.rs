@@ -11,8 +11,10 @@ use xalog_log::{IoAction, IoContext, LogError};
 use xalog_platform::{Environment, file_system::FileSystem};
 
 use crate::{
-    checkpoint::CHECKPOINT_FILE_NAME, options::EngineOptions, recovery::INDEX_DIRECTORY_NAME,
-    space::RESERVE_FILE_NAME,
+    checkpoint::CHECKPOINT_FILE_NAME,
+    options::EngineOptions,
+    recovery::INDEX_DIRECTORY_NAME,
+    space::{INODE_RESERVE_DIRECTORY_NAME, RESERVE_FILE_NAME},
 };
 
 /// In `log/` of a mirror, of a backup, and of a store that has had mirrors. `xalog-mirror` owns it.
@@ -46,9 +48,10 @@ pub fn check_entries(
 
 /// For a `data_directory` that has no log. A store touches no other name outside `log/`.
 pub fn check_store_names_unused(file_system: &dyn FileSystem, data_directory: &Path) -> Result<(), LogError> {
-    check_entries(file_system, data_directory, |name| name == RESERVE_FILE_NAME)?;
+    let is_reserve = |name: &str| [RESERVE_FILE_NAME, INODE_RESERVE_DIRECTORY_NAME].contains(&name);
+    check_entries(file_system, data_directory, is_reserve)?;
     check_entries(file_system, &data_directory.join(INDEX_DIRECTORY_NAME), |name| {
-        [CHECKPOINT_FILE_NAME, RESERVE_FILE_NAME].contains(&name) || is_table_file_name(name)
+        name == CHECKPOINT_FILE_NAME || is_reserve(name) || is_table_file_name(name)
     })
 }
 

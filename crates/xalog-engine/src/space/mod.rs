@@ -1,14 +1,17 @@
 //! The policy for a full volume: which writes are admitted, and how much space is reserved for the work that
 //! frees more. See `journal/full-volume.md`.
 
+mod inode_reserve;
 mod needs;
+mod peak_size;
 mod reserve;
 mod reserved_file_system;
+mod write_kind;
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -20,16 +23,25 @@ use xalog_log::{Log, LogError, SegmentId};
 use xalog_proto::ErrorCode;
 
 pub use self::{
-    needs::SpaceNeeds,
+    inode_reserve::INODE_RESERVE_DIRECTORY_NAME,
+    needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
+    write_kind::WriteKind,
 };
+use self::{inode_reserve::RESERVED_INODE_COUNT, peak_size::PeakSize};
 use crate::request_error::RequestError;
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
-/// Enough for a checkpoint, a pass over dead segments, and the checkpoint that removes them.
-const MAX_DECISION_DELAY: Duration = Duration::from_secs(1);
+/// Usually enough for a checkpoint, a pass over dead segments, and the checkpoint that removes them.
+const DECISION_DELAY: Duration = Duration::from_secs(1);
+/// Background work that lacks space fails again within this time.
+const FAILED_WORK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A vote enlarges two checkpoints, and a merge.
+const RESERVE_BYTES_PER_VOTE_BYTE: u64 = 3;
+/// Prepared deletes of up to one byte in this many of a segment rely on the segments in the reserve.
+const SEGMENT_BYTES_PER_UNRESERVED_VOTE_BYTE: u64 = 4;
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// New segments take at most this fraction of the free space each.
 const SEGMENTS_PER_FREE_SPACE: u64 = 16;
@@ -48,8 +60,16 @@ pub struct DiskSpace {
     /// As of the latest [`Self::update_state`]: the free space, and the least at which values are admitted.
     available_bytes: AtomicU64,
     required_bytes: AtomicU64,
-    /// What new values may take until the next update. Padded, because every branch reads `is_full`.
-    writable_bytes: CachePadded<AtomicI64>,
+    /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
+    write_limits: [AtomicU64; 3],
+    /// Since the latest update. Padded, because every branch reads `is_full`.
+    admitted_bytes: CachePadded<AtomicU64>,
+    /// One more head segment would leave too little to clean it.
+    is_at_cleaning_floor: AtomicBool,
+    /// When background work last failed for lack of space.
+    failed_work_time: Mutex<Option<Instant>>,
+    /// Held while the reserve's target is lowered, so that it stays large enough for an admitted record.
+    peak_size: Mutex<PeakSize>,
     /// The latest segment for which decisions were delayed, and until when.
     decision_delay: Mutex<Option<(SegmentId, Instant)>>,
     allocation_lock: tokio::sync::Mutex<()>,
@@ -58,11 +78,15 @@ pub struct DiskSpace {
 impl DiskSpace {
     pub fn new(reserve: Arc<Reserve>) -> Self {
         Self {
+            peak_size: Mutex::new(PeakSize::new(reserve.get_length())),
             reserve,
             is_full: AtomicBool::new(false),
             available_bytes: AtomicU64::new(0),
             required_bytes: AtomicU64::new(0),
-            writable_bytes: CachePadded::default(),
+            write_limits: Default::default(),
+            admitted_bytes: CachePadded::default(),
+            is_at_cleaning_floor: AtomicBool::new(false),
+            failed_work_time: Mutex::new(None),
             decision_delay: Mutex::new(None),
             allocation_lock: Default::default(),
         }
@@ -91,32 +115,57 @@ impl DiskSpace {
         self.reserve.measure_usable_bytes()
     }
 
-    /// Work that stores no value may use the reserve, but not the log's last spare segments. Those
-    /// are for the branches that have already started.
-    pub fn check_write(&self, log: &Log, stores_values: bool) -> Result<(), RequestError> {
-        if log.is_out_of_space() || (stores_values && self.is_full()) {
+    /// No new work may use the log's last spare segments. Those are for the branches that have already started.
+    pub fn check_write(&self, log: &Log, kind: WriteKind) -> Result<(), RequestError> {
+        let is_refused = match kind {
+            WriteKind::StoresValues => self.is_full(),
+            WriteKind::FreesNothing => self.write_limits[kind as usize].load(Relaxed) == 0,
+            WriteKind::DeletesRows => false,
+        };
+        if is_refused || log.is_out_of_space() {
             return Err(self.refuse_write(0));
         }
         Ok(())
     }
 
-    /// Admits a record of about `byte_count` bytes.
+    /// A release may use the first spare segment, because outcomes may be all that can be freed.
+    pub fn check_release(&self, log: &Log) -> Result<(), RequestError> {
+        log.get_head_without_spare().map_or(Ok(()), |_| self.check_write(log, WriteKind::DeletesRows))
+    }
+
+    /// Admits a record of about `record_bytes`. For a vote, `vote_bytes` is its [`estimate_vote_bytes`], and
+    /// `prepared_bytes` the sum for the other prepared branches. Its decision cannot be refused, so the space
+    /// for that must be there now.
     pub fn admit_record(
         &self,
         log: &Log,
-        stores_values: bool,
-        byte_count: usize,
+        kind: WriteKind,
+        record_bytes: usize,
+        vote_bytes: u64,
+        prepared_bytes: u64,
     ) -> Result<(), RequestError> {
-        self.check_write(log, stores_values)?;
-        if stores_values && self.writable_bytes.fetch_sub(byte_count as i64, Relaxed) < byte_count as i64 {
-            self.writable_bytes.fetch_add(byte_count as i64, Relaxed);
-            return Err(self.refuse_write(byte_count as u64));
-        }
-        Ok(())
+        self.check_write(log, kind)?;
+        let unreserved_bytes = log.get_target_segment_size() / SEGMENT_BYTES_PER_UNRESERVED_VOTE_BYTE;
+        let byte_count = match kind {
+            WriteKind::DeletesRows if vote_bytes == 0 || prepared_bytes + vote_bytes <= unreserved_bytes => {
+                return Ok(());
+            }
+            // The spare segments limit its record, and it may take the room of the merge.
+            WriteKind::DeletesRows => (RESERVE_BYTES_PER_VOTE_BYTE - 1) * vote_bytes,
+            _ => record_bytes as u64 + RESERVE_BYTES_PER_VOTE_BYTE * vote_bytes,
+        };
+        let limit = self.write_limits[kind as usize].load(Relaxed);
+        let add_bytes = |admitted_bytes| Some(admitted_bytes + byte_count).filter(|sum| *sum <= limit);
+        let result = self.admitted_bytes.fetch_update(Relaxed, Relaxed, add_bytes);
+        result.map(drop).map_err(|_| self.refuse_write(byte_count))
     }
 
     #[cold]
     pub fn refuse_write(&self, record_bytes: u64) -> RequestError {
+        if self.reserve.get_missing_inode_count() > 0 {
+            let message = "the volume has no free inode; delete other files on it, or delete rows";
+            return RequestError::new(ErrorCode::StorageFull, message);
+        }
         let message = format!(
             "the volume is nearly full: {} bytes were free at the last check, and new values need more than {}; \
              free some space or delete rows",
@@ -126,17 +175,31 @@ impl DiskSpace {
         RequestError::new(ErrorCode::StorageFull, message)
     }
 
+    /// Notices a lost reserve, which the next [`Self::update_state`] creates again.
+    pub fn check_reserve(&self) {
+        self.reserve.check_files();
+    }
+
+    pub fn record_failed_work(&self) {
+        *self.failed_work_time.lock() = Some(Instant::now());
+    }
+
     /// Delays a decision that would go to the log's last segment, once for each such segment. A
     /// decision that comes alone takes a whole block. If those blocks took the last free bytes, no
-    /// checkpoint could be written, and so they could never be cleaned.
-    pub async fn wait_for_spare_segment(&self, log: &Log) {
+    /// checkpoint could be written, and so they could never be cleaned. Where the next segment would take
+    /// those bytes, the delay therefore lasts while background work succeeds and `can_clean` holds.
+    pub async fn wait_for_spare_segment(&self, log: &Log, can_clean: impl Fn() -> bool) {
         while let Some(segment) = log.get_head_without_spare().filter(|_| log.is_out_of_space()) {
             let deadline = {
                 let mut delay = self.decision_delay.lock();
                 delay.take_if(|(delayed_segment, _)| *delayed_segment != segment);
-                delay.get_or_insert_with(|| (segment, Instant::now() + MAX_DECISION_DELAY)).1
+                delay.get_or_insert_with(|| (segment, Instant::now() + DECISION_DELAY)).1
             };
-            if Instant::now() >= deadline {
+            let has_work_failed =
+                self.failed_work_time.lock().is_some_and(|time| time.elapsed() < FAILED_WORK_TIMEOUT);
+            let must_wait =
+                self.is_full() && self.is_at_cleaning_floor.load(Relaxed) && !has_work_failed && can_clean();
+            if Instant::now() >= deadline && !must_wait {
                 return;
             }
             sleep(SPARE_SEGMENT_POLL_INTERVAL).await;
@@ -154,7 +217,11 @@ impl DiskSpace {
 
     /// Whether an earlier [`Self::extend_reserve`] still provides for `write_bytes` of unwritten records.
     pub fn covers_write(&self, write_bytes: u64) -> bool {
-        self.reserve.get_covered_write_bytes() >= write_bytes
+        let mut peak_size = self.peak_size.lock();
+        let (is_covered, size) =
+            (self.reserve.get_covered_write_bytes() >= write_bytes, peak_size.extended_size);
+        peak_size.record_size(if is_covered { size } else { 0 });
+        is_covered
     }
 
     /// Makes the reserve large enough to write a record of `record_bytes`, which is the last of
@@ -165,18 +232,38 @@ impl DiskSpace {
         current_needs: SpaceNeeds,
         record_bytes: u64,
         write_bytes: u64,
-        stores_values: bool,
+        kind: WriteKind,
     ) -> Result<bool, LogError> {
         let (segment_size, needs) = (log.get_target_segment_size(), current_needs.with_record(record_bytes));
         let length = needs.get_reserve_size(segment_size) + needs.get_write_extension(write_bytes);
         let growth_bytes = length.saturating_sub(self.reserve.get_length());
         if self.reserve.measure_free_bytes()? >= growth_bytes + needs.get_headroom(segment_size) {
+            let mut peak_size = self.peak_size.lock();
+            peak_size.record_size(length);
+            peak_size.extended_size = peak_size.extended_size.max(length);
+            drop(peak_size);
             match self.reserve.grow_to(length, write_bytes) {
                 Err(error) if error.is_storage_full() => {}
                 result => return result.map(|()| true),
             }
         }
-        Ok(!stores_values && current_needs.permits_write(write_bytes, self.measure_usable_bytes()?))
+        Ok(kind == WriteKind::DeletesRows
+            && current_needs.permits_write(write_bytes, self.measure_usable_bytes()?))
+    }
+
+    /// Lowers the reserve's target to the recent needs, unless the volume would stay full: another process
+    /// would then get the surplus.
+    fn release_surplus(&self, log: &Log, reserve_size: u64, required_headroom: u64) {
+        let mut peak_size = self.peak_size.lock();
+        let size = peak_size.record_size(reserve_size);
+        let min_surplus_bytes = if self.is_full() { 0 } else { size / 8 };
+        if self.reserve.get_target_length() > size + min_surplus_bytes
+            && self.get_available_bytes() + self.reserve.get_length() >= size + required_headroom
+            && log.get_pending_bytes() < MIN_LARGE_RECORD_SIZE as u64
+        {
+            self.reserve.lower_target_to(size);
+            peak_size.extended_size = 0;
+        }
     }
 
     /// New values are admitted while the reserve is complete and the headroom is free beside it.
@@ -185,29 +272,52 @@ impl DiskSpace {
         let segment_size = log.get_target_segment_size();
         let (reserve_size, headroom) =
             (needs.get_reserve_size(segment_size), needs.get_headroom(segment_size));
+        // The margin is for a record that is refused because it would cross the threshold.
+        let required_headroom = headroom + headroom.max(needs.get_prepared_bytes()) / 16;
+        self.release_surplus(log, reserve_size, required_headroom);
         // While space is plentiful, small changes of the size are not worth a change of the file.
-        let is_close =
-            reserve_size.saturating_sub(self.reserve.get_length()) <= reserve_size / 8 && !self.is_full();
+        let is_close = reserve_size.saturating_sub(self.reserve.get_length())
+            <= reserve_size.min(self.get_free_bytes_for_values()) / 8
+            && !self.is_full();
         self.reserve.refill_to(if is_close { 0 } else { reserve_size })?;
         let available_bytes = self.reserve.measure_free_bytes()?;
+        let missing_inode_count = self.reserve.get_missing_inode_count();
+        let lacks_inodes = missing_inode_count >= RESERVED_INODE_COUNT / 2;
         log.set_free_space_floor(match needs_deletes {
+            false if lacks_inodes => u64::MAX / 2,
             true => needs.get_cleaning_floor(),
             false => needs.get_spare_segment_floor(),
         });
         log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let missing_bytes = self.reserve.get_missing_bytes();
-        // The margin is for a record that is refused because it would cross the threshold.
-        let required_bytes = missing_bytes + headroom + headroom / 16;
+        let required_bytes = missing_bytes + required_headroom;
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
-        self.writable_bytes
-            .store(available_bytes as i64 - (headroom + log.get_pending_bytes()) as i64, Relaxed);
-        let is_full = missing_bytes > 0 || available_bytes < required_bytes;
+        let usable_bytes = self.measure_usable_bytes()?.saturating_sub(log.get_pending_bytes());
+        for (kind, floor) in [
+            (WriteKind::StoresValues, reserve_size.max(self.reserve.get_length()) + headroom),
+            (
+                WriteKind::FreesNothing,
+                if missing_inode_count > RESERVED_INODE_COUNT / 4 {
+                    u64::MAX
+                } else {
+                    reserve_size - segment_size
+                },
+            ),
+            (WriteKind::DeletesRows, needs.get_cleaning_floor()),
+        ] {
+            self.write_limits[kind as usize].store(usable_bytes.saturating_sub(floor), Relaxed);
+        }
+        self.admitted_bytes.store(0, Relaxed);
+        self.is_at_cleaning_floor
+            .store(lacks_inodes || usable_bytes < needs.get_cleaning_floor() + segment_size, Relaxed);
+        let is_full = missing_bytes > 0 || missing_inode_count > 0 || available_bytes < required_bytes;
         match (self.is_full.swap(is_full, Relaxed), is_full) {
             (false, true) => tracing::warn!(
                 available_bytes,
                 required_bytes,
                 reserve_size,
+                missing_inode_count,
                 "the volume is nearly full; refusing new values"
             ),
             (true, false) => {

@@ -3,32 +3,79 @@
 use xalog_index::Index;
 use xalog_log::Manifest;
 
-use crate::options::EngineOptions;
+use crate::{format::records::PrepareRecord, options::EngineOptions};
 
 /// A checkpoint writes a table for each key space, its own file and the manifest, in whole blocks.
 const CHECKPOINT_ROUNDING_BYTES: u64 = 32 << 10;
+/// Bounds what a checkpoint or a memtable takes for a key, a range or an outcome, beside its own bytes.
+const ENTRY_OVERHEAD: usize = 64;
+
+/// Bounds the space that a prepared branch takes in a checkpoint, and also what its commit adds to the index
+/// and the log.
+pub fn estimate_vote_bytes(vote: &PrepareRecord) -> u64 {
+    // A commit writes each counter's key to the log again.
+    let keys = vote.keys.iter().map(|locked| &locked.key).chain(vote.list_increments().map(|(key, _)| key));
+    let range_lengths = vote.ranges.iter().map(|range| range.start.len() + range.end.len());
+    let lengths = keys.map(|key| key.len()).chain(range_lengths);
+    let lock_bytes: usize = lengths.map(|length| length + ENTRY_OVERHEAD).sum();
+    (vote.id.as_key().len() + ENTRY_OVERHEAD + vote.coordinator_context.len() + lock_bytes) as u64
+}
 
 /// The free space that each kind of background work needs before it can free any.
 #[derive(Clone, Copy)]
 pub struct SpaceNeeds {
-    checkpoint_bytes: u64,
+    /// Without the prepared branches.
+    base_checkpoint_bytes: u64,
+    /// The sum of [`estimate_vote_bytes`].
+    prepared_bytes: u64,
+    /// What prepared branches take of the current checkpoint. The next one frees it.
+    published_branch_bytes: u64,
+    index_bytes: u64,
     /// Of a whole merge, and of one step.
-    compaction_bytes: u64,
+    merge_bytes: u64,
     compaction_step_bytes: u64,
     largest_segment_bytes: u64,
 }
 
 impl SpaceNeeds {
+    /// `checkpoint_length` excludes the prepared branches.
     pub fn new(manifest: &Manifest, index: &Index, checkpoint_length: u64, options: &EngineOptions) -> Self {
         let index_bytes = index.get_statistics().disk_bytes;
         Self {
-            checkpoint_bytes: index.get_memtable_bytes() as u64
+            base_checkpoint_bytes: index.get_memtable_bytes() as u64
                 + 2 * checkpoint_length
                 + CHECKPOINT_ROUNDING_BYTES,
-            compaction_bytes: index_bytes.min(index.estimate_merge_bytes()),
+            prepared_bytes: 0,
+            published_branch_bytes: 0,
+            index_bytes,
+            merge_bytes: index.estimate_merge_bytes(),
             compaction_step_bytes: index_bytes.min(options.index_table_size + options.index_table_size / 4),
             largest_segment_bytes: manifest.segments.values().copied().max().map_or(0, u64::from),
         }
+    }
+
+    pub fn with_published_branches(self, published_branch_bytes: u64) -> Self {
+        Self { published_branch_bytes, ..self }
+    }
+
+    /// Never lowers the needs, because commits since they were computed have added to the memtable.
+    pub fn with_prepared_bytes(self, prepared_bytes: u64) -> Self {
+        Self { prepared_bytes: self.prepared_bytes.max(prepared_bytes), ..self }
+    }
+
+    pub fn get_prepared_bytes(&self) -> u64 {
+        self.prepared_bytes
+    }
+
+    /// The next checkpoint keeps the space of the branches that are new in it. The one after it is written
+    /// beside it, and holds each branch either as prepared or in a table.
+    fn get_checkpoint_bytes(&self) -> u64 {
+        let growth_bytes = self.prepared_bytes.saturating_sub(self.published_branch_bytes);
+        self.base_checkpoint_bytes + growth_bytes + self.prepared_bytes
+    }
+
+    fn get_compaction_bytes(&self) -> u64 {
+        self.merge_bytes.min(self.index_bytes + self.prepared_bytes)
     }
 
     /// Enough to checkpoint, compact and clean, and to allocate at least three more head segments.
@@ -38,10 +85,11 @@ impl SpaceNeeds {
     }
 
     /// The free space below which new values are refused. It lets routine background work run beside
-    /// the reserve. A segment of one large record is not routine: the reserve alone covers it.
+    /// the reserve. A segment of one large record is not routine, nor are prepared branches: the reserve
+    /// alone covers them.
     pub fn get_headroom(&self, target_segment_size: u64) -> u64 {
         let largest_segment_bytes = self.largest_segment_bytes.min(target_segment_size);
-        Self { largest_segment_bytes, ..*self }.get_reserve_size(target_segment_size)
+        Self { largest_segment_bytes, prepared_bytes: 0, ..*self }.get_reserve_size(target_segment_size)
     }
 
     /// The needs once a record of `record_bytes` is in the log. It extends its segment to fit.
@@ -61,12 +109,12 @@ impl SpaceNeeds {
 
     /// Enough to clean any one segment, remove it, and merge the index entries of its survivors.
     pub fn get_spare_segment_floor(&self) -> u64 {
-        self.get_cleaning_floor() + self.compaction_bytes
+        self.get_cleaning_floor() + self.get_compaction_bytes()
     }
 
     /// Enough to clean any one segment and remove it.
     pub fn get_cleaning_floor(&self) -> u64 {
-        self.checkpoint_bytes + self.largest_segment_bytes
+        self.get_checkpoint_bytes() + self.largest_segment_bytes
     }
 
     /// Only a checkpoint frees the tables that a compaction replaces.
@@ -76,12 +124,13 @@ impl SpaceNeeds {
 
     /// Whether a merge still fits after one more pass has added its entries to the index.
     pub fn permits_index_growth(&self, available_bytes: u64) -> bool {
-        let growth_bytes = self.largest_segment_bytes.min(self.compaction_bytes);
-        self.get_spendable_bytes(available_bytes) >= self.compaction_bytes + growth_bytes
+        let compaction_bytes = self.get_compaction_bytes();
+        let growth_bytes = self.largest_segment_bytes.min(compaction_bytes);
+        self.get_spendable_bytes(available_bytes) >= compaction_bytes + growth_bytes
     }
 
     /// What other work may take of `available_bytes` without making a checkpoint impossible.
     pub fn get_spendable_bytes(&self, available_bytes: u64) -> u64 {
-        available_bytes.saturating_sub(self.checkpoint_bytes)
+        available_bytes.saturating_sub(self.get_checkpoint_bytes())
     }
 }

@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use xalog_log::{IoAction, IoContext, LogError, batch::BLOCK_SIZE, is_resource_exhausted, is_storage_full};
 use xalog_platform::file_system::FileSystem;
 
+use super::inode_reserve::InodeReserve;
+
 pub const RESERVE_FILE_NAME: &str = "reserve";
 /// Covers a file system's metadata for one write.
 const METADATA_BYTES: u64 = 16 << 10;
@@ -65,8 +67,33 @@ impl Reserve {
         self.files.iter().map(|file| file.get_length()).min().unwrap_or(0)
     }
 
+    pub(super) fn get_target_length(&self) -> u64 {
+        self.files.iter().map(|file| file.target_length.load(Ordering::Relaxed)).max().unwrap_or(0)
+    }
+
+    /// The next [`Self::refill_to`] shortens the files.
+    pub(super) fn lower_target_to(&self, length: u64) {
+        for file in &self.files {
+            file.covered_write_bytes.store(0, Ordering::Relaxed);
+            file.target_length.fetch_min(length, Ordering::Relaxed);
+        }
+    }
+
+    /// Notices files that another process has deleted or shortened.
+    pub(super) fn check_files(&self) {
+        for file in &self.files {
+            if let Some(_guard) = file.change_lock.try_lock() {
+                file.update_length();
+            }
+        }
+    }
+
     pub(super) fn get_missing_bytes(&self) -> u64 {
         self.files.iter().map(|file| file.get_missing_bytes()).max().unwrap_or(0)
+    }
+
+    pub(super) fn get_missing_inode_count(&self) -> u64 {
+        self.files.iter().map(|file| file.inodes.get_missing_count()).max().unwrap_or(0)
     }
 
     pub(super) fn get_covered_write_bytes(&self) -> u64 {
@@ -103,11 +130,11 @@ impl Reserve {
         Ok(())
     }
 
-    /// Grows towards `length`, or an earlier and larger one, as far as each volume permits.
+    /// Brings the files to `length`, or to a larger target, as far as each volume permits.
     pub(super) fn refill_to(&self, length: u64) -> Result<(), LogError> {
         self.files.iter().try_for_each(|file| {
             file.target_length.fetch_max(length, Ordering::Relaxed);
-            file.refill().with_path(IoAction::Allocate, &file.path)
+            file.release_surplus().and_then(|()| file.refill()).with_path(IoAction::Allocate, &file.path)
         })
     }
 }
@@ -115,10 +142,10 @@ impl Reserve {
 pub(super) struct ReserveFile {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
+    pub inodes: InodeReserve,
     /// Held while the file changes, and until the space that it gave up is used.
     change_lock: Mutex<()>,
     length: AtomicU64,
-    /// Never decreases.
     target_length: AtomicU64,
     /// The unwritten log bytes for which the file has been extended.
     covered_write_bytes: AtomicU64,
@@ -127,6 +154,7 @@ pub(super) struct ReserveFile {
 impl ReserveFile {
     fn new(file_system: Arc<dyn FileSystem>, directory: &Path) -> Self {
         Self {
+            inodes: InodeReserve::new(file_system.clone(), directory),
             file_system,
             path: directory.join(RESERVE_FILE_NAME),
             change_lock: Mutex::new(()),
@@ -136,11 +164,38 @@ impl ReserveFile {
         }
     }
 
+    fn measure_length(&self) -> io::Result<u64> {
+        match self.file_system.open_for_reading(&self.path).and_then(|file| file.get_length()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            result => result,
+        }
+    }
+
+    /// The caller holds `change_lock`. After a failed measurement, the next change of the file reports the cause.
+    fn update_length(&self) {
+        if let Ok(length) = self.measure_length()
+            && self.length.swap(length, Ordering::Relaxed) > length
+        {
+            self.covered_write_bytes.store(0, Ordering::Relaxed);
+        }
+    }
+
+    fn release_surplus(&self) -> io::Result<()> {
+        let get_surplus = || self.get_length().saturating_sub(self.target_length.load(Ordering::Relaxed));
+        if get_surplus() == 0 {
+            return Ok(());
+        }
+        let _guard = self.change_lock.lock();
+        self.update_length();
+        if get_surplus() == 0 { Ok(()) } else { self.shrink_by(get_surplus()) }
+    }
+
     fn load(&self) -> io::Result<()> {
-        let length = match self.file_system.open_for_reading(&self.path).and_then(|file| file.get_length()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result?,
-        };
+        self.inodes.load()?;
+        let length = self.measure_length()?;
+        if length == 0 {
+            return Ok(());
+        }
         // `cp` turns unwritten blocks into a hole, and two stores cannot spend the same blocks. The next
         // refill creates a new file.
         if !self.file_system.owns_all_blocks(&self.path)? {
@@ -175,11 +230,13 @@ impl ReserveFile {
     /// free during a wait for it.
     pub fn reclaim_space(&self, operation: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         if self.get_missing_bytes() == 0 {
-            return operation();
+            operation()?;
+        } else {
+            let _guard = self.change_lock.lock();
+            operation()?;
+            self.allocate_free_space()?;
         }
-        let _guard = self.change_lock.lock();
-        operation()?;
-        self.allocate_free_space()
+        self.inodes.refill()
     }
 
     /// Takes all free space up to the target length. The caller holds `change_lock`.
@@ -211,7 +268,13 @@ impl ReserveFile {
     fn allocate(&self, length: u64) -> io::Result<()> {
         let file = match self.get_length() {
             0 => self.file_system.create_file(&self.path)?,
-            _ => self.file_system.open_for_writing(&self.path)?,
+            _ => match self.file_system.open_for_writing(&self.path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    self.length.store(0, Ordering::Relaxed);
+                    self.file_system.create_file(&self.path)?
+                }
+                result => result?,
+            },
         };
         let result = file.allocate(length);
         // A failed allocation may still have extended the file.
@@ -232,6 +295,7 @@ impl ReserveFile {
             return result;
         }
         let (_guard, mut metadata_bytes) = (self.change_lock.lock(), METADATA_BYTES);
+        self.update_length();
         while is_refused(&result) && self.get_length() > 0 {
             self.shrink_by(get_missing_bytes()? + metadata_bytes)?;
             // XFS needs about 200 KiB to create a file. Doubling bounds the number of attempts.

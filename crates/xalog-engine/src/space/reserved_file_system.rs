@@ -19,7 +19,8 @@ impl ReservedFileSystem {
     }
 
     fn change_metadata<T>(&self, path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        self.reserve.find_file(path).run_with_space(operation, || Ok(0))
+        let file = self.reserve.find_file(path);
+        file.run_with_space(|| file.inodes.run_with_inode(&operation), || Ok(0))
     }
 }
 
@@ -76,6 +77,10 @@ impl FileSystem for ReservedFileSystem {
     /// Of the store's fullest volume, because the log cannot be cleaned without a checkpoint.
     fn get_available_bytes(&self, _path: &Path) -> io::Result<u64> {
         self.reserve.measure_usable_bytes().map_err(io::Error::other)
+    }
+
+    fn count_free_inodes(&self, path: &Path) -> io::Result<Option<u64>> {
+        self.file_system.count_free_inodes(path)
     }
 
     fn is_hard_linked(&self, path: &Path) -> bool {

@@ -17,6 +17,7 @@ use crate::{
     cleaner::measure_space,
     format::records::Outcome,
     node::Node,
+    space::WriteKind,
     state::segments::Availability,
     status::{branch_list::compute_age, counters::RecoveryReport},
 };
@@ -148,7 +149,7 @@ pub fn collect_status(node: &Node) -> EngineStatus {
         scan_skipped_key_count: load(&counters.scan_skipped_key_count),
         available_bytes: node.space.get_available_bytes(),
         reserve_bytes: node.space.get_reserve_bytes(),
-        is_storage_full: node.space.check_write(&node.log, true).is_err(),
+        is_storage_full: node.space.check_write(&node.log, WriteKind::StoresValues).is_err(),
         checkpoint_count: load(&counters.checkpoint_count),
         checkpoint_sequence: node
             .checkpointer

@@ -18,6 +18,7 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
+    space::WriteKind,
     state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
     tuning::MAX_REASON_LENGTH,
     xa::{
@@ -135,7 +136,7 @@ impl Node {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
             }
             BranchLookup::Unknown => {
-                self.space.check_write(&self.log, false)?;
+                self.space.check_write(&self.log, WriteKind::FreesNothing)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
                 Ok(((self.log_decision(shard, decision), false), true))
             }
@@ -207,7 +208,7 @@ impl Node {
     }
 
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
-        self.space.check_write(&self.log, false)?;
+        self.space.check_release(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);

@@ -22,11 +22,11 @@ use crate::{
     },
     locks::{contention::WaitParameters, escrow::SharedCounter},
     node::Node,
-    operations::{OperationExecutor, stores_values},
+    operations::OperationExecutor,
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
-    space::MIN_LARGE_RECORD_SIZE,
+    space::{MIN_LARGE_RECORD_SIZE, WriteKind, estimate_vote_bytes},
     state::{
         branches::{ActiveBranch, BranchLookup, BranchShard, PreparedBranch},
         stream_presence::StreamPresence,
@@ -164,7 +164,7 @@ impl Node {
             return Err(refusal);
         }
         // Refused before it starts, so that the refusal itself takes no space in the log.
-        self.space.check_write(&self.log, stores_values(&request.operations))?;
+        self.space.check_write(&self.log, WriteKind::from_operations(&request.operations))?;
         let timeout_ms = request
             .branch_timeout_ms
             .filter(|timeout_ms| *timeout_ms > 0)
@@ -257,11 +257,6 @@ impl Node {
             MAX_CONTEXT_LENGTH,
         )?;
         let mut workspace = branch.workspace.lock();
-        self.space.admit_record(
-            &self.log,
-            workspace.has_puts(),
-            workspace.byte_count + workspace.counter_write_bytes,
-        )?;
         let counters: SmallVec<_> =
             workspace.list_increments().map(|(.., counter)| counter.clone()).collect();
         // Locked until the append, so that no commit precedes the record and is missing from its values.
@@ -276,6 +271,15 @@ impl Node {
                 .collect(),
             ranges: workspace.ranges.clone(),
         });
+        let (kind, prepared_bytes) =
+            (WriteKind::from_workspace(&workspace), self.admission.get_prepared_bytes());
+        self.space.admit_record(
+            &self.log,
+            kind,
+            workspace.byte_count,
+            estimate_vote_bytes(&vote),
+            prepared_bytes,
+        )?;
         self.admission.add_prepared(
             &vote,
             workspace.memory.get_reserved_bytes(),
@@ -310,7 +314,13 @@ impl Node {
         large_payload: Option<Box<LargePayload>>,
     ) -> Result<u64, RequestError> {
         let mut workspace = branch.workspace.lock();
-        self.space.admit_record(&self.log, workspace.has_puts(), workspace.byte_count)?;
+        self.space.admit_record(
+            &self.log,
+            WriteKind::from_workspace(&workspace),
+            workspace.byte_count,
+            0,
+            0,
+        )?;
         let keys = workspace.list_locked_keys(std::iter::empty());
         let update = Update {
             decision: Some(self.create_decision(&branch.id, Outcome::Committed, None)),

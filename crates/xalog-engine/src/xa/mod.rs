@@ -65,7 +65,12 @@ impl Node {
         }
         self.check_not_stale()?;
         if self.log.is_out_of_space() && matches!(request, Request::Commit(_) | Request::Rollback(_)) {
-            Box::pin(self.space.wait_for_spare_segment(&self.log)).await;
+            let can_clean = || {
+                self.options.is_cleaner_enabled
+                    && !self.cleaner.needs_deletes()
+                    && !self.lifetime.is_stopped()
+            };
+            Box::pin(self.space.wait_for_spare_segment(&self.log, can_clean)).await;
         }
         match request {
             Request::Execute(request) => self.execute(request, client, presence).await,

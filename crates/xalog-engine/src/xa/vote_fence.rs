@@ -15,6 +15,7 @@ use crate::{
     },
     node::Node,
     request_error::RequestError,
+    space::WriteKind,
     state::branches::{BranchLookup, BranchShard},
     xa::update::Update,
 };
@@ -111,7 +112,8 @@ impl Node {
 
     fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {
         if !shard.fenced_ids.contains(id) {
-            self.space.check_write(&self.log, false)?;
+            // The branch's decision deletes the fence.
+            self.space.check_write(&self.log, WriteKind::DeletesRows)?;
             let write =
                 LockedKey { key: to_fence_key(id), access: Access::Put { length: 0, replaced: None } };
             self.log_update(shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });

@@ -18,6 +18,7 @@ mod misplaced_blocks;
 mod read_errors;
 mod regressions;
 mod requests;
+mod reserve;
 mod retention;
 mod retention_outages;
 mod reverse_scans;

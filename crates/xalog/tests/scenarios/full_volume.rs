@@ -405,6 +405,21 @@ async fn an_index_on_its_own_volume_has_a_reserve_there() {
 
 #[tokio::test]
 #[ignore = "needs root"]
+async fn a_volume_without_a_free_inode_serves_restarts_and_decisions() {
+    let mut setup = Setup::start(FileSystemType::Ext4, Load::new(200, 500, 16)).await;
+    let directory = setup.get_filler_path();
+    fs::create_dir(&directory).unwrap();
+    let error = (0..).find_map(|number: u64| fs::File::create(directory.join(number.to_string())).err());
+    assert_eq!(error.unwrap().kind(), ErrorKind::StorageFull);
+    fs::File::open(&directory).unwrap().sync_all().unwrap();
+    setup.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    setup.decide_branches(&setup.node.create_client(), &Cell::new(0)).await;
+    fs::remove_dir_all(&directory).unwrap();
+    setup.check_recovery().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
 async fn a_reserve_that_a_copy_made_sparse_is_allocated_again() {
     let mut node = VolumeNode::start(VOLUME_SIZE, &[]);
     let length = node.get_metric("reserve_bytes").await as u64;

@@ -1,0 +1,111 @@
+//! Empty files that hold inodes for new segments, tables and manifests on a volume that has no other.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use xalog_log::{is_resource_exhausted, is_storage_full};
+use xalog_platform::file_system::FileSystem;
+
+pub const INODE_RESERVE_DIRECTORY_NAME: &str = "reserve.inodes";
+/// Half are for spare segments, and half for checkpoints, cleaning and merges.
+pub const RESERVED_INODE_COUNT: u64 = 64;
+
+pub struct InodeReserve {
+    file_system: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    /// The files are named by their numbers. Those below `RESERVED_INODE_COUNT - missing_count` exist.
+    missing_count: AtomicU64,
+    change_lock: Mutex<()>,
+}
+
+impl InodeReserve {
+    pub fn new(file_system: Arc<dyn FileSystem>, parent: &Path) -> Self {
+        let directory = parent.join(INODE_RESERVE_DIRECTORY_NAME);
+        Self { file_system, directory, missing_count: AtomicU64::new(0), change_lock: Mutex::new(()) }
+    }
+
+    /// `None` if the volume has no limit.
+    fn count_free_inodes(&self) -> io::Result<Option<u64>> {
+        self.file_system.count_free_inodes(self.directory.parent().expect("it was joined to its parent"))
+    }
+
+    fn get_path(&self, number: u64) -> PathBuf {
+        self.directory.join(number.to_string())
+    }
+
+    pub fn get_missing_count(&self) -> u64 {
+        self.missing_count.load(Relaxed)
+    }
+
+    /// Adopts the existing files. Deleting one that a copy shares would free no inode, so it is replaced.
+    pub fn load(&self) -> io::Result<()> {
+        if self.count_free_inodes()?.is_none() {
+            return Ok(());
+        }
+        let _guard = self.change_lock.lock();
+        let names = match self.file_system.list_directory(&self.directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result?,
+        };
+        let is_usable = |number: &u64| {
+            names.contains(&number.to_string()) && !self.file_system.is_hard_linked(&self.get_path(*number))
+        };
+        let file_count = (0..RESERVED_INODE_COUNT).take_while(is_usable).count() as u64;
+        self.missing_count.store(RESERVED_INODE_COUNT - file_count, Relaxed);
+        Ok(())
+    }
+
+    /// Creates the missing files, as far as the volume permits.
+    pub fn refill(&self) -> io::Result<()> {
+        if self.get_missing_count() == 0 {
+            return Ok(());
+        }
+        let _guard = self.change_lock.lock();
+        let create_files = || {
+            while self.get_missing_count() > 0 && self.count_free_inodes()? != Some(0) {
+                let path = self.get_path(RESERVED_INODE_COUNT - self.get_missing_count());
+                match self.file_system.create_file(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                        self.file_system.create_directory(&self.directory)?;
+                        self.missing_count.store(RESERVED_INODE_COUNT, Relaxed);
+                    }
+                    result => result.map(|_| self.missing_count.fetch_sub(1, Relaxed)).map(drop)?,
+                }
+            }
+            Ok(())
+        };
+        // The monitor tries again.
+        create_files().or_else(|error| {
+            if is_storage_full(&error) || is_resource_exhausted(&error) { Ok(()) } else { Err(error) }
+        })
+    }
+
+    /// Repeats `operation` while it fails for lack of space, no inode is free, and the reserve has one.
+    pub fn run_with_inode<T>(&self, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let is_refused = |result: &io::Result<T>| result.as_ref().is_err_and(is_storage_full);
+        let result = operation();
+        if !is_refused(&result) || self.count_free_inodes()? != Some(0) {
+            return result;
+        }
+        let (_guard, mut result) = (self.change_lock.lock(), operation());
+        while is_refused(&result)
+            && self.get_missing_count() < RESERVED_INODE_COUNT
+            && self.count_free_inodes()? == Some(0)
+        {
+            let number = RESERVED_INODE_COUNT - 1 - self.missing_count.fetch_add(1, Relaxed);
+            match self.file_system.remove_file(&self.get_path(number)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => result?,
+            }
+            result = operation();
+        }
+        result
+    }
+}

@@ -1,0 +1,232 @@
+//! The reserve provides for all admitted work, and is not spent by work that frees nothing.
+
+use std::{path::Path, time::Duration};
+
+use tokio::time::{Instant, sleep, timeout};
+use xalog_engine::EngineOptions;
+use xalog_log::metadata_file;
+use xalog_platform::simulated_disk::SimulatedDisk;
+use xalog_proto::{
+    Completion::{self, Commit, Prepare, Unspecified},
+    ErrorCode, ExecuteRequest, Operation, RollbackRequest,
+};
+
+use crate::support::*;
+
+/// Simulated time for which a request may wait or be refused.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const RESERVE_PATH: &str = "/data/reserve";
+
+fn create_node(capacity: u64) -> TestNode {
+    let node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
+    node.disk.set_capacity(capacity);
+    node
+}
+
+/// Starts branches until three in a row get `STORAGE_FULL`, and returns the names of the others.
+async fn start_until_refused(
+    node: &TestNode,
+    prefix: &str,
+    completion: Completion,
+    context_length: usize,
+    create_operations: impl Fn(usize) -> Vec<Operation>,
+) -> Vec<String> {
+    let (mut names, mut refusal_count) = (Vec::new(), 0);
+    while refusal_count < 3 {
+        let name = format!("{prefix}/{}/{refusal_count}", names.len());
+        let request = ExecuteRequest {
+            xid: to_xid(&name),
+            operations: create_operations(names.len()),
+            completion: completion.into(),
+            coordinator_context: vec![1; context_length],
+            ..Default::default()
+        };
+        match timeout(REQUEST_TIMEOUT, node.execute(request)).await.expect("a branch is blocked") {
+            Ok(_) => {
+                refusal_count = 0;
+                names.push(name);
+            }
+            Err(error) => {
+                assert_eq!(error.code(), ErrorCode::StorageFull, "{error:?}");
+                refusal_count += 1;
+                sleep(Duration::from_millis(150)).await;
+            }
+        }
+    }
+    names
+}
+
+/// Returns the number of rows.
+async fn fill_with_rows(node: &TestNode) -> usize {
+    let create_put = |number| vec![put(&format!("row{number}"), [1; 20_000])];
+    start_until_refused(node, "fill", Commit, 0, create_put).await.len()
+}
+
+/// Keys that share no long prefix, so that the index cannot compress them.
+fn list_long_keys(number: usize, count: usize) -> impl Iterator<Item = String> {
+    (0..count).map(move |index| format!("{number}/{index:-<1000}"))
+}
+
+async fn commit_singly(node: &TestNode, names: &[String]) {
+    for name in names {
+        let result = timeout(REQUEST_TIMEOUT, node.commit(name)).await;
+        result.unwrap_or_else(|_| panic!("{name} is blocked: {:?}", node.engine.get_status())).unwrap();
+    }
+}
+
+async fn commit_when_admitted(node: &TestNode, name: &str, operation: Operation) {
+    let start_time = Instant::now();
+    for attempt in 0.. {
+        if node.start(&format!("{name}/{attempt}"), vec![operation.clone()], Commit).await.is_ok() {
+            return;
+        }
+        assert!(start_time.elapsed() < REQUEST_TIMEOUT, "{name} is refused: {:?}", node.engine.get_status());
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn delete_rows(node: &TestNode, numbers: impl Iterator<Item = usize>) {
+    for number in numbers {
+        commit_when_admitted(node, &format!("delete{number}"), delete(&format!("row{number}"))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn branches_whose_keys_and_contexts_filled_the_volume_can_commit() {
+    for restarts_before_commits in [false, true] {
+        let mut node = TestNode::create(EngineOptions::default());
+        node.disk.set_capacity(80 << 20);
+        let create_puts = |number| list_long_keys(number, 4).map(|key| put(&key, "")).collect();
+        // The volume fills between two checkpoints.
+        let hold = node.scheduler.hold_point("checkpoint.before_cut");
+        let names = start_until_refused(&node, "held", Prepare, 4000, create_puts).await;
+        assert!(names.len() > 200, "only {} branches were prepared", names.len());
+        node.disk.take_free_space();
+        hold.release();
+        if restarts_before_commits {
+            node = node.lose_power().await;
+        }
+        node.engine.write_checkpoint().await.unwrap();
+        commit_singly(&node, &names).await;
+        let key = list_long_keys(0, 1).next().unwrap();
+        commit_when_admitted(&node, "delete", delete(&key)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_can_be_deleted_after_the_commits_of_prepared_deletes_that_free_little() {
+    for deletes_a_row in [false, true] {
+        let node = create_node(16 << 20);
+        let puts = (0..1000).map(|number| put(&format!("small{number}"), "")).collect();
+        node.start("small", puts, Commit).await.unwrap();
+        let row_count = fill_with_rows(&node).await;
+        let create_deletes = |number| {
+            let existing_key = deletes_a_row.then(|| format!("small{number}"));
+            list_long_keys(number, 20).chain(existing_key).map(|key| delete(&key)).collect()
+        };
+        let names = start_until_refused(&node, "held", Prepare, 0, create_deletes).await;
+        assert!(!names.is_empty());
+        node.engine.write_checkpoint().await.unwrap();
+        commit_singly(&node, &names).await;
+        delete_rows(&node, 0..row_count / 2).await;
+        commit_when_admitted(&node, "after", put("after", "value")).await;
+    }
+}
+
+/// Sends requests that leave only an outcome, until none has been served for 30 s.
+async fn check_deletes_after_outcomes(send_request: impl AsyncFn(&TestNode, &str) -> bool) {
+    let node = create_node(8 << 20);
+    let row_count = fill_with_rows(&node).await;
+    let (mut next_number, mut last_success_time) = (0u64, Instant::now());
+    while last_success_time.elapsed() < Duration::from_secs(30) {
+        let names: Vec<_> =
+            (next_number..next_number + 100).map(|number| format!("x{number:-<63}")).collect();
+        next_number += 100;
+        let results = futures::future::join_all(names.iter().map(|name| send_request(&node, name))).await;
+        if results.contains(&true) {
+            last_success_time = Instant::now();
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    let node = node.lose_power().await;
+    delete_rows(&node, 0..row_count / 2).await;
+    commit_when_admitted(&node, "after", put("after", "value")).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
+    check_deletes_after_outcomes(async |node, name| {
+        node.send_rollback(RollbackRequest { xid: to_xid(name), ..Default::default() }).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_only_branches_leave_the_reserve_for_deletes() {
+    check_deletes_after_outcomes(async |node, name| {
+        let Ok(response) = node.start(name, vec![get("absent")], Unspecified).await else { return false };
+        node.prepare(name, &response.branch_token).await.is_ok()
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_decisions_wait_for_a_slow_cleaner_and_leave_the_space_of_its_checkpoint() {
+    let node = create_node(16 << 20);
+    let names: Vec<String> = (0..3000).map(|index| format!("held{index}")).collect();
+    for name in &names {
+        node.start(name, vec![put(name, "value")], Prepare).await.unwrap();
+    }
+    let row_count = fill_with_rows(&node).await;
+    node.disk.take_free_space();
+    let hold = node.scheduler.hold_point("cleaner.before_plan");
+    let release_cleaner = async {
+        sleep(REQUEST_TIMEOUT * 3 / 4).await;
+        hold.release();
+    };
+    tokio::join!(commit_singly(&node, &names), release_cleaner);
+    delete_rows(&node, 0..row_count / 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reserve_returns_the_space_of_branches_that_were_rolled_back() {
+    let node = create_node(16 << 20);
+    let create_put = |number| vec![put(&format!("held{number}"), "")];
+    let names = start_until_refused(&node, "held", Prepare, 4000, create_put).await;
+    node.engine.write_checkpoint().await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let peak_bytes = node.engine.get_status().reserve_bytes;
+    for name in &names {
+        node.send_rollback(RollbackRequest { xid: to_xid(name), ..Default::default() }).await.unwrap();
+    }
+    sleep(REQUEST_TIMEOUT).await;
+    let status = node.engine.get_status();
+    assert!(status.reserve_bytes < peak_bytes / 2 && !status.is_storage_full, "{peak_bytes}: {status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_reserve_is_created_again() {
+    let node = create_node(16 << 20);
+    let length = node.disk.read_file(RESERVE_PATH).len();
+    node.disk.delete_file(RESERVE_PATH);
+    sleep(Duration::from_secs(5)).await;
+    assert!(node.disk.read_file(RESERVE_PATH).len() >= length);
+
+    // Lost directly before the reserve grows, and directly before a write needs it.
+    node.disk.delete_file(RESERVE_PATH);
+    node.start("large", vec![put("large", vec![1; 1 << 20])], Commit).await.unwrap();
+    node.disk.delete_file(RESERVE_PATH);
+    node.disk.take_free_space();
+    node.engine.write_checkpoint().await.unwrap_err();
+    node.disk.set_capacity(16 << 20);
+    commit_when_admitted(&node, "after", put("after", "value")).await;
+}
+
+#[test]
+fn a_file_replacement_that_lacks_space_frees_what_it_has_written() {
+    let disk = SimulatedDisk::new(1);
+    disk.set_capacity(64 << 10);
+    let result = metadata_file::replace(&*disk.get_file_system(), Path::new("/checkpoint"), &[1; 128 << 10]);
+    assert!(result.unwrap_err().is_storage_full());
+    assert_eq!((disk.list_files("/"), disk.get_used_bytes()), (Vec::new(), 0));
+}

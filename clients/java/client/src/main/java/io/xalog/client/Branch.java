@@ -222,6 +222,10 @@ final class Branch {
             } catch (RuntimeException exception) {
                 markRollbackOnly(exception);
                 throw exception;
+            } catch (Error error) {
+                // An application may survive an OutOfMemoryError from the copy of a large value.
+                markRollbackOnly(new IllegalStateException("an operation failed with " + error, error));
+                throw error;
             }
         }
     }

@@ -156,4 +156,15 @@ class KeyValueTest extends NodeFixture {
         }
         assertEquals(200, ByteBuffer.wrap(client.get(KEY)).getInt());
     }
+
+    @Test
+    void caughtErrorOfAWritePreventsTheCommit() {
+        assertError(ErrorCode.ERROR_CODE_ALREADY_DECIDED, () -> commitLocally(transaction -> {
+            transaction.put(KEY, VALUE);
+            assertThrows(StackOverflowError.class, () -> transaction.getBranch().submit(() -> {
+                throw new StackOverflowError();
+            }));
+        }));
+        assertNull(client.get(KEY));
+    }
 }

@@ -25,7 +25,7 @@ final class RetryInterceptor implements MethodInterceptor {
     public Object invoke(MethodInvocation invocation) throws Throwable {
         // Spring's own flag stays set in the hooks that follow a commit, and is unset if JTA began the transaction.
         int status = manager.obtain().getTransactionManager().getStatus();
-        if (status == Status.STATUS_ACTIVE || status == Status.STATUS_MARKED_ROLLBACK) {
+        if (status != Status.STATUS_NO_TRANSACTION && status != Status.STATUS_COMMITTED) {
             return invocation.proceed();
         }
         // An invocation passes each interceptor once, so only a clone begins a new transaction.

@@ -63,9 +63,9 @@ fn open_destination(environment: &Environment, directory: &Path, role: Role) -> 
 /// An update discards what the destination has beyond the snapshot, so there must be nothing.
 fn check_history(replica: &Replica, snapshot: &Snapshot) -> Result<()> {
     let directory = &replica.files.data_directory;
-    if replica.get_store_id().is_some_and(|store_id| store_id != snapshot.identity.store_id) {
-        // The transfer refuses that, and names both stores.
-        return Ok(());
+    if let Some(store_id) = replica.get_store_id().filter(|store_id| *store_id != snapshot.identity.store_id)
+    {
+        fail!(Refused, "{directory:?} holds store {store_id}, not store {}", snapshot.identity.store_id);
     }
     let (incarnation, sequence) = match (replica.get_tip(), replica.get_damage()) {
         (Some(tip), _) => (tip.incarnation, tip.sequence),

@@ -11,10 +11,10 @@ use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
 use tokio::time::timeout;
-use xalog_client::{find_leader_address, split_endpoint};
+use xalog_client::{AdminClient, ClientOptions, find_leader_address, split_endpoint};
 use xalog_engine::Environment;
 use xalog_mirror::{
-    CopyReport, MirrorError, SnapshotSummary, TransferProgress, accept_data_loss, back_up_store,
+    CopyReport, MirrorError, SnapshotSummary, StoreBackup, TransferProgress, accept_data_loss,
     detach_from_cut, grpc::GrpcTransport, restore_store,
 };
 
@@ -43,6 +43,22 @@ pub async fn run_with_progress_bar<T>(transfers: &[TransferProgress], future: im
         bar.set_length(transfers.iter().map(TransferProgress::get_total_bytes).sum());
         bar.set_position(transfers.iter().map(TransferProgress::get_completed_bytes).sum());
     }
+}
+
+/// A node has no checkpoint for a moment after its first start or a rebuild, and then writes one on request.
+pub async fn open_indexed_snapshot(
+    backup: &mut StoreBackup<'_>,
+    address: &str,
+    options: &ClientOptions,
+) -> Result<SnapshotSummary, MirrorError> {
+    let summary = backup.open_snapshot().await?;
+    if summary.has_checkpoint {
+        return Ok(summary);
+    }
+    // If that fails, the snapshot still has every record, and the copy reports the missing index.
+    let write_checkpoint = async { AdminClient::new(address, options.clone())?.write_checkpoint().await };
+    let _ = timeout(options.request_timeout, write_checkpoint).await;
+    backup.open_snapshot().await
 }
 
 /// Says what a backup into `directory` has repaired, and what it lacks.
@@ -123,8 +139,15 @@ pub async fn run_backup(
         _ => find_leader_address(endpoint, &transport.0).await?,
     };
     let copy = async |progress: &_| {
-        back_up_store(&environment, &transport, &address, connection.timeout, &backup_directory, progress)
-            .await
+        let mut backup =
+            StoreBackup::new(&environment, &transport, &address, connection.timeout, &backup_directory)?;
+        let result = async {
+            open_indexed_snapshot(&mut backup, &address, &transport.0).await?;
+            backup.copy_snapshot(progress).await
+        };
+        let result = result.await;
+        backup.close().await;
+        result
     };
     let (description, report) =
         run_copy(json, copy).await.with_context(|| format!("cannot back up {endpoint}"))?;

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
-use xalog_client::{AdminClient, Client, find_leader_address};
+use xalog_client::{Client, find_leader_address};
 use xalog_engine::Environment;
 use xalog_mirror::{StoreBackup, TransferProgress, grpc::GrpcTransport};
 
@@ -18,7 +18,7 @@ use super::{
     in_doubt::assess_in_doubt_transactions,
 };
 use crate::{
-    commands::backup::{print_backup_warnings, run_with_progress_bar},
+    commands::backup::{open_indexed_snapshot, print_backup_warnings, run_with_progress_bar},
     exit_status::ExitStatus,
     fleet::FleetArguments,
     output::print_line,
@@ -121,17 +121,16 @@ pub async fn back_up_fleet(
     let progress: Vec<TransferProgress> = stores.iter().map(|_| TransferProgress::default()).collect();
     let result = async {
         let open_snapshot = async |(backup, store): (&mut StoreBackup<'_>, &SourceStore<'_>)| {
-            let summary = backup.open_snapshot().await?;
+            let summary = open_indexed_snapshot(backup, &store.leader_address, &transport.0).await?;
             ensure!(
                 summary.store_id.to_string() == store.store_id,
                 "it now serves store {}",
                 summary.store_id
             );
-            // Without a checkpoint, reading the branches in doubt would need a rebuild of the index.
-            if !summary.has_checkpoint {
-                AdminClient::new(&store.leader_address, transport.0.clone())?.write_checkpoint().await?;
-                backup.open_snapshot().await?;
-            }
+            ensure!(
+                summary.has_checkpoint,
+                "its index is damaged or being rebuilt, so its branches in doubt could not be read from the backup"
+            );
             anyhow::Ok(())
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;

@@ -68,8 +68,6 @@ async fn a_damaged_value_under_a_valid_batch_checksum_fails_the_backup() {
 #[tokio::test]
 async fn a_damaged_table_of_the_node_never_enters_a_backup() {
     let mut fixture = Fixture::start();
-    fixture.node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
-    fixture.node.run_command(&["checkpoint"]).assert_success();
     fixture.back_up().assert_success();
     try_put(&fixture.node.create_client(), "a-slot", "value").await.unwrap();
     fixture.node.run_command(&["checkpoint"]).assert_success();

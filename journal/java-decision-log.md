@@ -36,6 +36,18 @@ Each start adds a random run ID to the log, and each prepare carries it. A lost 
 
 The first start copies the old log's records, and the old log ID as one run, in one batch. It then deletes the ID file. The old records stay, because two JVMs could share Narayana's directory. If the ID file reappears, the old release has run again, and the import is repeated. The old release does not recognize the new contexts, so it leaves those branches alone, but it would roll back their PostgreSQL siblings: downgrade only with nothing in doubt.
 
+## Results
+
+`LoadProcess` booked from 64 threads on two nodes, half of the threads in PostgreSQL too. A node was down in every second round. After each restart, every thread's counters had to agree with each other and with what it had reported. No booking was split or lost:
+
+| Fault | Rounds for each manager | Bookings under Narayana | Under Atomikos |
+|---|---|---|---|
+| SIGTERM | 100 | 67,047 | 55,237 |
+| SIGKILL | 100 | 65,226 | 54,055 |
+| Power loss of the log's ext4 volume | 20 | 14,234 | 9,935 |
+
+Two earlier power-loss runs under Atomikos ended early, without a violation, because the volume could not be mounted again. Narayana was left with 115 to 269 [finished records](bugs/k66-narayana-keeps-finished-record.md) a run. `StopUnderLoadTest` is the short form, and `-Dxalog.stopCount` lengthens it.
+
 ## Wrong guesses
 
 - That Narayana opens its store at the first transaction. The static initializer of `TxControl` can open it, so the settings check has to select the store before it reads anything from that class.

@@ -244,7 +244,8 @@ pub(crate) async fn write_batch(
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();
     // Not synced, so it outlasts only a crash of the process. A mirror's copy is the better proof.
-    if replication.is_none() && tip.next_batch.segment == head.segment && end_offset < head.length {
+    let has_next_block = tip.next_batch.segment == head.segment && end_offset < head.length;
+    if replication.is_none() && body_length > 0 && has_next_block {
         let stamp = SegmentTag::new(shared.directory.identity.salt, head.segment)
             .encode_sync_stamp(end_offset as u32);
         head.file.write_at(&stamp, end_offset).with_path(IoAction::Write, &head.path)?;

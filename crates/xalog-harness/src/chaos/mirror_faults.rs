@@ -2,6 +2,7 @@
 //! starts and ends with every mirror counting.
 
 use std::{
+    ffi::OsString,
     fs,
     path::Path,
     process::Command,
@@ -48,12 +49,17 @@ fn wait_for_redundancy(node: &mut LocalNode) -> Result<()> {
     wait_for_mirrors(node, |listing| count_counting_mirrors(listing) == mirror_count).map(drop)
 }
 
-/// Follows `docs/replication.md` if the node refuses its only mirror, which has come back old or empty.
-fn replace_only_mirror(node: &mut LocalNode) -> Result<()> {
+/// Follows `docs/replication.md` if the node refuses its only mirror, which lacks its last confirmed batch.
+fn replace_only_mirror(node: &mut LocalNode, is_damaged: bool) -> Result<()> {
     let is_settled = |listing: &str| listing.contains(RISK_FLAG) || count_counting_mirrors(listing) == 1;
     if wait_for_mirrors(node, is_settled)?.contains(RISK_FLAG) {
         let address = node.mirrors[0].get_endpoint();
         run_on_node(node, &["drop-mirror", &address, RISK_FLAG])?;
+        if is_damaged {
+            node.mirrors[0].kill()?;
+            fs::remove_dir_all(&node.mirrors[0].data_directory)?;
+            node.mirrors[0].start()?;
+        }
         run_on_node(node, &["add-mirror", &address])?;
     }
     Ok(())
@@ -85,6 +91,17 @@ pub fn damage_log(data_directory: &Path, random: &mut SmallRng) -> Result<()> {
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "segment"));
     paths.sort();
     Ok(fs::remove_file(paths.choose(random).context("the log has no segment")?)?)
+}
+
+/// The names of the head segments that may have the last batch. Two spare ones follow the one in use.
+fn list_last_head_names(data_directory: &Path) -> Result<Vec<OsString>> {
+    let entries = fs::read_dir(data_directory.join("log"))?;
+    let mut names = entries.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
+    names.retain(|name| {
+        name.to_str().is_some_and(|name| name.starts_with("head-") && name.ends_with(".segment"))
+    });
+    names.sort();
+    Ok(names.split_off(names.len().saturating_sub(3)))
 }
 
 /// Loses the disk of a stopped node, and starts it.
@@ -162,15 +179,18 @@ pub fn inject_mirror_fault(
             }
             mirror.kill()?;
             wait_for_mirrors(&mut node.process, |listing| count_counting_mirrors(listing) < mirror_count)?;
+            let last_head_names = list_last_head_names(&mirror_directory)?;
             match variant {
                 0 => copy_directory(&image, &mirror_directory)?,
                 1 => damage_log(&mirror_directory, random)?,
                 _ => fs::remove_dir_all(&mirror_directory)?,
             }
+            // After other damage, the mirror shows that it is not old, so the node must repair it by itself.
+            let may_lack_last_batch =
+                variant != 1 || list_last_head_names(&mirror_directory)? != last_head_names;
             node.process.mirrors[index].start()?;
-            // Damage leaves the mirror's promise intact, so the node must repair it by itself.
-            if mirror_count == 1 && variant != 1 {
-                replace_only_mirror(&mut node.process)?;
+            if mirror_count == 1 && may_lack_last_batch {
+                replace_only_mirror(&mut node.process, variant == 1)?;
             }
         }
     }

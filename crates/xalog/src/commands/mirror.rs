@@ -218,7 +218,8 @@ pub async fn run_list(ListArguments { json, connection }: ListArguments) -> Resu
 
 /// Add a mirror to a running node, and wait until it counts
 ///
-/// The node keeps serving while the mirror catches up, and remembers it from then on.
+/// The node keeps serving while the mirror catches up, and remembers it from then on. Add it to
+/// `xalog serve --mirror` as well: a disk that is rolled back to before this command does not know of it.
 #[derive(Args)]
 pub struct AddArguments {
     /// Where `xalog mirror` listens, as the node reaches it

@@ -67,6 +67,7 @@ The runbook has the sizing rule. Its fixed part covers these:
 |---|---|
 | Active and frozen memtables | 72 MiB, and 16 to 32 bytes for each entry that is being flushed |
 | Unsynced log | 32 MiB |
+| Values of 64 KiB or more that are being read from the disk | 32 MiB |
 | The cleaner's marks | A sixteenth of `--cache-size`; what exceeds 16 MiB comes out of the cache |
 | Each of two cleaning passes | One batch, 8,192 lookups, and 4 bytes for each surviving row |
 | Each of two compactions | One partition of each run |

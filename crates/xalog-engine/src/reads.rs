@@ -13,8 +13,12 @@ use xalog_platform::file_system::ReadMode;
 use xalog_proto::ErrorCode;
 
 use crate::{
-    admission::AdmissionTicket, error::StoreError, node::Node, request_error::RequestError,
-    state::values::ReadFailure, tuning::MAX_LOAD_COUNT,
+    admission::AdmissionTicket,
+    error::StoreError,
+    node::Node,
+    request_error::RequestError,
+    state::values::ReadFailure,
+    tuning::{MAX_LOAD_COUNT, MIN_LARGE_READ_BYTES},
 };
 
 #[derive(Clone, Copy)]
@@ -33,25 +37,36 @@ impl ReadPriority {
 
 impl Node {
     /// Runs `read`, first in [`ReadMode::CachedOnly`]. A cold read raises `priority`.
-    pub async fn run_read<T: Send + 'static>(
+    pub fn run_read<T: Send + 'static>(
         self: &Arc<Self>,
         priority: &mut ReadPriority,
+        read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
+    ) -> impl Future<Output = Result<T, RequestError>> {
+        self.run_value_read(priority, 0, read)
+    }
+
+    /// [`Self::run_read`] for `byte_count` bytes of values. If they are cold, it waits for that much memory.
+    pub async fn run_value_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        priority: &mut ReadPriority,
+        byte_count: usize,
         read: impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static,
     ) -> Result<T, RequestError> {
         self.environment.yield_at("read.before_lookup").await;
         match read(self, ReadMode::CachedOnly) {
             Ok(result) => Ok(result),
-            Err(failure) => Box::pin(self.retry_read(priority, Arc::new(read), failure)).await,
+            Err(failure) => Box::pin(self.retry_read(priority, byte_count, Arc::new(read), failure)).await,
         }
     }
 
     async fn retry_read<T: Send + 'static>(
         self: &Arc<Self>,
         priority: &mut ReadPriority,
+        byte_count: usize,
         read: Arc<impl Fn(&Self, ReadMode) -> Result<T, ReadFailure> + Send + Sync + 'static>,
         mut failure: ReadFailure,
     ) -> Result<T, RequestError> {
-        let (mut load_count, mut _permit) = (0, None);
+        let (mut load_count, mut _permit, mut buffer_permit) = (0, None, None);
         loop {
             // Taken before any await, because it belongs to this thread's latest read.
             let load =
@@ -65,6 +80,9 @@ impl Node {
             let result = match failure {
                 ReadFailure::WouldBlock | ReadFailure::SegmentRemoved => {
                     load_count += 1;
+                    if byte_count >= MIN_LARGE_READ_BYTES && buffer_permit.is_none() {
+                        buffer_permit = Some(self.admission_queue.reserve_read_buffer(byte_count).await);
+                    }
                     let result = if OptionFuture::from(load).await == Some(true) {
                         read(self, ReadMode::CachedOnly)
                     } else {

@@ -21,7 +21,9 @@ pub const MAX_COUNTER_WRITE_BYTES: usize = 512 << 10;
 
 /// Estimated bytes of table entries and futures for one branch or read, and for one lock.
 pub const BRANCH_OVERHEAD: usize = 512;
-pub const LOCK_OVERHEAD: usize = 256;
+pub const LOCK_OVERHEAD: usize = 512;
+/// Of a locked key: in its branch, in the lock table, and in a checkpoint that is being written or read.
+pub const KEY_COPY_COUNT: usize = 3;
 /// Estimated bytes of a counter that one branch holds alone.
 pub const COUNTER_OVERHEAD: usize = 768;
 /// All threads share the memory counters, so a branch updates them in steps of at least this size.
@@ -35,6 +37,9 @@ pub const UNRESERVED_READ_BYTES: usize = 4096;
 /// An index block and a value. A read starts over and queues again for each range that it loads, so one
 /// that needs more goes to a blocking thread.
 pub const MAX_LOAD_COUNT: usize = 2;
+/// The values that all requests together may be reading from the disk, in reads of at least the smaller size.
+pub const MAX_COLD_READ_BYTES: usize = 32 << 20;
+pub const MIN_LARGE_READ_BYTES: usize = 64 << 10;
 /// Bounds the memory and the duration of one index read of a scan, which is a page.
 pub const MAX_PAGE_ROW_COUNT: usize = 1024;
 /// A page has this many spare rows for each key that the scan has skipped, so pages grow geometrically.
@@ -90,6 +95,8 @@ pub const DISPATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// No new branch starts while the log holds more than this that is not durable.
 pub const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
+/// Nor does a started branch append a record of this size. A smaller one takes less than the branch did.
+pub const MIN_WAITING_RECORD_BYTES: usize = MEMORY_RESERVATION_STEP;
 /// Bytes per second at a pressure of 0, and just below 1. The rate is exponential between them, because
 /// the throughput of disks differs by orders of magnitude.
 pub const MAX_WRITE_RATE: f64 = (2u64 << 30) as f64;

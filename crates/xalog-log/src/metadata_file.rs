@@ -18,7 +18,10 @@ pub const FORMAT_VERSION: u32 = 3;
 const MAGIC: &[u8; 8] = b"xalog\0\r\n";
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    let header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+    // A checkpoint may take hundreds of megabytes, and a buffer that grew would leave its copies in the heap.
+    let length = postcard::experimental::serialized_size(value).expect("measuring cannot fail");
+    let mut header = Vec::with_capacity(MAGIC.len() + length + 2 * size_of::<u32>());
+    header.extend(MAGIC.iter().copied().chain(FORMAT_VERSION.to_le_bytes()));
     let mut bytes = postcard::to_extend(value, header).expect("encoding into memory cannot fail");
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     bytes

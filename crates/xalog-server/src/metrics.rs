@@ -1,6 +1,8 @@
 //! The node's unlabelled figures, shared by the Prometheus endpoint and `Admin.GetStatus`.
 
-use xalog_engine::EngineStatus;
+use std::path::PathBuf;
+
+use xalog_engine::{EngineStatus, Environment};
 use xalog_proto::NodeState;
 use xalog_tls::TlsContext;
 
@@ -53,12 +55,30 @@ impl Snapshot {
             Phase::Serving(engine) => {
                 engine_status = tokio::task::spawn_blocking(move || engine.get_status()).await.ok();
             }
-            Phase::Following(_) | Phase::Stopping => {}
+            Phase::Following(_) => metrics.extend(measure_volume(node.log_directory.clone()).await),
+            Phase::Stopping => {}
         }
         metrics.extend(node.tls.iter().flat_map(list_tls_metrics));
         metrics.extend(engine_status.iter().flat_map(list_engine_metrics));
+        metrics.extend(engine_status.iter().flat_map(|status| list_volume_metrics(status.available_bytes)));
         Self { state, engine_status, metrics }
     }
+}
+
+fn list_volume_metrics(available_bytes: u64) -> Vec<Metric> {
+    list_metrics! {
+        volume_available_bytes = available_bytes, "Free space on the data directory's volume";
+    }
+}
+
+/// For a copy without an engine. Returns nothing while `log_directory` does not exist.
+pub(crate) async fn measure_volume(log_directory: PathBuf) -> Vec<Metric> {
+    let measure = move || Environment::from_os().file_system.get_available_bytes(&log_directory);
+    tokio::task::spawn_blocking(measure)
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .map_or_else(Vec::new, list_volume_metrics)
 }
 
 pub(crate) fn list_tls_metrics(tls: &TlsContext) -> Vec<Metric> {
@@ -99,7 +119,6 @@ fn list_engine_metrics(status: &EngineStatus) -> Vec<Metric> {
         scrubbed_bytes_total = status.scrubbed_bytes, "Bytes of the files that the scrubber has checked";
         damaged_reads_total = status.damaged_read_count, "Reads that failed with DATA_CORRUPTED";
         log_written_bytes_total = status.log.written_bytes, "Bytes appended to the log, without the cleaner's";
-        volume_available_bytes = status.available_bytes, "Free space on the data directory's volume";
         reserve_bytes = status.reserve_bytes, "Space held back for decisions and cleaning on a full volume";
         storage_full = u8::from(status.is_storage_full), "1 while new writes get STORAGE_FULL";
         checkpoints_total = status.checkpoint_count, "Checkpoints published";

@@ -4,14 +4,14 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
 use tokio_util::sync::CancellationToken;
-use xalog_engine::Environment;
+use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
 use xalog_log::get_epoch_counter;
 use xalog_mirror::{AppendServer, Mirror, MirroredNode, grpc::create_service, protocol::MirrorPhase};
 use xalog_tls::TlsContext;
 
 use crate::{
     acceptor::Acceptor,
-    metrics::{Metric, list_metrics, list_tls_metrics},
+    metrics::{Metric, list_metrics, list_tls_metrics, measure_volume},
     pools::Pools,
     prometheus::{MetricList, encode_collector, serve_router},
     server::{ServerError, bind_listener, configure_server},
@@ -39,7 +39,8 @@ pub async fn run_mirror(
         tracing::info!(%address, "serving /metrics and /health");
         let router =
             Router::new().route("/metrics", get(get_metrics)).route("/health", get(async || "mirror\n"));
-        tokio::spawn(serve_router(listener, router.with_state((mirror.clone(), options.tls.clone()))));
+        let state = (mirror.clone(), options.tls.clone(), options.data_directory.join(LOG_DIRECTORY_NAME));
+        tokio::spawn(serve_router(listener, router.with_state(state)));
     }
     let router = configure_server()
         .initial_stream_window_size(MIRROR_WINDOW_SIZE)
@@ -60,7 +61,9 @@ pub async fn run_mirror(
     }
 }
 
-async fn get_metrics(State((mirror, tls)): State<(Arc<Mirror>, Option<TlsContext>)>) -> impl IntoResponse {
+async fn get_metrics(
+    State((mirror, tls, log_directory)): State<(Arc<Mirror>, Option<TlsContext>, PathBuf)>,
+) -> impl IntoResponse {
     let status =
         tokio::task::spawn_blocking(move || mirror.get_status()).await.expect("the job does not panic");
     let mut metrics = list_metrics! {
@@ -69,6 +72,7 @@ async fn get_metrics(State((mirror, tls)): State<(Arc<Mirror>, Option<TlsContext
         mirror_epoch = get_epoch_counter(status.promised_epoch), "Counter of the incarnation that this mirror follows";
     };
     metrics.extend(tls.iter().flat_map(list_tls_metrics));
+    metrics.extend(measure_volume(log_directory).await);
     encode_collector(MetricList(metrics))
 }
 

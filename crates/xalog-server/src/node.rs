@@ -79,7 +79,7 @@ impl Phase {
 }
 
 pub(crate) struct ServerState {
-    identity_path: PathBuf,
+    pub log_directory: PathBuf,
     pub phase: watch::Sender<Phase>,
     pub pools: Pools,
     pub request_limits: RequestLimits,
@@ -99,7 +99,7 @@ impl ServerState {
         tls: Option<TlsContext>,
     ) -> Self {
         Self {
-            identity_path: data_directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME),
+            log_directory: data_directory.join(LOG_DIRECTORY_NAME),
             mirroring,
             member,
             phase: watch::Sender::new(Phase::Recovering(Arc::default())),
@@ -149,7 +149,7 @@ impl ServerState {
         if let Some(store_id) = self.get_phase().get_store_id() {
             return Ok(Some(store_id));
         }
-        let path = self.identity_path.clone();
+        let path = self.log_directory.join(IDENTITY_FILE_NAME);
         let read_identity =
             move || metadata_file::read::<Identity>(&*Environment::from_os().file_system, &path);
         let result = tokio::task::spawn_blocking(read_identity)

@@ -14,7 +14,8 @@ use crate::{
     request_error::RequestError,
     space::estimate_vote_bytes,
     tuning::{
-        BRANCH_OVERHEAD, COUNTER_OVERHEAD, LOCK_OVERHEAD, MEMORY_RESERVATION_STEP, UNRESERVED_READ_BYTES,
+        BRANCH_OVERHEAD, COUNTER_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MEMORY_RESERVATION_STEP,
+        UNRESERVED_READ_BYTES,
     },
 };
 
@@ -114,12 +115,14 @@ impl MemoryCharge {
     }
 }
 
+/// Includes its copy in the bytes of a checkpoint, which are in memory while it is written, read or sent.
 fn estimate_vote_memory(vote: &PrepareRecord) -> usize {
     let key_lengths = vote.keys.iter().map(|locked| locked.key.len());
     let range_lengths = vote.ranges.iter().map(|range| range.start.len() + 2 * range.end.len());
-    let lock_bytes: usize = key_lengths.chain(range_lengths).map(|length| 2 * length + LOCK_OVERHEAD).sum();
+    let lock_bytes: usize =
+        key_lengths.chain(range_lengths).map(|length| KEY_COPY_COUNT * length + LOCK_OVERHEAD).sum();
     BRANCH_OVERHEAD
-        + vote.coordinator_context.len()
+        + 2 * vote.coordinator_context.len()
         + lock_bytes
         + vote.list_increments().count() * COUNTER_OVERHEAD
 }

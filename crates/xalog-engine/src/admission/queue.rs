@@ -15,7 +15,7 @@ use crossbeam_utils::CachePadded;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, oneshot},
+    sync::{Notify, Semaphore, SemaphorePermit, oneshot},
     time::{Instant, sleep, timeout},
 };
 use xalog_proto::ErrorCode;
@@ -28,8 +28,8 @@ use crate::{
     request_error::RequestError,
     tuning::{
         DISK_READ_SLOT_COUNT, DISPATCH_INTERVAL, MAX_ADMISSION_WAIT, MAX_ADMISSION_WAITER_COUNT,
-        MAX_OVERLOAD_RETRY_DELAY, MAX_PIPELINE_DELAY, MAX_STARTING_BYTES, MAX_UNSYNCED_BYTES,
-        MIN_OVERLOAD_RETRY_DELAY, MIN_PIPELINE_LENGTH, WAITER_OVERHEAD,
+        MAX_COLD_READ_BYTES, MAX_OVERLOAD_RETRY_DELAY, MAX_PIPELINE_DELAY, MAX_STARTING_BYTES,
+        MAX_UNSYNCED_BYTES, MIN_OVERLOAD_RETRY_DELAY, MIN_PIPELINE_LENGTH, WAITER_OVERHEAD,
     },
 };
 
@@ -201,6 +201,8 @@ pub struct AdmissionQueue {
     /// Padded, because every branch reads `is_limiting_writes`.
     state: CachePadded<Mutex<QueueState>>,
     write_waiter_signal: Notify,
+    /// One permit for each byte of the large reads that wait for the disk.
+    cold_read_permits: Semaphore,
 }
 
 impl AdmissionQueue {
@@ -210,6 +212,7 @@ impl AdmissionQueue {
             is_limiting_writes: AtomicBool::new(false),
             state: CachePadded::default(),
             write_waiter_signal: Notify::new(),
+            cold_read_permits: Semaphore::new(MAX_COLD_READ_BYTES),
         }
     }
 
@@ -255,6 +258,12 @@ impl AdmissionQueue {
         mut ticket: AdmissionTicket,
     ) -> Result<AdmissionPermit<'_>, RequestError> {
         self.acquire_permit(Resource::DiskRead, &mut ticket, 0).await
+    }
+
+    /// Refuses nothing, because the holders wait only for the disk.
+    pub async fn reserve_read_buffer(&self, byte_count: usize) -> SemaphorePermit<'_> {
+        let permit = self.cold_read_permits.acquire_many(byte_count.min(MAX_COLD_READ_BYTES) as u32);
+        permit.await.expect("the semaphore is never closed")
     }
 
     /// Admits waiting writes as time passes and the log syncs. Never returns.

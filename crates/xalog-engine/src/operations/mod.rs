@@ -25,8 +25,8 @@ use crate::{
     node::Node,
     reads::ReadPriority,
     request_error::RequestError,
-    state::workspace::Workspace,
-    tuning::{BRANCH_OVERHEAD, LOCK_OVERHEAD, YIELD_INTERVAL},
+    state::{values::get_value_length, workspace::Workspace},
+    tuning::{BRANCH_OVERHEAD, KEY_COPY_COUNT, LOCK_OVERHEAD, MIN_LARGE_READ_BYTES, YIELD_INTERVAL},
 };
 
 /// The memory that a request takes until it is answered, without the values that it reads.
@@ -243,7 +243,7 @@ impl<'a> OperationExecutor<'a> {
 
     pub fn charge_lock(&self, workspace: &mut Workspace, key_length: usize) -> Result<(), RequestError> {
         self.add_branch_bytes(workspace, key_length)?;
-        self.charge_memory(workspace, 2 * key_length + LOCK_OVERHEAD)
+        self.charge_memory(workspace, KEY_COPY_COUNT * key_length + LOCK_OVERHEAD)
     }
 
     pub fn add_response_bytes(&mut self, byte_count: usize) -> Result<(), RequestError> {
@@ -302,15 +302,23 @@ impl<'a> OperationExecutor<'a> {
         needs_value: bool,
     ) -> Result<(Option<Entry>, Option<Vec<u8>>), RequestError> {
         let owned_key = key.clone();
+        let is_large = |entry: &Entry| get_value_length(*entry) >= MIN_LARGE_READ_BYTES;
         let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
             match node.state.index.get(&owned_key, mode)? {
-                Some(entry) if needs_value => {
+                Some(entry) if needs_value && !is_large(&entry) => {
                     Ok((Some(entry), node.get_value_reader().read_value(&owned_key, entry, mode)?))
                 }
                 entry => Ok((entry, None)),
             }
         });
-        let (entry, value) = read.await?;
+        let (entry, mut value) = read.await?;
+        if let Some(entry) = entry.filter(|entry| needs_value && is_large(entry)) {
+            let key = key.clone();
+            let read = move |node: &Node, mode| node.get_value_reader().read_value(&key, entry, mode);
+            value =
+                Box::pin(self.node.run_value_read(&mut self.read_priority, get_value_length(entry), read))
+                    .await?;
+        }
         self.durable_at = self.durable_at.max(entry.map_or(0, |entry| entry.version));
         Ok((entry, value))
     }

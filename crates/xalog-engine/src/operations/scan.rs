@@ -16,6 +16,7 @@ use crate::{
         scan_values::PlannedRow,
     },
     request_error::RequestError,
+    state::values::get_value_length,
     tuning::READ_ROW_COUNT,
 };
 
@@ -106,7 +107,9 @@ impl OperationExecutor<'_> {
         for start in (0..planned_rows.len()).step_by(READ_ROW_COUNT) {
             let indexes = start..planned_rows.len().min(start + READ_ROW_COUNT);
             let shared_rows = planned_rows.clone();
-            let read = self.node.run_read(&mut self.read_priority, move |node, mode| {
+            let entries = planned_rows[indexes.clone()].iter().filter_map(|(_, entry)| *entry);
+            let byte_count = entries.map(get_value_length).sum();
+            let read = self.node.run_value_read(&mut self.read_priority, byte_count, move |node, mode| {
                 node.get_value_reader().read_rows(&shared_rows[indexes.clone()], mode)
             });
             for ((key, entry), mut row) in planned_rows[start..].iter().zip(read.await?) {

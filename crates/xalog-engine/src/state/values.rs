@@ -42,6 +42,10 @@ impl From<ReadError> for ReadFailure {
     }
 }
 
+pub fn get_value_length(entry: Entry) -> usize {
+    if let Value::Location { length, .. } = entry.value { length as usize } else { 0 }
+}
+
 /// Reads and verifies the value at a synced location.
 pub fn read_stored_value(
     directory: &LogDirectory,

@@ -32,7 +32,7 @@ use crate::{
         stream_presence::StreamPresence,
         workspace::Workspace,
     },
-    tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH},
+    tuning::{DEFAULT_BRANCH_TIMEOUT_MS, MAX_CONTEXT_LENGTH, MAX_UNSYNCED_BYTES, MIN_WAITING_RECORD_BYTES},
     xa::update::Update,
 };
 
@@ -57,8 +57,11 @@ fn take_token(branch: &ActiveBranch, token: &[u8]) -> Result<(), RequestError> {
 }
 
 impl Node {
+    /// Whether the record must wait for its admission. Once it is appended, no memory limit counts it.
     fn has_large_record(&self, branch: &ActiveBranch) -> bool {
-        branch.workspace.lock().byte_count >= MIN_LARGE_RECORD_SIZE.min(self.options.min_staged_record_bytes)
+        let byte_count = branch.workspace.lock().byte_count;
+        byte_count >= MIN_LARGE_RECORD_SIZE.min(self.options.min_staged_record_bytes)
+            || (byte_count >= MIN_WAITING_RECORD_BYTES && self.log.get_pending_bytes() > MAX_UNSYNCED_BYTES)
     }
 
     /// [`Self::stage_large_record`], and then the admission that must directly precede the append.

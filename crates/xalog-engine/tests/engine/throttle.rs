@@ -6,7 +6,10 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::EngineOptions;
 use xalog_platform::simulated_scheduler::Hold;
-use xalog_proto::{Completion::Commit, Error, ErrorCode, ExecuteRequest, Request, Response};
+use xalog_proto::{
+    Completion::{Commit, Unspecified},
+    Error, ErrorCode, ExecuteRequest, PrepareRequest, Request, Response,
+};
 
 use crate::support::*;
 
@@ -229,4 +232,31 @@ async fn the_write_rate_falls_gradually_with_the_backlog_and_waiters_resume_grad
     assert!(writes.await.iter().all(Result::is_ok));
     sleep(Duration::from_secs(1)).await;
     assert!(!node.engine.get_status().is_throttled);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_later_requests_of_branches_keep_their_values_in_branch_memory_while_the_log_is_full() {
+    for sends_prepare in [false, true] {
+        let node = TestNode::create(EngineOptions::default());
+        let operations = if sends_prepare { vec![put("key", vec![1; 400 << 10])] } else { vec![get("key")] };
+        let branch_token = node.start("branch", operations, Unspecified).await.unwrap().branch_token;
+        let hold = stall_log(&node).await;
+        let xid = to_xid("branch");
+        let request = match sends_prepare {
+            true => Request::Prepare(PrepareRequest { xid, branch_token, ..Default::default() }),
+            false => Request::Execute(ExecuteRequest {
+                xid,
+                branch_token,
+                operations: vec![put("key", vec![1; 400 << 10])],
+                completion: Commit.into(),
+                ..Default::default()
+            }),
+        };
+        let client = "client".into();
+        let mut reply = pin!(node.engine.handle_request(request, &client));
+        assert!(timeout(Duration::from_secs(10), &mut reply).await.is_err());
+        assert!(node.engine.get_status().branch_memory_bytes >= 400 << 10);
+        drop(hold);
+        assert!(!matches!(reply.await.response, Response::Error(_)));
+    }
 }

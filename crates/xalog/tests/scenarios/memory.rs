@@ -1,10 +1,11 @@
 //! The sizing rule of `docs/deployment.md`, on a real process.
 
-use futures::{StreamExt, stream};
-use xalog_client::operation::*;
+use futures::{StreamExt, future::join_all, stream};
+use xalog_client::{Client, operation::*};
 use xalog_harness::process::ProcessUsage;
+use xalog_proto::{Completion, ErrorCode, ExecuteRequest};
 
-use crate::{fixture::*, support::*};
+use crate::{fixture::*, support::*, tracer::Tracer};
 
 const CACHE_SIZE: usize = 16 * MIB;
 const BRANCH_MEMORY: usize = 16 * MIB;
@@ -39,9 +40,76 @@ async fn loading_and_cleaning_rows_that_are_all_key_stays_within_the_sizing_rule
     visit_rows(&client, "", "~", |_, _| row_count += 1).await.unwrap();
     assert_eq!(row_count, kept_row_count);
     node.print_peak_memory("long keys");
+    assert_peak_memory(&node, MAX_RESIDENT_BYTES);
+}
+
+pub fn assert_peak_memory(node: &TestNode, max_bytes: usize) {
     let peak_bytes = ProcessUsage::measure(node.get_process_id()).unwrap().peak_resident_bytes as usize;
-    assert!(
-        peak_bytes <= MAX_RESIDENT_BYTES,
-        "{peak_bytes} bytes were resident, expected at most {MAX_RESIDENT_BYTES}"
-    );
+    assert!(peak_bytes <= max_bytes, "{peak_bytes} bytes were resident, expected at most {max_bytes}");
+}
+
+/// Returns a node with the default branch memory, and its sizing rule.
+fn start_node_with_small_cache() -> (TestNode, usize) {
+    (TestNode::start_with(&[&format!("--cache-size={CACHE_SIZE}")]), CACHE_SIZE + (640 + 256) * MIB)
+}
+
+/// Returns false once the branch memory is full.
+async fn try_start_branch(client: &Client, request: ExecuteRequest) -> bool {
+    let result = client.execute(ExecuteRequest { branch_timeout_ms: Some(u32::MAX), ..request }).await;
+    result.is_ok() || !assert_refused(result, ErrorCode::Overloaded).message.contains("branch memory")
+}
+
+#[tokio::test]
+async fn filling_the_branch_memory_with_locks_stays_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (node, max_bytes) = start_node_with_small_cache();
+    let client = node.create_client();
+    for index in 0.. {
+        let operations = (0..2000).map(|key_index| delete(format!("{index:06}{key_index:06}"))).collect();
+        if !try_start_branch(&client, create_execute(&index.to_string(), operations, Completion::Unspecified))
+            .await
+        {
+            break;
+        }
+    }
+    assert_peak_memory(&node, max_bytes);
+}
+
+#[tokio::test]
+async fn checkpoints_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (mut node, max_bytes) = start_node_with_small_cache();
+    let client = node.create_client();
+    let prepare = |index: usize| {
+        let request =
+            create_execute(&index.to_string(), vec![put(index.to_string(), "")], Completion::Prepare);
+        try_start_branch(&client, ExecuteRequest { coordinator_context: vec![7; 4096], ..request })
+    };
+    stream::iter(0..).map(prepare).buffer_unordered(1000).all(async |has_memory| has_memory).await;
+    for _ in 0..2 {
+        node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+        node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();
+        assert_peak_memory(&node, max_bytes);
+        node.crash_and_restart();
+    }
+}
+
+#[tokio::test]
+async fn large_values_that_wait_for_the_disk_stay_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let mut node = TestNode::start_with(&["--cache-size=32MiB", "--branch-memory=128MiB", "--threads=4"]);
+    try_put(&node.create_client(), "large", vec![7; 8 * MIB]).await.unwrap();
+    node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    // Every read misses the page cache, and then has its buffer filled for a while.
+    let injections = [("preadv2", "error=EAGAIN"), ("pread64", "delay_exit=300ms")];
+    let _tracer = Tracer::attach_with_injections(&node.process, &injections, &[]).await;
+    let clients: Vec<_> = (0..4).map(|_| node.create_client()).collect();
+    let read = async |index: usize| {
+        let (client, name) = (&clients[index % 4], index.to_string());
+        let operations = vec![if index < 32 { get("large") } else { scan("large", "m", 0) }];
+        let result = client.execute(create_execute(&name, operations, Completion::Unspecified)).await;
+        result.is_ok() || assert_refused(result, ErrorCode::Overloaded).message.is_empty()
+    };
+    assert!(join_all((0..64).map(read)).await.contains(&true));
+    assert_peak_memory(&node, (32 + 160 + 256) * MIB);
 }

@@ -38,13 +38,26 @@ impl Tracer {
         injection: &str,
         paths: &[&str],
     ) -> Self {
+        Self::attach_with_injections(process, &[(system_calls, injection)], paths).await
+    }
+
+    /// Each of `injections` is a list of system calls, and what to inject into them.
+    pub async fn attach_with_injections(
+        process: &LocalNode,
+        injections: &[(&str, &str)],
+        paths: &[&str],
+    ) -> Self {
         let [trace_path, message_path] =
             ["trace", "messages"].map(|name| process.log_path.with_extension(name));
         let mut command = Command::new("strace");
         command
             .args(["-f", "-s", "0", "-p", &process.get_process_id().unwrap().to_string(), "-o"])
             .arg(&trace_path);
-        command.args([format!("--trace={system_calls}"), format!("--inject={system_calls}:{injection}")]);
+        let system_calls: Vec<_> = injections.iter().map(|(system_calls, _)| *system_calls).collect();
+        command.arg(format!("--trace={}", system_calls.join(",")));
+        command.args(
+            injections.iter().map(|(system_calls, injection)| format!("--inject={system_calls}:{injection}")),
+        );
         for path in paths {
             command.arg("-P").arg(process.data_directory.join(path));
         }

@@ -3,9 +3,9 @@
 use std::future::poll_fn;
 
 use h2::{Reason, RecvStream};
-use xalog_harness::process::ProcessUsage;
 
 use super::*;
+use crate::memory::assert_peak_memory;
 
 fn encode_request(request: Request) -> Bytes {
     let message = MultiplexRequest { request_id: 0, request: Some(request) }.encode_to_vec();
@@ -57,16 +57,6 @@ impl RawStream {
 
 fn create_probe() -> Request {
     Request::GetStoreInfo(GetStoreInfoRequest::default())
-}
-
-fn assert_peak_memory(node: &TestNode, max_bytes: usize) {
-    let peak_bytes = ProcessUsage::measure(node.get_process_id()).unwrap().peak_resident_bytes as usize;
-    assert!(
-        peak_bytes <= max_bytes,
-        "{} MiB were resident, expected at most {}",
-        peak_bytes / MIB,
-        max_bytes / MIB
-    );
 }
 
 #[tokio::test]

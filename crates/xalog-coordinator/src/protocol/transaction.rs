@@ -230,7 +230,10 @@ impl Transaction {
             }
             Err(error) => error,
         };
+        // The error may be that of the store's handshake, from before the branch existed.
+        let is_sent = branch_set.handles.iter().any(|handle| handle.status != BranchStatus::Unsent);
         if let TransactionError::Node { source, .. } = &error
+            && is_sent
             && !proves_rollback(source)
             && settle_one_phase_commit(&branch_set, source).await?
         {

@@ -26,6 +26,8 @@ async fn disk_that_lacks_a_one_phase_commit_is_refused() {
     cluster.nodes[0].replace_directory(backup).await;
     let second = cluster.open_without_waiting(build_options()).await;
     assert_eq!(try_booking(&second, 0).await.unwrap_err().get_code(), Some(ErrorCode::StaleStore));
+    let error = second.begin().commit_one_phase(build_puts([0], "k").remove(0)).await.unwrap_err();
+    assert!(error.is_rolled_back() && error.get_code() == Some(ErrorCode::StaleStore), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

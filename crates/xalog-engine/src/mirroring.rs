@@ -143,6 +143,16 @@ impl Engine {
         self.get_node().checkpointer.get_published().time
     }
 
+    /// Its writes may use the reserve.
+    pub fn get_environment(&self) -> &xalog_platform::Environment {
+        &self.get_node().environment
+    }
+
+    /// Whether new values are refused because of the free space that the mirrors last reported.
+    pub fn are_mirrors_full(&self) -> bool {
+        self.get_node().space.are_mirrors_full()
+    }
+
     /// Returns `None` if a checkpoint is being published; the caller tries again. Blocks.
     pub fn pin_store(&self) -> Result<Option<StorePin>, LogError> {
         let node = self.get_node();

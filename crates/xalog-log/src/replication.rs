@@ -86,6 +86,10 @@ pub trait Replicator: Send + Sync {
     fn has_members(&self) -> bool;
     /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
     fn permits_cleaning(&self, manifest: &Manifest) -> bool;
+    /// The most bytes of segments that any counting copy can hold, if that is known.
+    fn get_log_capacity(&self) -> Option<u64> {
+        None
+    }
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool>;
 }

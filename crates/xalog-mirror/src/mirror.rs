@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::RwLock;
 use tokio::{sync::SetOnce, time::sleep};
-use xalog_engine::{Promotion, StoreError};
+use xalog_engine::{FollowerReserve, Promotion, StoreError};
 use xalog_log::{IoAction, LogError, LogTip, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
 
@@ -37,6 +37,8 @@ pub struct Mirror {
     space_guard: SpaceGuard,
     /// Set in a process that can be a group's member.
     process_id: Option<u64>,
+    /// Set with `process_id`.
+    reserve: Option<FollowerReserve>,
     /// That member has become the leader.
     is_closed: AtomicBool,
 }
@@ -46,10 +48,15 @@ impl Mirror {
     /// has filled it. Blocks.
     pub fn open(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
         let (replica, state) = open_in_role(environment, data_directory, Role::Mirror)?;
-        Ok(Self::new(replica, state, None))
+        Ok(Self::new(replica, state, None, None))
     }
 
-    fn new(replica: Arc<Replica>, state: ReplicaState, process_id: Option<u64>) -> Arc<Self> {
+    fn new(
+        replica: Arc<Replica>,
+        state: ReplicaState,
+        process_id: Option<u64>,
+        reserve: Option<FollowerReserve>,
+    ) -> Arc<Self> {
         if let Some(error) = replica.get_damage() {
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
         }
@@ -59,6 +66,7 @@ impl Mirror {
             state: RwLock::new(state),
             failure: SetOnce::new(),
             process_id,
+            reserve,
             is_closed: AtomicBool::new(false),
         })
     }
@@ -71,7 +79,8 @@ impl Mirror {
         damage: Option<LogError>,
     ) -> Result<Arc<Self>> {
         let role = node.read_role().filter(|role| *role == Role::Member).unwrap_or(Role::Mirror);
-        let (replica, mut state) = open_in_role(&node.environment, &node.data_directory, role)?;
+        let reserve = FollowerReserve::new(&node.environment, &node.data_directory);
+        let (replica, mut state) = open_in_role(&reserve.environment, &node.data_directory, role)?;
         if let Some(error) = damage {
             replica.report_damage(error);
         }
@@ -80,7 +89,16 @@ impl Mirror {
             // `VOLATILE_ADMISSION`
             state.is_admitted = synced_tip.is_some() && replica.get_tip() >= synced_tip;
         }
-        Ok(Self::new(replica, state, Some(process_id)))
+        let mirror = Self::new(replica, state, Some(process_id), Some(reserve));
+        mirror.refill_reserve().map(|()| mirror)
+    }
+
+    fn refill_reserve(&self) -> Result<()> {
+        Ok(self
+            .reserve
+            .as_ref()
+            .filter(|_| !self.replica.is_empty())
+            .map_or(Ok(()), FollowerReserve::refill)?)
     }
 
     /// Unlocks the directory for the engine, unless this member has promised anything since `own_vote`.
@@ -268,7 +286,11 @@ impl Mirror {
                 if let (Request::Install(snapshot), Role::Member) = (&request, state.role) {
                     check_discarded_tail(&self.replica, snapshot)?;
                 }
-                let reply = self.space_guard.execute(&self.replica, request, data);
+                let is_installation = matches!(request, Request::Install(_));
+                let mut reply = self.space_guard.execute(&self.replica, request, data);
+                if is_installation && reply.is_ok() {
+                    reply = self.refill_reserve().and(reply);
+                }
                 return reply.inspect_err(|error| self.record_failure(error));
             }
         };

@@ -70,6 +70,10 @@ impl Replicator for SetReplicator {
         self.state.lock().permits_cleaning(manifest)
     }
 
+    fn get_log_capacity(&self) -> Option<u64> {
+        self.state.lock().get_log_capacity()
+    }
+
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {
         let (responder, result) = oneshot::channel();
         let _ = self.repair_requests.send((segment, responder));

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use xalog_engine::{Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError};
+use xalog_engine::{
+    Engine, EngineOptions, LOG_DIRECTORY_NAME, Promotion, RecoveryProgress, StoreError, use_reserve,
+};
 use xalog_log::{
     IDENTITY_FILE_NAME, Identity, LogError, LogTip, MANIFEST_FILE_NAME, Manifest, StoreId, get_epoch_counter,
     metadata_file,
@@ -112,7 +114,10 @@ impl MirroredNode {
 
     pub(crate) async fn write_state(&self, state: ReplicaState) -> Result<()> {
         let (environment, directory) = (self.environment.clone(), self.data_directory.clone());
-        run_blocking(&self.environment, move || Ok(state.write(&environment, &directory)?)).await
+        run_blocking(&self.environment, move || {
+            Ok(state.write(&use_reserve(&environment, &directory), &directory)?)
+        })
+        .await
     }
 
     /// Returns once the store has every acknowledged record and, if it has mirrors, one of them has

@@ -62,7 +62,7 @@ impl OpenStore {
         let store = self.clone();
         let job = move || match *store.is_closed.lock() {
             true => Err(LogError::Closed.into()),
-            false => Ok(state.write(&store.files.environment, &store.files.data_directory)?),
+            false => Ok(state.write(store.engine.get_environment(), &store.files.data_directory)?),
         };
         run_blocking(&self.files.environment, job).await
     }

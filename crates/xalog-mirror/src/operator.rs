@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use xalog_engine::mirroring::{ACCEPTED_LOSS_ORIGIN_UNIX_S, STALE_PROPERTY};
+use xalog_engine::use_reserve;
 use xalog_log::{ACCEPTED_LOSS_PROPERTY, LogError, LogTip, StoreId, get_epoch_counter};
 use xalog_platform::Environment;
 
@@ -69,7 +70,7 @@ pub fn promote_mirror(
         require_accepted_risk(&dropped_addresses.join(" and "), accepts_split_brain_risk)?;
     }
     state.role = Role::Promoted;
-    state.write(environment, data_directory)?;
+    state.write(&use_reserve(environment, data_directory), data_directory)?;
     Ok((directory.get_identity().store_id, tip, remaining_addresses))
 }
 
@@ -94,7 +95,7 @@ pub fn drop_mirrors_offline(
     if replaces_node || remaining_addresses.is_empty() {
         require_accepted_risk(&addresses.join(" and "), accepts_split_brain_risk)?;
     }
-    state.write(environment, data_directory)?;
+    state.write(&use_reserve(environment, data_directory), data_directory)?;
     Ok((state.membership.version != Default::default()).then_some(remaining_addresses))
 }
 
@@ -123,7 +124,7 @@ pub fn accept_data_loss(environment: &Environment, data_directory: &Path) -> Res
         }
         leave_membership(&mut state);
         state.role = Role::Node;
-        state.write(environment, data_directory)?;
+        state.write(&use_reserve(environment, data_directory), data_directory)?;
     }
     Ok((directory.get_identity().store_id, tip.sequence))
 }

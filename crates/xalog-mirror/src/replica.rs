@@ -276,7 +276,7 @@ impl Replica {
                 let mut missing_files = absent_files.clone();
                 missing_files.retain(|file| !self.staging.is_staged(file));
                 let snapshot = SnapshotFiles { tip, all_files: &files, absent_files: &absent_files };
-                self.ensure_free_space(&snapshot, missing_files.iter().map(|file| file.length).sum())?;
+                self.ensure_free_space(&snapshot, &missing_files, 0)?;
                 return Ok((Response::MissingFiles(missing_files), Bytes::new()));
             }
             Request::WriteFile { salt, file, offset } => {
@@ -381,7 +381,11 @@ impl Replica {
         }
         let files =
             SnapshotFiles { tip: snapshot.tip, all_files: &snapshot.files, absent_files: &staged_files };
-        self.ensure_free_space(&files, snapshot.checkpoint.as_ref().map_or(0, |bytes| bytes.len() as u64))?;
+        self.ensure_free_space(
+            &files,
+            &[],
+            snapshot.checkpoint.as_ref().map_or(0, |bytes| bytes.len() as u64),
+        )?;
         let mut installation = Installation { snapshot, staged_files, keeps_tail: covering_log.is_some() };
         let reuses_name = |directory: &LogDirectory| {
             let manifest = directory.get_manifest();

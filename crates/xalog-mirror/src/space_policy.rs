@@ -14,11 +14,20 @@ use crate::{
 pub struct CleaningBudget {
     first_unsent_segment: SegmentId,
     byte_limit: u64,
+    /// The mirror's free space and its segments.
+    log_capacity: u64,
 }
 
 impl CleaningBudget {
-    pub fn new(installed_manifest: &Manifest, available_bytes: u64) -> Self {
+    /// `manifest` is the current one. The mirror has received its later head segments as batches.
+    pub fn new(installed_manifest: &Manifest, manifest: &Manifest, available_bytes: u64) -> Self {
+        let is_later_head = |segment: &SegmentId| {
+            segment.is_head() && segment.get_number() >= installed_manifest.next_head_number
+        };
+        let later_heads = manifest.segments.iter().filter(|(segment, _)| is_later_head(segment));
+        let later_bytes: u64 = later_heads.map(|(_, length)| u64::from(*length)).sum();
         Self {
+            log_capacity: available_bytes + installed_manifest.sum_segment_lengths() + later_bytes,
             first_unsent_segment: SegmentId::from_sealed_number(installed_manifest.next_sealed_number),
             byte_limit: available_bytes / FREE_BYTES_PER_OUTPUT_BYTE,
         }
@@ -47,6 +56,12 @@ impl MirrorState {
 }
 
 impl SetState {
+    /// The largest, because one mirror's confirmation suffices.
+    pub fn get_log_capacity(&self) -> Option<u64> {
+        let admitted_mirrors = self.list_members().filter(|(_, mirror)| mirror.is_admitted);
+        admitted_mirrors.filter_map(|(_, mirror)| Some(mirror.cleaning_budget?.log_capacity)).max()
+    }
+
     /// The cleaner waits for every mirror that follows it. It leaves a failed mirror behind only while
     /// another member keeps up, so one complete copy can always be updated without being discarded.
     pub fn permits_cleaning(&self, manifest: &Manifest) -> bool {

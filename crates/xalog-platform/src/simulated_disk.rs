@@ -131,6 +131,8 @@ struct DiskState {
     generation: u64,
     writeback: Writeback,
     capacity: u64,
+    /// Of each directory whose files are on a volume of their own.
+    volume_capacities: BTreeMap<PathBuf, u64>,
     cache_miss_probability: f64,
     scheduled_faults: Vec<Fault>,
     injected_faults: Vec<InjectedFault>,
@@ -191,8 +193,26 @@ impl DiskState {
         live_inodes.map(|inode| inode.allocated_block_count).sum()
     }
 
-    fn get_free_block_count(&self) -> u64 {
-        (self.capacity / BLOCK_SIZE as u64).saturating_sub(self.get_used_block_count())
+    /// The index in `volume_capacities` of the volume that holds `path`.
+    fn find_volume(&self, path: &Path) -> Option<usize> {
+        self.volume_capacities.keys().position(|directory| path.starts_with(directory))
+    }
+
+    fn get_free_block_count(&self, path: &Path) -> u64 {
+        let count_blocks = |directory: &PathBuf| -> u64 {
+            let numbers = self.directories[directory].entries.values();
+            numbers.map(|number| self.inodes[number].allocated_block_count).sum()
+        };
+        let (capacity, used_count) =
+            match self.find_volume(path).and_then(|index| self.volume_capacities.iter().nth(index)) {
+                Some((directory, capacity)) => (*capacity, count_blocks(directory)),
+                None => (
+                    self.capacity,
+                    self.get_used_block_count()
+                        - self.volume_capacities.keys().map(count_blocks).sum::<u64>(),
+                ),
+            };
+        (capacity / BLOCK_SIZE as u64).saturating_sub(used_count)
     }
 
     /// Fails if a scheduled fault affects the operation.
@@ -246,6 +266,7 @@ impl SimulatedDisk {
             generation: 0,
             writeback: Writeback::Random,
             capacity: 1 << 40,
+            volume_capacities: BTreeMap::new(),
             cache_miss_probability: 0.25,
             scheduled_faults: Vec::new(),
             injected_faults: Vec::new(),
@@ -326,6 +347,11 @@ impl SimulatedDisk {
     /// Beyond `capacity` bytes, new blocks and new files fail with `ENOSPC`. Overwrites still work.
     pub fn set_capacity(&self, capacity: u64) {
         self.state.lock().capacity = capacity;
+    }
+
+    /// Puts the files of the existing `directory` on a volume of their own.
+    pub fn add_volume(&self, directory: impl AsRef<Path>, capacity: u64) {
+        self.state.lock().volume_capacities.insert(directory.as_ref().into(), capacity);
     }
 
     /// Lowers the capacity to the used bytes, as if another process had filled the volume.

@@ -117,7 +117,11 @@ pub(crate) struct RecoveredState {
 pub(crate) fn attach_reserve(environment: Environment, data_directory: &Path) -> (Environment, Arc<Reserve>) {
     let subdirectory_names = [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME];
     let reserve = Arc::new(Reserve::new(&environment.file_system, data_directory, &subdirectory_names));
-    let file_system = ReservedFileSystem { file_system: environment.file_system, reserve: reserve.clone() };
+    let file_system = ReservedFileSystem {
+        file_system: environment.file_system,
+        reserve: reserve.clone(),
+        is_follower: false,
+    };
     (Environment { file_system: Arc::new(file_system), ..environment }, reserve)
 }
 

@@ -1,6 +1,7 @@
 //! The policy for a full volume: which writes are admitted, and how much space is reserved for the work that
 //! frees more. See `journal/full-volume.md`.
 
+mod closed_store;
 mod inode_reserve;
 mod needs;
 mod peak_size;
@@ -23,6 +24,7 @@ use xalog_log::{Log, LogError, SegmentId};
 use xalog_proto::ErrorCode;
 
 pub use self::{
+    closed_store::{FollowerReserve, use_reserve},
     inode_reserve::INODE_RESERVE_DIRECTORY_NAME,
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
@@ -53,6 +55,12 @@ pub fn compute_cleaning_margin(log: &Log) -> u64 {
     CLEANING_MARGIN_SEGMENT_COUNT * log.get_target_segment_size()
 }
 
+/// The free space of the mirror that has the most, once it has every segment of `log` and no other.
+fn measure_mirror_bytes(log: &Log) -> Option<u64> {
+    let capacity = log.get_replicator()?.get_log_capacity()?;
+    Some(capacity.saturating_sub(log.get_manifest().sum_segment_lengths()))
+}
+
 pub struct DiskSpace {
     reserve: Arc<Reserve>,
     /// Only the reserve is left.
@@ -60,6 +68,8 @@ pub struct DiskSpace {
     /// As of the latest [`Self::update_state`]: the free space, and the least at which values are admitted.
     available_bytes: AtomicU64,
     required_bytes: AtomicU64,
+    /// What the mirror with the most space can take before new values are refused. `u64::MAX` without mirrors.
+    mirror_bytes_for_values: AtomicU64,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
     write_limits: [AtomicU64; 3],
     /// Since the latest update. Padded, because every branch reads `is_full`.
@@ -83,6 +93,7 @@ impl DiskSpace {
             is_full: AtomicBool::new(false),
             available_bytes: AtomicU64::new(0),
             required_bytes: AtomicU64::new(0),
+            mirror_bytes_for_values: AtomicU64::new(u64::MAX),
             write_limits: Default::default(),
             admitted_bytes: CachePadded::default(),
             is_at_cleaning_floor: AtomicBool::new(false),
@@ -101,9 +112,14 @@ impl DiskSpace {
         self.available_bytes.load(Relaxed)
     }
 
-    /// The part of that above the level at which new values are refused.
+    pub fn are_mirrors_full(&self) -> bool {
+        self.mirror_bytes_for_values.load(Relaxed) == 0
+    }
+
+    /// The part of the free space above the level at which new values are refused, here or on the mirrors.
     pub fn get_free_bytes_for_values(&self) -> u64 {
-        self.get_available_bytes().saturating_sub(self.required_bytes.load(Relaxed))
+        let own_bytes = self.get_available_bytes().saturating_sub(self.required_bytes.load(Relaxed));
+        own_bytes.min(self.mirror_bytes_for_values.load(Relaxed))
     }
 
     pub fn get_reserve_bytes(&self) -> u64 {
@@ -118,7 +134,7 @@ impl DiskSpace {
     /// No new work may use the log's last spare segments. Those are for the branches that have already started.
     pub fn check_write(&self, log: &Log, kind: WriteKind) -> Result<(), RequestError> {
         let is_refused = match kind {
-            WriteKind::StoresValues => self.is_full(),
+            WriteKind::StoresValues => self.is_full() || self.are_mirrors_full(),
             WriteKind::FreesNothing => self.write_limits[kind as usize].load(Relaxed) == 0,
             WriteKind::DeletesRows => false,
         };
@@ -164,6 +180,10 @@ impl DiskSpace {
     pub fn refuse_write(&self, record_bytes: u64) -> RequestError {
         if self.reserve.get_missing_inode_count() > 0 {
             let message = "the volume has no free inode; delete other files on it, or delete rows";
+            return RequestError::new(ErrorCode::StorageFull, message);
+        }
+        if !self.is_full() && self.mirror_bytes_for_values.load(Relaxed) <= record_bytes {
+            let message = "the volume of every mirror is nearly full; free some space there or delete rows";
             return RequestError::new(ErrorCode::StorageFull, message);
         }
         let message = format!(
@@ -294,19 +314,24 @@ impl DiskSpace {
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
         let usable_bytes = self.measure_usable_bytes()?.saturating_sub(log.get_pending_bytes());
-        for (kind, floor) in [
-            (WriteKind::StoresValues, reserve_size.max(self.reserve.get_length()) + headroom),
+        // A mirror has no reserve, so the same space must be free. It does no work of its own beside it, and needs
+        // less headroom.
+        let mirror_bytes = measure_mirror_bytes(log);
+        let mirror_bytes_for_values =
+            mirror_bytes.map_or(u64::MAX, |bytes| bytes.saturating_sub(reserve_size + headroom / 4));
+        self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
+        let least_bytes = usable_bytes.min(mirror_bytes.unwrap_or(u64::MAX));
+        let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
+        let has_inodes = missing_inode_count <= RESERVED_INODE_COUNT / 4;
+        for (kind, limit) in [
+            (WriteKind::StoresValues, value_bytes.min(mirror_bytes_for_values)),
             (
                 WriteKind::FreesNothing,
-                if missing_inode_count > RESERVED_INODE_COUNT / 4 {
-                    u64::MAX
-                } else {
-                    reserve_size - segment_size
-                },
+                if has_inodes { least_bytes.saturating_sub(reserve_size - segment_size) } else { 0 },
             ),
-            (WriteKind::DeletesRows, needs.get_cleaning_floor()),
+            (WriteKind::DeletesRows, least_bytes.saturating_sub(needs.get_cleaning_floor())),
         ] {
-            self.write_limits[kind as usize].store(usable_bytes.saturating_sub(floor), Relaxed);
+            self.write_limits[kind as usize].store(limit, Relaxed);
         }
         self.admitted_bytes.store(0, Relaxed);
         self.is_at_cleaning_floor

@@ -107,10 +107,7 @@ impl Reserve {
 
     /// The free space and the reserve.
     pub(super) fn measure_usable_bytes(&self) -> Result<u64, LogError> {
-        self.measure_minimum(|file| {
-            let _guard = file.change_lock.lock();
-            Ok(file.measure_free_bytes()? + file.get_length())
-        })
+        self.measure_minimum(|file| file.measure_usable_bytes(0))
     }
 
     fn measure_minimum(&self, measure: fn(&ReserveFile) -> io::Result<u64>) -> Result<u64, LogError> {
@@ -197,8 +194,10 @@ impl ReserveFile {
             return Ok(());
         }
         // `cp` turns unwritten blocks into a hole, and two stores cannot spend the same blocks. The next
-        // refill creates a new file.
-        if !self.file_system.owns_all_blocks(&self.path)? {
+        // refill creates a new file. If there is no room for one, a shared file is better than none.
+        let is_irreplaceable =
+            self.file_system.is_hard_linked(&self.path) && self.measure_free_bytes()? < length;
+        if !is_irreplaceable && !self.file_system.owns_all_blocks(&self.path)? {
             return self.file_system.remove_file(&self.path);
         }
         self.length.store(length, Ordering::Relaxed);
@@ -216,6 +215,12 @@ impl ReserveFile {
 
     fn measure_free_bytes(&self) -> io::Result<u64> {
         self.file_system.get_available_bytes(self.get_directory())
+    }
+
+    /// The free space, and the reserve above `kept_bytes`.
+    pub fn measure_usable_bytes(&self, kept_bytes: u64) -> io::Result<u64> {
+        let _guard = self.change_lock.lock();
+        Ok(self.measure_free_bytes()? + self.get_length().saturating_sub(kept_bytes))
     }
 
     fn get_directory(&self) -> &Path {
@@ -282,10 +287,11 @@ impl ReserveFile {
         result
     }
 
-    /// Repeats `operation` while it fails for lack of space and the reserve has some.
+    /// Repeats `operation` while it fails for lack of space and the reserve has over `kept_bytes`.
     /// `get_missing_bytes` is called after each failure.
     pub fn run_with_space<T>(
         &self,
+        kept_bytes: u64,
         operation: impl Fn() -> io::Result<T>,
         get_missing_bytes: impl Fn() -> io::Result<u64>,
     ) -> io::Result<T> {
@@ -296,8 +302,8 @@ impl ReserveFile {
         }
         let (_guard, mut metadata_bytes) = (self.change_lock.lock(), METADATA_BYTES);
         self.update_length();
-        while is_refused(&result) && self.get_length() > 0 {
-            self.shrink_by(get_missing_bytes()? + metadata_bytes)?;
+        while is_refused(&result) && self.get_length() > kept_bytes {
+            self.shrink_by((get_missing_bytes()? + metadata_bytes).min(self.get_length() - kept_bytes))?;
             // XFS needs about 200 KiB to create a file. Doubling bounds the number of attempts.
             metadata_bytes *= 2;
             result = operation();

@@ -7,20 +7,36 @@ use xalog_log::is_storage_full;
 use xalog_platform::file_system::{File, FileSystem, ReadMode};
 
 use super::reserve::{Reserve, ReserveFile};
+use crate::ownership::REPLICA_FILE_NAME;
+
+/// XFS needs about 200 KiB to create a file.
+pub(super) const VOTE_RESERVE_BYTES: u64 = 512 << 10;
 
 pub struct ReservedFileSystem {
     pub file_system: Arc<dyn FileSystem>,
     pub reserve: Arc<Reserve>,
+    /// Only the files of the member's state may then use the last [`VOTE_RESERVE_BYTES`].
+    pub is_follower: bool,
 }
 
 impl ReservedFileSystem {
+    /// The part of the reserve that a write to `path` must leave.
+    fn get_kept_bytes(&self, path: &Path) -> u64 {
+        let is_state_file = path.file_stem().is_some_and(|stem| stem == REPLICA_FILE_NAME);
+        if self.is_follower && !is_state_file { VOTE_RESERVE_BYTES } else { 0 }
+    }
+
     fn wrap_file(&self, path: &Path, file: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(ReservedFile { file, reserve_file: self.reserve.find_file(path).clone() })
+        Arc::new(ReservedFile {
+            file,
+            reserve_file: self.reserve.find_file(path).clone(),
+            kept_bytes: self.get_kept_bytes(path),
+        })
     }
 
     fn change_metadata<T>(&self, path: &Path, operation: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let file = self.reserve.find_file(path);
-        file.run_with_space(|| file.inodes.run_with_inode(&operation), || Ok(0))
+        file.run_with_space(self.get_kept_bytes(path), || file.inodes.run_with_inode(&operation), || Ok(0))
     }
 }
 
@@ -74,8 +90,11 @@ impl FileSystem for ReservedFileSystem {
         self.file_system.lock_directory(path)
     }
 
-    /// Of the store's fullest volume, because the log cannot be cleaned without a checkpoint.
-    fn get_available_bytes(&self, _path: &Path) -> io::Result<u64> {
+    /// Of the store's fullest volume, because the log cannot be cleaned without a checkpoint. A follower cleans nothing.
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        if self.is_follower {
+            return self.reserve.find_file(path).measure_usable_bytes(VOTE_RESERVE_BYTES);
+        }
         self.reserve.measure_usable_bytes().map_err(io::Error::other)
     }
 
@@ -111,11 +130,14 @@ impl FileSystem for ReservedFileSystem {
 struct ReservedFile {
     file: Arc<dyn File>,
     reserve_file: Arc<ReserveFile>,
+    kept_bytes: u64,
 }
 
 impl ReservedFile {
     fn extend_to(&self, end_offset: u64, operation: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.reserve_file.run_with_space(operation, || Ok(end_offset.saturating_sub(self.file.get_length()?)))
+        self.reserve_file.run_with_space(self.kept_bytes, operation, || {
+            Ok(end_offset.saturating_sub(self.file.get_length()?))
+        })
     }
 }
 

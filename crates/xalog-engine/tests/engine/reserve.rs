@@ -230,3 +230,34 @@ fn a_file_replacement_that_lacks_space_frees_what_it_has_written() {
     assert!(result.unwrap_err().is_storage_full());
     assert_eq!((disk.list_files("/"), disk.get_used_bytes()), (Vec::new(), 0));
 }
+
+/// An open bug: see `journal/bugs/k27-index-repair-needs-free-space.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the index is still damaged")]
+async fn a_lost_index_is_repaired_on_a_full_volume() {
+    let node = create_node(12 << 20);
+    let create_puts = |number| list_long_keys(number, 20).map(|key| put(&key, "")).collect();
+    start_until_refused(&node, "fill", Commit, 0, create_puts).await;
+    node.engine.write_checkpoint().await.unwrap();
+    node.engine.close().await;
+    let paths = node.disk.list_files("/data/index").into_iter().filter(|path| !path.ends_with("checkpoint"));
+    paths.for_each(|path| node.disk.delete_file(path));
+    node.disk.lose_power();
+    // As if the damaged tables had kept their space.
+    node.disk.take_free_space();
+    let node = node.lose_power().await;
+    sleep(REQUEST_TIMEOUT).await;
+    assert_eq!(node.engine.get_status().index.damaged_table_count, 0, "the index is still damaged");
+}
+
+/// An open bug: see `journal/bugs/k28-another-process-takes-the-reserve.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn rows_can_be_deleted_after_another_process_has_taken_the_reserve() {
+    let node = create_node(8 << 20);
+    let row_count = fill_with_rows(&node).await;
+    node.disk.write_file(RESERVE_PATH, &[]);
+    node.disk.take_free_space();
+    // No segment has a second deleted row until all have one.
+    delete_rows(&node, (0..6).flat_map(|offset| (offset..row_count).step_by(6))).await;
+}

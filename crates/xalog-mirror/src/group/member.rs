@@ -126,7 +126,7 @@ impl GroupMember {
         let job = move || {
             node.check_store_id()?;
             let follower = Mirror::open_follower(&node, process_id, synced_tip, damage)?;
-            follower.get_replica().start_standby(options);
+            follower.get_replica().start_standby(&node.environment, options);
             Ok(follower)
         };
         let follower = run_blocking(&self.node.environment, job).await?;

@@ -3,7 +3,7 @@
 //! Files that can be recomputed go first, and leave the copy complete. Segments go only at the request of
 //! the sender, who knows whether the store depends on this copy.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::Path};
 
 use xalog_engine::ownership::is_table_file_name;
 use xalog_log::{IoAction, IoContext, LogTip, SegmentId, batch::BLOCK_SIZE};
@@ -29,6 +29,24 @@ pub(super) struct SnapshotFiles<'a> {
     pub absent_files: &'a [FileEntry],
 }
 
+impl SnapshotFiles<'_> {
+    fn list_kept_names(&self) -> BTreeSet<String> {
+        let list_names =
+            |files: &[FileEntry]| BTreeSet::from_iter(files.iter().map(|file| file.name.clone()));
+        &list_names(self.all_files) - &list_names(self.absent_files)
+    }
+}
+
+fn add_block_map_bytes(byte_count: u64) -> u64 {
+    byte_count + byte_count / BLOCK_MAP_RATIO
+}
+
+fn describe_shortage(directory: &Path, available_bytes: u64, required_bytes: u64) -> String {
+    format!(
+        "the volume of {directory:?} has {available_bytes} bytes free, but a snapshot needs {required_bytes}"
+    )
+}
+
 /// What a `DiscardCopy` with this token deletes. Any later listing or append cancels it, so that a
 /// delayed request has no effect.
 pub(super) struct DiscardOffer {
@@ -44,22 +62,78 @@ impl Replica {
     /// Includes the files that only wait to be recycled.
     pub fn measure_available_bytes(&self) -> Result<u64> {
         let recyclable_bytes = self.get_log().map_or(0, |(directory, _)| directory.get_recyclable_bytes());
-        Ok(self.measure_free_bytes()? + recyclable_bytes)
+        Ok(self.measure_free_bytes(&self.files.log_directory)? + recyclable_bytes)
     }
 
-    fn measure_free_bytes(&self) -> Result<u64> {
-        let path = &self.files.log_directory;
+    fn measure_free_bytes(&self, path: &Path) -> Result<u64> {
         Ok(self.files.environment.file_system.get_available_bytes(path).with_path(IoAction::Read, path)?)
     }
 
-    /// Frees enough to write `byte_count` bytes and install `snapshot`, if the copy can stay complete.
-    /// The caller holds the lock on `removed_segments`.
-    pub(super) fn ensure_free_space(&self, snapshot: &SnapshotFiles<'_>, byte_count: u64) -> Result<()> {
+    /// Frees enough to write `new_files` and `checkpoint_bytes` and to install `snapshot`, if the copy can stay
+    /// complete. The caller holds the lock on `removed_segments`.
+    pub(super) fn ensure_free_space(
+        &self,
+        snapshot: &SnapshotFiles<'_>,
+        new_files: &[FileEntry],
+        checkpoint_bytes: u64,
+    ) -> Result<()> {
         self.discard_offer.lock().take();
+        let sum_lengths = |is_table: bool| -> u64 {
+            new_files
+                .iter()
+                .filter(|file| is_table_file_name(&file.name) == is_table)
+                .map(|file| file.length)
+                .sum()
+        };
+        let (log_bytes, index_bytes) = (sum_lengths(false), sum_lengths(true) + checkpoint_bytes);
+        let [log_volume_id, index_volume_id] =
+            [&self.files.log_directory, &self.files.index_directory].map(|path| {
+                self.files.environment.file_system.get_volume_id(path).with_path(IoAction::Inspect, path)
+            });
+        if log_volume_id? == index_volume_id? {
+            return self.ensure_log_space(snapshot, log_bytes + index_bytes, true);
+        }
+        let directory = &self.files.index_directory;
+        let (available_bytes, required_bytes) =
+            (self.measure_free_bytes(directory)?, add_block_map_bytes(index_bytes));
+        if available_bytes < required_bytes
+            && !self.delete_obsolete_tables(snapshot, required_bytes - available_bytes)?
+        {
+            let message = describe_shortage(directory, available_bytes, required_bytes);
+            fail!(Refused, "{message}; free space on that volume, or enlarge it");
+        }
+        self.ensure_log_space(snapshot, log_bytes, false)
+    }
+
+    /// Does so only if that frees `missing_bytes`, and returns whether it did. Until the snapshot is installed,
+    /// whoever serves the copy has to rebuild the index.
+    fn delete_obsolete_tables(&self, snapshot: &SnapshotFiles<'_>, missing_bytes: u64) -> Result<bool> {
+        // A node waits for its mirror, whereas a backup must stay whole until its successor is complete.
+        let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
+        let kept_names = snapshot.list_kept_names();
+        let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
+        if state.is_some_and(|state| state.role == Role::Backup)
+            || self.staging.measure_files(is_obsolete_table)? < missing_bytes
+        {
+            return Ok(false);
+        }
+        // The simulation accepts a missing table only on a mirror that has reached this point.
+        drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
+        self.staging.delete_files(|_, name| is_obsolete_table(name))?;
+        Ok(self.staging.sync_directories().map(|()| true)?)
+    }
+
+    /// `has_tables` says that the volume of `log/` holds `index/` too.
+    fn ensure_log_space(
+        &self,
+        snapshot: &SnapshotFiles<'_>,
+        byte_count: u64,
+        has_tables: bool,
+    ) -> Result<()> {
         let metadata_bytes =
             METADATA_ROUNDING_BYTES + METADATA_BYTES_PER_FILE * snapshot.all_files.len() as u64;
-        let required_bytes = byte_count + byte_count / BLOCK_MAP_RATIO + metadata_bytes;
-        if self.measure_free_bytes()? >= required_bytes {
+        let required_bytes = add_block_map_bytes(byte_count) + metadata_bytes;
+        if self.measure_free_bytes(&self.files.log_directory)? >= required_bytes {
             return Ok(());
         }
         // Some file systems report freed blocks late, so the sums do not measure again.
@@ -71,25 +145,14 @@ impl Replica {
         if available_bytes >= required_bytes {
             return Ok(self.staging.sync_directories()?);
         }
-        let list_names =
-            |files: &[FileEntry]| BTreeSet::from_iter(files.iter().map(|file| file.name.clone()));
-        let kept_names = &list_names(snapshot.all_files) - &list_names(snapshot.absent_files);
-        // A node waits for its mirror, whereas a backup must stay whole until its successor is complete.
-        let state = ReplicaState::read(&self.files.environment, &self.files.data_directory)?;
-        let is_backup = state.is_some_and(|state| state.role == Role::Backup);
-        // Until the snapshot is installed, whoever serves the copy has to rebuild the index.
-        let is_obsolete_table = |name: &str| is_table_file_name(name) && !kept_names.contains(name);
-        if !is_backup && available_bytes + self.staging.measure_files(is_obsolete_table)? >= required_bytes {
-            // The simulation accepts a missing table only on a mirror that has reached this point.
-            drop(self.files.environment.scheduler.get_delay("mirror.before_table_deletion"));
-            self.staging.delete_files(|_, name| is_obsolete_table(name))?;
-            return Ok(self.staging.sync_directories()?);
+        if has_tables && self.delete_obsolete_tables(snapshot, required_bytes - available_bytes)? {
+            return Ok(());
         }
-        let message = format!(
-            "the volume of {:?} has {available_bytes} bytes free, but a snapshot needs {required_bytes}",
-            self.files.data_directory
-        );
-        let obsolete_bytes = self.staging.measure_files(|name| is_obsolete(&kept_names, name))?;
+        let message = describe_shortage(&self.files.data_directory, available_bytes, required_bytes);
+        let kept_names = snapshot.list_kept_names();
+        let obsolete_bytes = self.staging.measure_files(|name| {
+            is_obsolete(&kept_names, name) && (has_tables || !is_table_file_name(name))
+        })?;
         // A copy without a tip cannot identify its last head segment, and receives that one again.
         let last_head = snapshot.all_files.iter().rfind(|file| {
             kept_names.contains(&file.name) && file.get_segment().is_some_and(SegmentId::is_head)

@@ -1,16 +1,15 @@
 //! Keeps the copy of a member that may become the leader replayed in memory.
 
 use xalog_engine::{EngineOptions, Promotion, Standby};
+use xalog_platform::Environment;
 
 use super::{Content, Replica};
 use crate::protocol::Request;
 
 impl Replica {
-    /// Only the first call has an effect. Blocks.
-    pub fn start_standby(&self, options: EngineOptions) {
-        let files = &self.files;
-        self.standby
-            .get_or_init(|| Standby::start(files.environment.clone(), &files.data_directory, options));
+    /// Only the first call has an effect. The standby adds its own reserve to `environment`. Blocks.
+    pub fn start_standby(&self, environment: &Environment, options: EngineOptions) {
+        self.standby.get_or_init(|| Standby::start(environment.clone(), &self.files.data_directory, options));
         self.report_installation();
     }
 

@@ -29,7 +29,12 @@ impl Session<'_> {
     }
 
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
-        let budget = CleaningBudget::new(installed_manifest, link.get_available_bytes().await?);
+        let available_bytes = link.get_available_bytes().await?;
+        let budget = CleaningBudget::new(
+            installed_manifest,
+            &self.set.engine.get_log().get_manifest(),
+            available_bytes,
+        );
         self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
         Ok(())
     }
@@ -91,7 +96,8 @@ impl Session<'_> {
         let mut sent_state = None;
         loop {
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
-            if state != sent_state {
+            // Only a snapshot tells the node that space has been freed.
+            if state != sent_state || engine.are_mirrors_full() {
                 match self.send_checkpoint(link, &transfer).await {
                     Ok(()) => sent_state = state,
                     Err(MirrorError::DiscardNeeded { message, .. })

@@ -47,7 +47,7 @@ impl Process {
 impl FileSystem for Process {
     fn create_file(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let mut state = self.start_operation(IoKind::Create, path)?;
-        if state.find_inode(path).is_err() && state.get_free_block_count() == 0 {
+        if state.find_inode(path).is_err() && state.get_free_block_count(path) == 0 {
             return Err(Errno::NOSPC.into());
         }
         state.create_file(path)?;
@@ -129,8 +129,12 @@ impl FileSystem for Process {
         Ok(Box::new(DirectoryLock { process: self.clone(), path: path.into() }))
     }
 
-    fn get_available_bytes(&self, _path: &Path) -> io::Result<u64> {
-        Ok(self.lock_state()?.get_free_block_count() * BLOCK_SIZE as u64)
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        Ok(self.lock_state()?.get_free_block_count(path) * BLOCK_SIZE as u64)
+    }
+
+    fn get_volume_id(&self, path: &Path) -> io::Result<u64> {
+        Ok(self.disk.state.lock().find_volume(path).map_or(0, |index| index as u64 + 1))
     }
 }
 
@@ -184,7 +188,7 @@ impl File for OpenFile {
         let mut state = self.process.lock_state()?;
         let result = state.count_operation(IoKind::Write, &self.path);
         let length = if result.is_ok() { bytes.len() } else { state.random.random_range(0..=bytes.len()) };
-        let free_block_count = state.get_free_block_count();
+        let free_block_count = state.get_free_block_count(&self.path);
         let inode = state.get_inode(self.inode_number);
         let written_length = inode.reserve_blocks(offset, length, free_block_count);
         inode.write(&bytes[..written_length], offset);
@@ -208,7 +212,7 @@ impl File for OpenFile {
     fn allocate(&self, length: u64) -> io::Result<()> {
         self.check_writable()?;
         let mut state = self.process.start_operation(IoKind::Allocate, &self.path)?;
-        let free_block_count = state.get_free_block_count();
+        let free_block_count = state.get_free_block_count(&self.path);
         let inode = state.get_inode(self.inode_number);
         // Like ext4, a failed call keeps the blocks that it obtained.
         let reserved_length = inode.reserve_blocks(0, length as usize, free_block_count) as u64;

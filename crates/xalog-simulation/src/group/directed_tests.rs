@@ -8,15 +8,21 @@ use tokio::time::{sleep, timeout};
 use xalog_engine::Engine;
 use xalog_mirror::{
     MirrorError,
-    group::MEMBER_COUNT,
+    group::{MEMBER_COUNT, MemberRole},
     protocol::{Link, ReplicaStatus, Request},
 };
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_proto::{Completion, Response, Xid};
 
-use super::{LIVENESS_TIMEOUT, POLL_INTERVAL, faults::format_address, machine::MemberProcess};
+use super::{
+    LIVENESS_TIMEOUT, POLL_INTERVAL,
+    faults::format_address,
+    machine::{Leadership, MemberProcess},
+};
 use crate::{
     World,
     mirrored::network::{Host, Network},
+    requests::{build_execute, build_put},
 };
 
 const SEED_COUNT: u64 = 8;
@@ -31,6 +37,7 @@ struct Fixture {
     network: Network,
     processes: Vec<MemberProcess>,
     leader_engine: Engine,
+    later_leaderships: mpsc::UnboundedReceiver<Leadership>,
 }
 
 impl Fixture {
@@ -44,8 +51,8 @@ impl Fixture {
             MemberProcess::start(host, &network, peers, world.options.clone(), sender.clone())
         };
         let processes = (0..=NEW_INDEX).map(start_member).collect();
-        let fixture =
-            Self { seed, network, processes, leader_engine: leaderships.select_next_some().await.engine };
+        let leader_engine = leaderships.select_next_some().await.engine;
+        let fixture = Self { seed, network, processes, leader_engine, later_leaderships: leaderships };
         for index in 0..MEMBER_COUNT {
             fixture.wait_for_admission(index).await;
         }
@@ -153,6 +160,46 @@ fn replacement_keeps_the_old_follower_while_the_retained_one_is_silent() {
             let result = timeout(Duration::from_millis(400), commit).await;
             assert!(matches!(result, Ok(Ok(()))), "seed {}: the replacement blocks a commit", fixture.seed);
             sleep(Duration::from_millis(20)).await;
+        }
+    });
+}
+
+async fn commit_value(engine: &Engine, name: &str, length: usize) {
+    let xid = Xid { global_transaction_id: name.into(), ..Xid::default() };
+    let request = build_execute(xid, vec![build_put(name.as_bytes(), &vec![1; length])], Completion::Commit);
+    let response = engine.handle_durably(request, &"client".into()).await;
+    assert!(matches!(response, Ok(Response::Execute(_))), "{response:?}");
+}
+
+#[test]
+fn member_with_a_full_volume_votes() {
+    run_schedule(async |fixture| {
+        sleep(Duration::from_secs(10)).await;
+        fixture.processes[RETAINED_INDEX].host.disk.take_free_space();
+        fixture.isolate_member(LEADER_INDEX);
+        let is_leader =
+            |index: &usize| fixture.processes[*index].member.get_report().role == MemberRole::Leader;
+        while ![RETAINED_INDEX, REMOVED_INDEX].iter().any(is_leader) {
+            sleep(POLL_INTERVAL).await;
+        }
+    });
+}
+
+#[test]
+fn former_leader_follows_with_the_space_of_its_reserve() {
+    run_schedule(async |mut fixture| {
+        // It enlarges the reserve by twice its length.
+        commit_value(&fixture.leader_engine, "large", 1 << 20).await;
+        sleep(Duration::from_secs(5)).await;
+        let address = Some(format_address(RETAINED_INDEX));
+        fixture.processes[LEADER_INDEX].send_command(Request::TransferLeadership { address });
+        let engine = fixture.later_leaderships.select_next_some().await.engine;
+        sleep(Duration::from_secs(10)).await;
+        fixture.processes[LEADER_INDEX].host.disk.take_free_space();
+        commit_value(&engine, "later", 300 << 10).await;
+        let tip = engine.get_log().get_tip();
+        while fixture.get_status(LEADER_INDEX).await.tip < Some(tip) {
+            sleep(POLL_INTERVAL).await;
         }
     });
 }

@@ -79,6 +79,8 @@ pub struct Deployment {
     pub is_redundant: bool,
     /// A copy may have damage that only scrubbing finds.
     pub has_latent_damage: bool,
+    /// A mirror's volume has been filled in this round.
+    pub has_filled_volume: bool,
     /// A discard has ended the redundancy in this round. The other mirror must have every record.
     pub has_discarded_copy: bool,
     /// The last record that a node has made durable.
@@ -105,6 +107,7 @@ impl Deployment {
             has_backup: false,
             is_redundant: false,
             has_latent_damage: false,
+            has_filled_volume: false,
             has_discarded_copy: false,
             acknowledged_sequence: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -405,6 +408,7 @@ impl Deployment {
                 disk.set_capacity(
                     disk.get_used_bytes() + choose_one(&mut self.random, &[0, 4 << 10, 40 << 10]),
                 );
+                self.has_filled_volume = true;
                 self.record_event("a mirror's volume is full");
             }
             11 => self.mirrors[index].disk.set_capacity(UNLIMITED_CAPACITY),

@@ -44,6 +44,8 @@ const FAULT_DURATION: Duration = Duration::from_secs(20);
 const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
 /// After such a stall, requests are refused at once until the checkpoint that waited for it is published.
 const MAX_OVERLOAD_AFTER_STALL: Duration = Duration::from_millis(250);
+/// The node learns of a mirror's free space with its next snapshot.
+const MAX_SPACE_REPORT_DELAY: Duration = Duration::from_secs(5);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]
@@ -277,6 +279,7 @@ impl<'a> Round<'a> {
     }
 
     async fn run_nodes(&self, world: &mut World) -> Result<()> {
+        self.deployment.borrow_mut().has_filled_volume = false;
         world.model.tolerated_codes =
             Vec::from_iter(self.plan.has_node_fault.then_some(ErrorCode::Unavailable));
         if self.plan.has_node_fault {
@@ -412,6 +415,7 @@ impl<'a> Round<'a> {
     }
 
     /// Accepts `OVERLOADED` only in a round's period of faults, once a record is unconfirmed for [`MIN_OVERLOADING_STALL`].
+    /// Accepts `STORAGE_FULL` only in that period, once a mirror's volume has been filled.
     async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
         let (engine, mut pending_records) = (&process.engine, PendingRecords::default());
         let mut overload_end_time = Instant::now();
@@ -425,7 +429,12 @@ impl<'a> Round<'a> {
             let has_faults = self.plan.fault_probability > 0.0
                 && Instant::now() < self.fault_end_time.get() + Duration::from_secs(1);
             let codes = &mut process.model.borrow_mut().tolerated_codes;
-            codes.retain(|code| *code != ErrorCode::Overloaded);
+            codes.retain(|code| !matches!(code, ErrorCode::Overloaded | ErrorCode::StorageFull));
+            if self.deployment.borrow().has_filled_volume
+                && Instant::now() < self.fault_end_time.get() + MAX_SPACE_REPORT_DELAY
+            {
+                codes.push(ErrorCode::StorageFull);
+            }
             if has_faults && Instant::now() < overload_end_time {
                 codes.push(ErrorCode::Overloaded);
             }

@@ -1,11 +1,20 @@
 //! Mirrors whose volumes are too small for two copies of the store, or whose snapshots are late.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use tokio::time::{sleep, timeout};
-use xalog_platform::{simulated_disk::Fault, simulated_scheduler::build_runtime};
+use xalog_engine::Engine;
+use xalog_mirror::drop_mirrors_offline;
+use xalog_platform::{
+    simulated_disk::{Fault, SimulatedDisk},
+    simulated_scheduler::build_runtime,
+};
+use xalog_proto::{Completion, ErrorCode, Operation, Response, Xid};
+use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
-use crate::mirror_setup::{CAPACITY, DEADLOCK_TIMEOUT, Setup, count_rows, start_with_outdated_mirror};
+use crate::mirror_setup::{
+    CAPACITY, DEADLOCK_TIMEOUT, Setup, count_rows, drop_mirror, start_idle_store, start_with_outdated_mirror,
+};
 
 /// Mirrors at over 72% of their capacity, on which every segment has a dead value.
 async fn start_fragmented_store(mirror_count: usize) -> Setup {
@@ -162,5 +171,103 @@ fn a_full_mirror_keeps_its_copy_while_the_other_does_not_answer() {
         sleep(Duration::from_secs(5)).await;
         setup.stop_mirror(1);
         check_copy_survives_full_volume(&setup).await;
+    });
+}
+
+#[test]
+fn the_only_mirror_can_be_dropped_while_the_volume_of_the_node_is_full() {
+    for node_state in ["running", "starting", "stopped"] {
+        build_runtime().block_on(async {
+            let mut setup = start_idle_store(1).await;
+            setup.stop_mirror(0);
+            setup.node_disk.take_free_space();
+            if node_state == "running" {
+                drop_mirror(setup.get_node(), 0, true).await.unwrap();
+            } else if node_state == "starting" {
+                setup.crash_node();
+                setup.start_node_without_first_mirror(true).await;
+            } else {
+                setup.crash_node();
+                let environment = setup.create_environment(&setup.node_disk);
+                drop_mirrors_offline(&environment, Path::new(DATA_DIRECTORY), &["0".into()], true).unwrap();
+                setup.open_engine(setup.create_node_with_mirrors(0..0)).await;
+            }
+            setup.wait_for("the audit", setup.audit_rows(setup.get_engine())).await;
+        });
+    }
+}
+
+#[test]
+fn a_mirror_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volume() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(2, 100 * CAPACITY).await;
+        setup.write_rows(0..600, Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.stop_mirror(0);
+        let index_directory = Path::new(DATA_DIRECTORY).join("index");
+        setup.overwrite_rows(600).await;
+        sleep(Duration::from_secs(60)).await;
+        // The index of either copy fits beside a second checkpoint, but both do not.
+        let measure_index = |disk: &SimulatedDisk| -> u64 {
+            let paths = disk.list_files(&index_directory).into_iter();
+            paths.map(|path| (disk.read_file(path).len() as u64).next_multiple_of(4096)).sum()
+        };
+        let sizes = [&setup.node_disk, &setup.mirror_disks[0]].map(measure_index);
+        setup.mirror_disks[0].add_volume(&index_directory, sizes[0] + sizes[1] - (12 << 10));
+        setup.start_mirror(0);
+        setup.wait_for_mirror().await;
+        setup.audit_mirror().await;
+    });
+}
+
+/// Returns false for `STORAGE_FULL`.
+async fn try_commit(engine: &Engine, name: String, operation: Operation) -> bool {
+    let xid = Xid { global_transaction_id: name.into_bytes(), ..Xid::default() };
+    let (request, client) = (build_execute(xid, vec![operation], Completion::Commit), "client".into());
+    match timeout(DEADLOCK_TIMEOUT, engine.handle_durably(request, &client)).await.expect("a commit hangs") {
+        Ok(Response::Execute(_)) => true,
+        Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull => false,
+        response => panic!("{response:?}"),
+    }
+}
+
+#[test]
+fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        let (engine, mut row_count) = (setup.get_engine(), 0u64);
+        let put_row = async |name: &str, number: u64| {
+            sleep(Duration::from_millis(100)).await;
+            let key = format!("row{number}");
+            try_commit(engine, format!("{name}{number}"), build_put(key.as_bytes(), &[1; 7000])).await
+        };
+        while put_row("fill", row_count).await {
+            row_count += 1;
+        }
+        assert!(row_count > count_rows(60), "only {row_count} rows fit");
+        assert!(try_commit(engine, "delete".into(), build_delete(b"row0")).await);
+
+        // The idle node notices that the volume has grown.
+        sleep(Duration::from_secs(60)).await;
+        setup.mirror_disks[0].set_capacity(2 * CAPACITY);
+        sleep(Duration::from_secs(60)).await;
+        for number in row_count..row_count + count_rows(50) {
+            assert!(put_row("after", number).await);
+        }
+    });
+}
+
+/// An open bug: see `journal/bugs/k34-full-mirror-stops-store.md`.
+#[test]
+#[should_panic(expected = "a commit hangs")]
+fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
+    build_runtime().block_on(async {
+        let mut setup = Setup::start(1, CAPACITY).await;
+        setup.write_rows(0..count_rows(50), Some(1)).await;
+        sleep(Duration::from_secs(60)).await;
+        setup.mirror_disks[0].take_free_space();
+        for key in 0..count_rows(50) {
+            try_commit(setup.get_engine(), format!("delete{key}"), build_delete(&key.to_be_bytes())).await;
+        }
     });
 }

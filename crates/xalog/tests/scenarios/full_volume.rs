@@ -418,6 +418,45 @@ async fn a_volume_without_a_free_inode_serves_restarts_and_decisions() {
     setup.check_recovery().await;
 }
 
+impl Setup {
+    /// Makes a `cp -al` copy of the data directory, and fills the volume.
+    fn link_copy_and_fill_volume(&self) {
+        let copy_path = self.node.volume.get_directory().join("copy");
+        run_command(Command::new("cp").arg("-al").arg(&self.node.process.data_directory).arg(copy_path))
+            .unwrap();
+        self.allocate_free_space();
+        fs::File::open(self.get_filler_path()).unwrap().sync_all().unwrap();
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_store_with_a_hard_linked_copy_starts_on_a_full_volume() {
+    let mut setup = Setup::start(FileSystemType::Ext4, Load::new(1, 1000, 1)).await;
+    setup.node.process.kill().unwrap();
+    setup.link_copy_and_fill_volume();
+    setup.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    commit_branches(&setup.node.create_client(), &setup.in_doubt_names[..10]).await;
+}
+
+/// An open bug: see `journal/bugs/k48-no-space-to-copy-linked-head.md`.
+#[tokio::test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the node has exited")]
+async fn a_node_without_a_reserve_waits_for_the_space_to_copy_a_hard_linked_head() {
+    let setup = Setup::start(FileSystemType::Ext4, Load::new(1, 1000, 1)).await;
+    let client = setup.node.connect_fail_fast_client().await;
+    // The blocks stay allocated under the new name.
+    let reserve_path = setup.node.process.data_directory.join("reserve");
+    setup.allocate_free_space();
+    fs::rename(reserve_path, setup.node.volume.get_directory().join("taken")).unwrap();
+    let head_path = setup.node.process.data_directory.join("log/head-000000000000.segment");
+    fs::hard_link(head_path, setup.node.volume.get_directory().join("link")).unwrap();
+    let commit = client.commit(create_commit(&setup.in_doubt_names[0]));
+    let result = tokio::time::timeout(LONG_TIMEOUT, commit).await;
+    assert!(!matches!(result, Ok(Err(_))), "the node has exited: {result:?}");
+}
+
 #[tokio::test]
 #[ignore = "needs root"]
 async fn a_reserve_that_a_copy_made_sparse_is_allocated_again() {

@@ -1,0 +1,54 @@
+//! The reserve of a directory whose engine is not open.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use xalog_log::LogError;
+use xalog_platform::Environment;
+
+use super::{Reserve, ReservedFileSystem, reserved_file_system::VOTE_RESERVE_BYTES};
+use crate::recovery::attach_reserve;
+
+/// Returns an environment whose writes may use the reserve, which the next start refills. The caller holds the
+/// directory's lock.
+pub fn use_reserve(environment: &Environment, data_directory: &Path) -> Environment {
+    attach_reserve(environment.clone(), data_directory).0
+}
+
+/// A group's follower uses the reserve that it had as the leader. Deleting the file instead would leave a leader
+/// that restarts on a full volume without one.
+pub struct FollowerReserve {
+    /// Its writes may use the reserve, except the part for the member's votes.
+    pub environment: Environment,
+    reserve: Arc<Reserve>,
+    is_loaded: AtomicBool,
+}
+
+impl FollowerReserve {
+    /// Changes nothing.
+    pub fn new(environment: &Environment, data_directory: &Path) -> Self {
+        let (file_system, (_, reserve)) =
+            (environment.file_system.clone(), attach_reserve(environment.clone(), data_directory));
+        let file_system =
+            Arc::new(ReservedFileSystem { file_system, reserve: reserve.clone(), is_follower: true });
+        Self {
+            environment: Environment { file_system, ..environment.clone() },
+            reserve,
+            is_loaded: AtomicBool::new(false),
+        }
+    }
+
+    /// Sets aside the space for votes. The caller holds the lock of the directory, which must have a copy of the
+    /// store: an empty one with a reserve is refused.
+    pub fn refill(&self) -> Result<(), LogError> {
+        if !self.is_loaded.swap(true, Ordering::Relaxed) {
+            self.reserve.load_files()?;
+        }
+        self.reserve.refill_to(VOTE_RESERVE_BYTES)
+    }
+}

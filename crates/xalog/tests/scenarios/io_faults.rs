@@ -1,9 +1,14 @@
 //! One failed sync, failed write or short write in a real process, followed by power loss.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use xalog_client::{Client, operation::*};
+use xalog_log::{
+    IDENTITY_FILE_NAME, Identity, MANIFEST_FILE_NAME, Manifest, SegmentId,
+    batch::{BLOCK_SIZE, BatchHeader, SegmentTag},
+    metadata_file,
+};
 use xalog_proto::ErrorCode;
 
 use crate::{fixture::*, support::*, tracer::Tracer};
@@ -28,18 +33,22 @@ fn limit_file_size(node: &TestNode, size: Option<u64>) {
     prlimit(process_id, Resource::Fsize, Rlimit { current: size, maximum: None }).unwrap();
 }
 
-/// Returns the end of the first segment's batches, once the idle log has written its marker.
+/// Returns the end of the first segment's batches, once the last is a marker and the manifest records its position.
 async fn wait_for_idle_log(node: &TestNode) -> u64 {
     let path = &node.list_files("log", "head-")[0];
-    let find_end = || fs::read(path).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
-    let mut end = 0;
-    wait_until("the log is idle", async || {
-        end = find_end();
-        tokio::time::sleep(Duration::from_millis(400)).await;
-        end == find_end()
-    })
-    .await;
-    (end as u64).next_multiple_of(4096)
+    let find_end = || {
+        let read_file = |name| fs::read(path.with_file_name(name)).unwrap();
+        let identity: Identity = metadata_file::decode(&read_file(IDENTITY_FILE_NAME), path).unwrap();
+        let manifest: Manifest = metadata_file::decode(&read_file(MANIFEST_FILE_NAME), path).unwrap();
+        let (bytes, tag) =
+            (fs::read(path).unwrap(), SegmentTag::new(identity.salt, SegmentId::from_head_number(0)));
+        let parse_header = |offset| Some((offset, BatchHeader::parse(&bytes[offset..], tag, offset as u32)?));
+        let (offset, header) = (0..bytes.len()).step_by(BLOCK_SIZE).rev().find_map(parse_header)?;
+        let is_idle = header.body_length == 0 && header.first_sequence == manifest.synced_sequence + 1;
+        is_idle.then_some((offset + BLOCK_SIZE) as u64)
+    };
+    wait_until("the log is idle", async || find_end().is_some()).await;
+    find_end().unwrap()
 }
 
 async fn run_step(node: &TestNode, client: &Client, step: Step) -> bool {

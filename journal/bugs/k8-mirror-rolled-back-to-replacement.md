@@ -20,7 +20,7 @@ N's memory and disk, M's disk and every message between them are equal in A and 
 
 The same pair covers three neighbours:
 
-- N restarts too. It then knows of a confirmation only from a later marker or 32 later batches, so the image may lack the batches just before N's crash. A sync of each confirmation would close that part, at twice the latency, and leave B.
+- N restarts too. It then knows of a confirmation only from a later marker or 32 later batches, so the image may lack the batches just before N's crash. The simulation showed that a marker in the last block of a segment does not count, because it looks like any other end of a segment. A sync of each confirmation would close that part, at twice the latency, and leave B.
 - One of two mirrors is promoted, and the other is rolled back to its last confirmation to N. In A, the first has lost its disk.
 - S has dropped M with the risk accepted, and cannot reach it.
 

@@ -35,10 +35,15 @@ impl Round<'_> {
     pub(super) async fn outdate_mirror_images(&self, node: &NodeProcess, engine: &Engine) -> Result<()> {
         self.takes_images.set(false);
         let confirm_batch = async {
-            engine.get_log().wait_until_durable(engine.request_batch()).await?;
-            self.wait_for_redundancy(node, engine).await;
-            sleep(MARKER_DELAY).await;
-            Ok(())
+            loop {
+                engine.get_log().wait_until_durable(engine.request_batch()).await?;
+                self.wait_for_redundancy(node, engine).await;
+                sleep(MARKER_DELAY).await;
+                // A marker in the last block of a segment looks like any other end of one, and proves nothing.
+                if engine.get_log().get_tip().next_batch.offset > 0 {
+                    return Ok(());
+                }
+            }
         };
         timeout(LIVENESS_TIMEOUT, confirm_batch).await.context("the mirrors do not confirm a batch")?
     }
@@ -62,6 +67,8 @@ impl Round<'_> {
         }
         deployment.empty_mirror(index);
         (deployment.mirrors[index].disk, deployment.has_latent_damage) = (image, true);
+        // The rollback is a loss of its own, after which no mirror need have every record.
+        deployment.has_discarded_copy = false;
         deployment.record_event("a replaced node finds an old mirror");
         Some(index)
     }

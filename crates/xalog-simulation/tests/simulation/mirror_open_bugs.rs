@@ -1,9 +1,9 @@
-//! Executions that look like correct ones to every surviving process. Each test states the promise, and is expected
-//! to fail. `journal/bugs/` has the proofs.
+//! Open bugs of mirrors. Each test states the promise, and is expected to fail. `journal/bugs/` has the reasons.
 
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
+use xalog_log::SegmentId;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 
 use crate::mirror_setup::{START_TIMEOUT, add_mirror, drop_mirror, start_idle_store, try_start};
@@ -60,5 +60,21 @@ fn a_disk_from_before_the_first_mirror_does_not_serve_alone() {
         setup.node_disk = image;
         let result = try_start(&setup.create_node_with_mirrors(0..0)).await;
         assert!(!matches!(result, Some(Ok(()))), "an old disk serves alone");
+    });
+}
+
+#[test]
+#[should_panic(expected = "DataCorrupted")]
+fn damage_to_a_cleaner_output_that_no_mirror_has_is_repaired() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.write_rows(0..20, Some(7)).await;
+        sleep(Duration::from_secs(5)).await;
+        setup.network.state.lock().file_delay = START_TIMEOUT;
+        let log = setup.get_engine().get_log();
+        setup.get_engine().clean_segments(vec![SegmentId::from_head_number(1)]).await.unwrap();
+        let output = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
+        setup.node_disk.flip_bit(log.get_segment_path(output), 1000, 0);
+        setup.audit_rows(setup.get_engine()).await;
     });
 }

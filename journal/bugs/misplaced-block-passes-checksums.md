@@ -11,11 +11,11 @@ Scripts: storage/misdirected-block-returns-old-value, storage/foreign-block-pars
   values alone.
 - **Fix:** Format version 3 binds the checksum of each record and value to its segment and offset; see
   `checksum_seed.rs`. A batch of an earlier version has no seed, so if its checksum fails, a head segment must have
-  consecutive sequence numbers, and a sealed one is neither cleaned nor used for a rebuild. A misplaced value within
+  consecutive sequence numbers, and a sealed one is neither cleaned nor used for a rebuild unless damaged values explain the mismatch. A misplaced value within
   such an old segment still passes until the cleaner rewrites it. Costs: a multiplication for each value, and the
   cleaner computes each batch checksum. Options that lost: the version cannot be covered, because a prepare record does
   not know it; a boundary in the manifest between old and new data would have to be kept equal on all copies; and
   predicting the segment of a staged payload fails under load, so such a batch has a random seed.
 - **Test:** `xalog-engine/tests/engine/misplaced_blocks.rs`: `an_older_value_of_the_same_key_fails_its_checksum`,
   `a_foreign_record_stops_the_cleaner_and_a_rebuild_instead_of_hiding_a_prepare_record`; `format.rs`:
-  `a_damaged_sealed_batch_of_an_earlier_version_is_not_cleaned`.
+  `a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cleaned`.

@@ -12,6 +12,7 @@ use xalog_log::{
 };
 
 use crate::format::records::{LiveList, LogRecord, SegmentSummary};
+use crate::format::value_damage::has_only_value_damage;
 
 /// The horizon of a segment of live lists, which holds nothing that a record could overwrite.
 pub const LIVE_LIST_SEGMENT_HORIZON: u64 = u64::MAX;
@@ -89,7 +90,7 @@ impl LiveListReader {
             }
             let mut reader = directory.open_reader(segment)?;
             while let Some(batch) = reader.read_next_batch()? {
-                batch.check_record_positions()?;
+                batch.check_record_positions(has_only_value_damage)?;
                 for record in batch.parse_records() {
                     let record = record?;
                     if let LogRecord::LiveList(LiveList { segment, horizon, .. }) = record.decode()?

@@ -42,7 +42,7 @@ pub use manifest::{
 };
 pub use pin::SegmentPin;
 pub use queue::Appended;
-pub use reader::{Batch, SegmentReader};
+pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};
 pub use replication::{

@@ -25,6 +25,9 @@ pub struct Batch<'a> {
     path: &'a Path,
 }
 
+/// Whether damage to values alone explains a batch's checksum. Only the log's user knows where they are.
+pub type ValueDamageCheck = fn(&Batch<'_>) -> bool;
+
 impl<'a> Batch<'a> {
     /// Returns `None` unless `bytes` start with a whole batch that was written for `location`.
     pub fn parse(bytes: &'a [u8], tag: SegmentTag, location: Location) -> Option<Self> {
@@ -41,14 +44,25 @@ impl<'a> Batch<'a> {
         crc32c::crc32c(self.get_body()) == self.header.body_checksum
     }
 
+    /// Whether `differences` account for the whole mismatch of the batch's checksum. Each is an offset in the
+    /// segment, and the XOR by which damage has changed a CRC that runs up to there. A CRC is linear, so that
+    /// change reaches the batch's checksum shifted by the bytes that follow.
+    pub fn is_mismatch_explained(&self, differences: impl Iterator<Item = (u32, u32)>) -> bool {
+        let body_end = self.location.offset + BATCH_HEADER_SIZE as u32 + self.header.body_length;
+        let shift =
+            |(offset, difference)| crc32c::crc32c_combine(difference, 0, (body_end - offset) as usize);
+        differences.map(shift).fold(crc32c::crc32c(self.get_body()), |left, right| left ^ right)
+            == self.header.body_checksum
+    }
+
     pub fn to_damage_error(&self) -> LogError {
         LogError::from_corruption(self.path, self.location.offset, "batch is damaged")
     }
 
     /// Fails if a record that parses could belong elsewhere, and hide the one that was written here. Without a
     /// seed only the batch's checksum excludes that, or in a head segment the sequence numbers.
-    pub fn check_record_positions(&self) -> Result<(), LogError> {
-        if self.header.seed != ChecksumSeed::UNBOUND || self.is_intact() {
+    pub fn check_record_positions(&self, has_only_value_damage: ValueDamageCheck) -> Result<(), LogError> {
+        if self.header.seed != ChecksumSeed::UNBOUND || self.is_intact() || has_only_value_damage(self) {
             Ok(())
         } else if self.location.segment.is_head() {
             self.visit_records_in_sequence(self.header.first_sequence, |_| Ok(())).map(drop)

@@ -6,6 +6,7 @@ use crate::{
     directory::LogDirectory,
     error::LogError,
     manifest::Incarnation,
+    reader::ValueDamageCheck,
     record::Record,
     replication::LogTip,
     segment::{LogPosition, SegmentId},
@@ -26,16 +27,17 @@ pub struct SegmentScanner<'a> {
     /// Only one thread at a time buffers a batch above [`MAX_SMALL_BATCH_LENGTH`].
     large_batch_lock: Mutex<()>,
     is_background: bool,
+    has_only_value_damage: ValueDamageCheck,
 }
 
 impl<'a> SegmentScanner<'a> {
-    pub fn new(directory: &'a LogDirectory) -> Self {
-        Self { directory, large_batch_lock: Mutex::default(), is_background: false }
+    pub fn new(directory: &'a LogDirectory, has_only_value_damage: ValueDamageCheck) -> Self {
+        Self { directory, large_batch_lock: Mutex::default(), is_background: false, has_only_value_damage }
     }
 
     /// For a log that is being written, whose syncs must not queue behind the scan.
-    pub fn new_background(directory: &'a LogDirectory) -> Self {
-        Self { is_background: true, ..Self::new(directory) }
+    pub fn new_background(directory: &'a LogDirectory, has_only_value_damage: ValueDamageCheck) -> Self {
+        Self { is_background: true, ..Self::new(directory, has_only_value_damage) }
     }
 
     /// Calls `visitor` on each record of `segment`, up to `end` if that lies in it. All of those must be
@@ -57,7 +59,7 @@ impl<'a> SegmentScanner<'a> {
             }
             let Some(batch) = reader.read_next_batch()? else { return Ok(head) };
             if !segment.is_head() {
-                batch.check_record_positions()?;
+                batch.check_record_positions(self.has_only_value_damage)?;
                 batch.parse_records().try_for_each(|record| visitor(record?))?;
                 continue;
             }

@@ -17,6 +17,7 @@ use xalog_log::{IoAction, IoContext, LogError, LogPosition, SegmentId, SegmentSc
 use xalog_platform::{file_system::FileSystem, parallel::run_jobs, thread_priority::ThreadPriority};
 use xalog_proto::ErrorCode;
 
+use crate::format::value_damage::has_only_value_damage;
 use crate::{
     background::trigger::Trigger,
     checkpoint::Checkpointer,
@@ -213,7 +214,8 @@ async fn read_lost_entries(
     let is_needed =
         |segment: &SegmentId| plan.has_lost_keys() && (!segment.is_head() || *segment <= end.batch.segment);
     let check_cancelled = || Ok(store.check_running()?);
-    let (scanner, mut collectors) = (SegmentScanner::new_background(store.log), sort.create_collectors());
+    let (scanner, mut collectors) =
+        (SegmentScanner::new_background(store.log, has_only_value_damage), sort.create_collectors());
     run_jobs(
         &mut collectors,
         store.log.list_segments().into_iter().filter(is_needed),

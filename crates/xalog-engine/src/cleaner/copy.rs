@@ -22,6 +22,7 @@ use super::{
 };
 use crate::{
     error::StoreError,
+    format::value_damage::has_only_value_damage,
     format::{
         keys::{KeyRange, describe_key},
         records::{
@@ -134,7 +135,7 @@ impl<'a> Copier<'a> {
                 if self.store.may_have_mirrors() {
                     return Err(damaged(batch.to_damage_error()));
                 }
-                batch.check_record_positions().map_err(damaged)?;
+                batch.check_record_positions(has_only_value_damage).map_err(damaged)?;
             }
             self.copy_batch(&batch).await?;
             self.due_time += Duration::from_secs_f64(batch.bytes.len() as f64 / self.plan.read_rate);

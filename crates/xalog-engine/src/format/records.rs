@@ -298,6 +298,21 @@ pub fn list_row_entries(rows: &[RelocatedRow], mut payload: Location) -> impl It
     })
 }
 
+/// The index entries that `record` writes, or will write if its branch commits.
+pub(crate) fn list_written_entries<'a>(record: &Record<'_>, content: &'a LogRecord) -> Vec<(&'a Key, Entry)> {
+    let payload = get_payload_location(record);
+    let list_entries = |keys| {
+        let writes = list_writes(keys, payload);
+        writes.map(|write| (write.key, Entry { version: record.sequence, value: write.value })).collect()
+    };
+    match content {
+        LogRecord::Prepare(vote) => list_entries(&vote.keys),
+        LogRecord::Update { writes, .. } => list_entries(writes),
+        LogRecord::Rows(rows) => list_row_entries(rows, payload).collect(),
+        _ => Vec::new(),
+    }
+}
+
 pub fn get_payload_location(record: &Record<'_>) -> Location {
     record.location.advance_by(record.get_payload_offset())
 }

@@ -6,7 +6,7 @@ use xalog_index::{Index, IndexError, IndexOptions};
 use xalog_log::{LogError, Record, SegmentReader};
 use xalog_platform::Environment;
 
-use super::list_written_entries;
+use crate::format::records::list_written_entries;
 use crate::{
     error::StoreError,
     format::records::{decode_record, is_value_intact},

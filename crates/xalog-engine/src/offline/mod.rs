@@ -17,7 +17,6 @@ pub use dump::{DumpedKey, DumpedRecord};
 pub use file_check::{TableChecker, is_segment_intact};
 pub use overlay::create_overlay;
 pub use verify::{Fault, Impact, Verification};
-use xalog_index::{Entry, Key};
 use xalog_log::{
     IoAction, IoContext, Location, LogDirectory, LogEnd, LogError, LogOptions, MANIFEST_FILE_NAME, Manifest,
     Record, RecoveringLog, SegmentId, SegmentReader, StoreId, TornTail, batch::BLOCK_SIZE, metadata_file,
@@ -27,7 +26,7 @@ use xalog_platform::Environment;
 use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
-    format::records::{LogRecord, decode_record, get_payload_location, list_row_entries, list_writes},
+    format::records::{LogRecord, decode_record},
     options::EngineOptions,
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},
@@ -211,20 +210,5 @@ impl OfflineStore {
         file.first_failure.get().map_or(Ok(()), |(offset, cause)| {
             visit(to_damage(*offset as u32, format!("the file cannot be read to its end: {cause}")))
         })
-    }
-}
-
-/// The index entries that `record` writes, or will write if its branch commits.
-fn list_written_entries<'a>(record: &Record<'_>, content: &'a LogRecord) -> Vec<(&'a Key, Entry)> {
-    let payload = get_payload_location(record);
-    let list_entries = |keys| {
-        let writes = list_writes(keys, payload);
-        writes.map(|write| (write.key, Entry { version: record.sequence, value: write.value })).collect()
-    };
-    match content {
-        LogRecord::Prepare(vote) => list_entries(&vote.keys),
-        LogRecord::Update { writes, .. } => list_entries(writes),
-        LogRecord::Rows(rows) => list_row_entries(rows, payload).collect(),
-        _ => Vec::new(),
     }
 }

@@ -15,13 +15,13 @@ use xalog_log::{Location, LogError, Record, SegmentId};
 use xalog_platform::file_system::ReadMode;
 use xalog_platform::parallel::run_jobs;
 
-use super::{Item, OfflineStore, list_written_entries, salvage::is_device_error};
+use super::{Item, OfflineStore, salvage::is_device_error};
 use crate::{
     checkpoint::CHECKPOINT_FILE_NAME,
     error::StoreError,
     format::{
         keys::{OUTCOME_SPACE, ROW_SPACE, to_successor, to_user_key},
-        records::{Decision, LogRecord, is_value_intact, unpack_decisions},
+        records::{Decision, LogRecord, is_value_intact, list_written_entries, unpack_decisions},
     },
     state::values::read_stored_value,
 };

@@ -11,6 +11,7 @@ use xalog_index::{Entry, Index, Value};
 use xalog_log::{IoAction, IoContext, LogError, RecoveringLog, ReplayCursor, SegmentId, SegmentScanner};
 use xalog_platform::{Environment, file_system::ReadMode, parallel::run_jobs};
 
+use crate::format::value_damage::has_only_value_damage;
 use crate::{
     checkpoint::remove_checkpoint,
     error::StoreError,
@@ -33,7 +34,7 @@ fn collect_records(
     progress: &RecoveryProgress,
 ) -> Result<(), StoreError> {
     let directory = log.get_directory().clone();
-    let scanner = SegmentScanner::new(&directory);
+    let scanner = SegmentScanner::new(&directory, has_only_value_damage);
     let heads = run_jobs(collectors, log.list_complete_segments()?, |collector, (segment, length)| {
         let head = scanner.scan_segment(segment, None, |record| collector.add_record(&record));
         progress.completed_bytes.fetch_add(length.into(), Ordering::Relaxed);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::{
     sync::oneshot,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use xalog_index::Key;
 use xalog_proto::ErrorCode;
@@ -84,30 +84,36 @@ impl OperationExecutor<'_> {
 
     /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
-        let hold = self.node.locks.get_oldest_hold(key);
-        let holder_start_time = hold.as_ref().and_then(|hold| hold.retry_start_time);
+        let locks = &self.node.locks;
+        let holder_start_time = locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
         let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
         let deadline = self.start_lock_timeout().min(Instant::now() + wait_timeout);
         let (release_signal, release) = oneshot::channel();
-        let restart = {
+        let (may_restart, takes_lock) = {
             let mut workspace = self.lock_workspace().ok()?;
             workspace.release_signal = Some(release_signal);
-            let stall_time = hold.map_or_else(Instant::now, |hold| hold.grant_time) + STALLED_HOLD_TIME;
             let has_other_lock =
                 !workspace.ranges.is_empty() || workspace.keys.keys().any(|other| other != key);
             let takes_lock = workspace.keys.contains_key(key) || workspace.range_wait_key.is_some();
-            (self.is_restartable && has_other_lock && stall_time < deadline)
-                .then_some((stall_time, takes_lock))
+            (self.is_restartable && has_other_lock, takes_lock)
         };
-        let result = tokio::select! {
+        let wait_for_stall = async {
+            loop {
+                let hold_age =
+                    locks.get_oldest_hold(key).map_or(Duration::ZERO, |hold| hold.grant_time.elapsed());
+                if hold_age >= STALLED_HOLD_TIME {
+                    break;
+                }
+                sleep(STALLED_HOLD_TIME - hold_age).await;
+            }
+        };
+        tokio::select! {
             biased;
-            result = timeout_at(restart.map_or(deadline, |(stall_time, _)| stall_time), future) => result.ok(),
-            _ = release => return None,
-        };
-        self.stalled_wait = restart
-            .filter(|_| result.is_none())
-            .map(|(_, takes_lock)| StalledWait { key: key.clone(), takes_lock });
-        result
+            result = timeout_at(deadline, future) => return result.ok(),
+            _ = release => {}
+            () = wait_for_stall, if may_restart => self.stalled_wait = Some(StalledWait { key: key.clone(), takes_lock }),
+        }
+        None
     }
 
     pub fn refuse_lock_conflict(&self, key: &Key, mode: LockMode) -> RequestError {

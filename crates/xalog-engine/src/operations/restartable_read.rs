@@ -19,7 +19,7 @@ pub struct StalledWait {
 }
 
 impl OperationExecutor<'_> {
-    /// [`Self::run_operations`] for a `Read`. The lock timeout covers all of its attempts.
+    /// [`Self::run_operations`] for a `Read`. The lock timeout covers both of its attempts.
     pub async fn run_read_operations(
         &mut self,
         operations: Vec<Operation>,
@@ -28,14 +28,15 @@ impl OperationExecutor<'_> {
         if !self.is_restartable {
             return self.run_operations(operations).await;
         }
-        loop {
-            let result = self.run_operations(operations.clone()).await;
-            let (Err(refusal), Some(wait)) = (&result, self.stalled_wait.take()) else { return result };
-            Box::pin(self.wait_without_other_locks(wait)).await.map_err(|mut error| {
-                error.error.operation_index = refusal.error.operation_index;
-                error
-            })?;
-        }
+        let result = self.run_operations(operations.clone()).await;
+        let (Err(refusal), Some(wait)) = (&result, self.stalled_wait.take()) else { return result };
+        // Further restarts could alternate between two busy keys, and never end.
+        self.is_restartable = false;
+        Box::pin(self.wait_without_other_locks(wait)).await.map_err(|mut error| {
+            error.error.operation_index = refusal.error.operation_index;
+            error
+        })?;
+        Box::pin(self.run_operations(operations)).await
     }
 
     async fn wait_without_other_locks(&mut self, wait: StalledWait) -> Result<(), RequestError> {

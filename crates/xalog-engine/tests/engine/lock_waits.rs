@@ -136,3 +136,33 @@ async fn bounds_between_two_outcomes_fail_the_increment() {
     let result = node.start("x", vec![Operation { kind: Some(Kind::Increment(increment)) }], Commit).await;
     assert_eq!(get_code(result), ErrorCode::ConditionFailed, "no outcome satisfies it");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_keys_that_are_always_held_ends() {
+    let cases = [
+        (vec![increment("b", 1); 16], 150, get_committed("b"), 160),
+        (vec![put("a", "1"), put("b", "1"), put("a", "1"), put("b", "1")], 250, get("b"), 2000),
+    ];
+    for (writes, hold_time_ms, last_operation, max_duration_ms) in cases {
+        let (node, hold_time) = (TestNode::create(get_small_options()), Duration::from_millis(hold_time_ms));
+        let run_writer = async |(index, write): (usize, &Operation)| {
+            sleep(hold_time * index as u32 / writes.len() as u32).await;
+            for name in (0..).map(|round: u32| format!("{index}/{round}")) {
+                node.start_waiting(&name, vec![write.clone()], Prepare, LONG_TIMEOUT_MS).await.unwrap();
+                sleep(hold_time).await;
+                node.commit(&name).await.unwrap();
+            }
+        };
+        let run_read = async {
+            sleep(PAUSE).await;
+            let operations = vec![get("a"), last_operation];
+            let request = ReadRequest { operations, lock_timeout_ms: Some(max_duration_ms) };
+            node.engine.handle_durably(Request::Read(request), &"test".into()).await.unwrap()
+        };
+        tokio::select! {
+            biased;
+            response = run_read => assert!(matches!(response, Response::Read(_)), "{response:?}"),
+            _ = join_all(writes.iter().enumerate().map(run_writer)) => unreachable!(),
+        }
+    }
+}

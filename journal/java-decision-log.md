@@ -14,7 +14,7 @@ Both managers presume abort: no record means rollback, and so does a failed writ
 | Repair Atomikos's log from outside | Its source also takes a failed open for an empty log, ignores short writes, and syncs no directory |
 | One log of the client's own behind both managers' storage interfaces | Chosen. Both managers stay unmodified: one loads it as an `ObjectStoreAPI`, the other through an `OltpLogFactory` |
 
-`DecisionLog` is a map in memory and a file of checksummed batches. One thread writes, so no caller's interrupt closes the channel, and concurrent commits share a sync. A batch starts on a new 4 KiB block, so a torn write cannot reach an earlier one. After a failed write the file is truncated and synced, or else rewritten, before the failure is reported. On a dead disk those callers wait: Atomikos turns every exception of its log into `RollbackException`, so there is no way to report an unknown outcome.
+`DecisionLog` is a map in memory and a file of checksummed batches. One thread writes, so no caller's interrupt closes the channel, and concurrent commits share a sync. A batch starts on a new 4 KiB block, so a torn write cannot reach an earlier one. The first block holds the synced length, which [tells damage from a torn write](bugs/damaged-log-tail-drops-decisions.md). After a failed write the file is truncated and synced, or else rewritten, before the failure is reported. On a dead disk those callers wait: Atomikos turns every exception of its log into `RollbackException`, so there is no way to report an unknown outcome.
 
 Removals are not awaited. A record that reappears only repeats a commit.
 
@@ -30,11 +30,11 @@ Each start adds a random run ID to the log, and each prepare carries it. A lost 
 | How to find siblings | `Admin.GetTransaction` on every node | Any node that is down would block every orphan |
 | | Store IDs and qualifiers in the context | Chosen: about 100 bytes a sibling in each prepare |
 
-"No sibling has committed" proves nothing alone: PostgreSQL keeps no outcome, and xalog's can expire. An old copy of the log can therefore still split a transaction that has a branch in another resource manager.
+"No sibling has committed" proves nothing alone: PostgreSQL keeps no outcome, and xalog's [can expire](bugs/orphan-ignores-expired-sibling.md), which leaves the orphan to an operator. An old copy of the log can therefore still split a transaction that has a branch in another resource manager.
 
 ## Upgrade
 
-The first start copies the old log's records, and the old log ID as one run, in one batch. It then deletes the ID file. The old records stay, because two JVMs could share Narayana's directory. If the ID file reappears, the old release has run again, and the import is repeated. The old release does not recognize the new contexts, so it leaves those branches alone, but it would roll back their PostgreSQL siblings: downgrade only with nothing in doubt.
+The first start copies the old log's records, and the old log ID as one run, in one batch. It then renames the ID file. The old records stay, because two JVMs could share Narayana's directory. If the ID file reappears, the old release has run again, and the import is repeated. The old release does not recognize the new contexts, so it leaves those branches alone, but it would roll back their PostgreSQL siblings: downgrade only with nothing in doubt.
 
 ## Results
 

@@ -77,6 +77,14 @@ public abstract class ManagerAdapter {
         return false;
     }
 
+    /** Rolls back the branches that the manager has not decided yet. Requires that it will never commit them. */
+    protected final void rollBackBranches(byte[] globalTransactionId) {
+        for (Branch branch : BranchTable.listBranches(new XalogXid(formatId, globalTransactionId, null))) {
+            BranchTable.removeBranch(branch);
+            branch.abort();
+        }
+    }
+
     protected static boolean isXalogResource(XAResource resource) {
         return resource instanceof XalogXaResource;
     }
@@ -94,11 +102,11 @@ public abstract class ManagerAdapter {
     /**
      * Starts to decide the node's orphans, and returns the resource for the manager's recovery. Its recover omits the
      * branches of other logs, and the orphans, which the manager would roll back without asking their siblings.
-     * resourceName is the manager's name for the node, or null if it has none.
+     * resourceName is the manager's name for the node, or null if it has none; the endpoint then stands for it.
      */
     public final XAResource startRecovery(XalogClient client, String resourceName) {
         OpenClients.addClient(client);
-        client.getNode().rememberStore(log, resourceName);
+        client.getNode().rememberStore(log, resourceName == null ? client.getEndpoint() : resourceName);
         OrphanResolver resolver = new OrphanResolver(this, client.getNode());
         resolver.startResolution();
         return new XalogXaResource(client, (xid, encodedContext) -> {

@@ -54,7 +54,7 @@ final class NodeApi {
         operationTimeout = requestTimeout.plus(lockTimeout == null ? NODE_LOCK_TIMEOUT : lockTimeout);
     }
 
-    /** Keeps the store's ID and history in log, and refuses a store that contradicts it. resourceName may be null. */
+    /** Keeps the store's ID and history in log, and refuses a store that contradicts it. */
     void rememberStore(DecisionLog log, String resourceName) {
         StoreMemory memory = new StoreMemory(log, resourceName);
         StreamOpener opener = connection.getOpener();

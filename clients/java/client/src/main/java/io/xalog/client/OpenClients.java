@@ -12,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class OpenClients {
     private static final System.Logger LOGGER = System.getLogger(OpenClients.class.getName());
     private static final Set<XalogClient> CLIENTS = ConcurrentHashMap.newKeySet();
+    /** findClient has failed to reach these. Their OrphanResolver connects them in the background. */
+    private static final Set<XalogClient> UNREACHED_CLIENTS = ConcurrentHashMap.newKeySet();
 
     private OpenClients() {
     }
@@ -29,16 +31,22 @@ final class OpenClients {
 
     static void removeClient(XalogClient client) {
         CLIENTS.remove(client);
+        UNREACHED_CLIENTS.remove(client);
     }
 
-    /** Connects the clients that do not know their store yet, if necessary. Returns null unless one node matches. */
+    /**
+     * Connects the clients that do not know their store yet, if necessary, but waits for each only once: a manager
+     * replays all its records on one thread. Returns null unless one node matches.
+     */
     static XalogClient findClient(String storeId) {
         for (XalogClient client : CLIENTS) {
             try {
-                if (client.getKnownStoreId() == null && listClients(storeId).isEmpty()) {
+                if (client.getKnownStoreId() == null && !UNREACHED_CLIENTS.contains(client)
+                        && listClients(storeId).isEmpty()) {
                     client.getStoreId();
                 }
             } catch (XalogException exception) {
+                UNREACHED_CLIENTS.add(client);
                 LOGGER.log(Level.DEBUG, "cannot get the store ID of " + client, exception);
             }
         }

@@ -22,12 +22,13 @@ final class StoreMemory {
                     .thenComparing(HistoryPoint::getSyncedPosition, Long::compareUnsigned);
 
     private final DecisionLog log;
-    /** Null if the store has no name that is stable across restarts. */
     private final String nameKey;
+    /** Once set, a later client with the same name may replace the ID. Only the log's writer uses it. */
+    private boolean isIdSaved;
 
     StoreMemory(DecisionLog log, String resourceName) {
         this.log = log;
-        nameKey = resourceName == null ? null : "resource/" + resourceName;
+        nameKey = "resource/" + resourceName;
     }
 
     /**
@@ -35,7 +36,7 @@ final class StoreMemory {
      * a rehearsal's copy. A pinned ID replaces the remembered one.
      */
     GetStoreInfoRequest buildCheck(ByteString reportedId, boolean isPinned) {
-        byte[] rememberedId = isPinned || nameKey == null ? null : log.findRecord(nameKey);
+        byte[] rememberedId = isPinned ? null : log.findRecord(nameKey);
         ByteString storeId = rememberedId == null ? reportedId : ByteString.copyFrom(rememberedId);
         GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
         HistoryPoint point = decodePoint(log.findRecord(buildPointKey(storeId)));
@@ -65,7 +66,8 @@ final class StoreMemory {
             changes.put(key, point.toByteArray());
         }
         byte[] storeId = point.getStoreId().toByteArray();
-        if (nameKey != null && !Arrays.equals(log.findRecord(nameKey), storeId)) {
+        isIdSaved |= Arrays.equals(log.findRecord(nameKey), storeId);
+        if (!isIdSaved) {
             changes.put(nameKey, storeId);
         }
     }

@@ -97,6 +97,10 @@ public final class XalogClient extends KeyValueReader implements AutoCloseable {
         return node.read(operations.get());
     }
 
+    String getEndpoint() {
+        return endpoint;
+    }
+
     NodeApi getNode() {
         return node;
     }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.ExecuteRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,22 @@ class RetriesTest extends NodeFixture {
             resource.commit(xid, true);
             throw createRefusal(Duration.ZERO);
         }));
+    }
+
+    @Test
+    void knownBugWorkIsRepeatedAfterASeparateTransactionOnAnotherThread() {
+        assertError(ErrorCode.ERROR_CODE_CONDITION_FAILED, () -> runCounted(TIMEOUT, () -> {
+            runInBackground(() -> {
+                commitLocally(transaction -> transaction.add(KEY, 1));
+                return null;
+            }).get();
+            if (attemptCount == 1) {
+                throw createRefusal(Duration.ZERO);
+            }
+            commitLocally(transaction -> transaction.check(OTHER_KEY, VALUE));
+        }));
+        long commitCount = ByteBuffer.wrap(client.get(KEY)).getLong();
+        KnownBugs.expectFailure("retry-repeats-unobserved-transaction", () -> assertEquals(1, commitCount));
     }
 
     @Test

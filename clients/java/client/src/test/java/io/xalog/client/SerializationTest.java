@@ -9,7 +9,13 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,28 @@ class SerializationTest extends NodeFixture {
         useClient(configureClient(startNode("copy").getEndpoint()).setStoreId(storeId));
         String message = assertThrows(IllegalStateException.class, () -> OpenClients.addClient(client)).getMessage();
         assertTrue(message.contains("both have the store ID " + storeId), message);
+    }
+
+    /** Each wait opens a connection. In an application, only the client's background thread would open more. */
+    @Test
+    void searchForAStoreWaitsForASilentNodeOnlyOnce() throws Exception {
+        XAResource restored = restorePreparedResource();
+        AtomicInteger connectionCount = new AtomicInteger();
+        ServerSocket silentServer = closeAfterTest(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+        runInBackground(() -> {
+            List<Socket> sockets = new ArrayList<>();
+            while (!silentServer.isClosed()) {
+                sockets.add(silentServer.accept());
+                connectionCount.incrementAndGet();
+            }
+            return sockets;
+        });
+        useClient(configureClient("127.0.0.1:" + silentServer.getLocalPort()).setRequestTimeout(Duration.ofSeconds(1)));
+        OpenClients.addClient(client);
+        for (int index = 0; index < 5; index++) {
+            assertXaError(XAException.XAER_RMFAIL, () -> restored.commit(xid, false));
+        }
+        assertTrue(connectionCount.get() <= 1, connectionCount + " connections");
     }
 
     /** The request timeout exceeds that of the test. */

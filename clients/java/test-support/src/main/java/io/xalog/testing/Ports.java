@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-final class Ports {
+public final class Ports {
     // Below the ephemeral range, so that no outgoing connection takes the port while its server is down.
     private static final int FIRST_PORT = 10_000;
     private static final int END_PORT = 32_000;
@@ -20,7 +20,7 @@ final class Ports {
     private Ports() {
     }
 
-    static int findFreePort() throws IOException {
+    public static int findFreePort() throws IOException {
         BindException failure = null;
         for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
             int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);

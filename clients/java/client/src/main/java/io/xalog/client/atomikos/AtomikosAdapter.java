@@ -6,6 +6,7 @@ import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
 import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
+import java.nio.charset.Charset;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.transaction.xa.Xid;
@@ -25,6 +26,8 @@ final class AtomikosAdapter extends ManagerAdapter {
         super(FORMAT_ID, log.getDecisionLog());
         this.log = log;
         earlierTransactionIds = log.listTransactionIds();
+        // Atomikos encodes its XIDs in the default charset.
+        log.setRefusalListener(transactionId -> rollBackBranches(transactionId.getBytes(Charset.defaultCharset())));
         installAdapter();
     }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
@@ -37,6 +38,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private final long maxTimeoutMillis = Configuration.getConfigProperties().getMaxTimeout();
     /** Writes share it. Recovery takes it exclusively, to see every decision that has passed its deadline's check. */
     private final ReadWriteLock scanLock = new ReentrantReadWriteLock();
+    private volatile Consumer<String> refusalListener = transactionId -> { };
 
     private AtomikosLog(DecisionLog log) {
         this.log = log;
@@ -71,12 +73,31 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         return log.listRecords(KEY_PREFIX).keySet();
     }
 
+    /**
+     * listener gets the ID of each transaction whose decision to commit was not written. Atomikos reports that as a
+     * rollback, but sends none, and its recovery waits for max_timeout.
+     */
+    void setRefusalListener(Consumer<String> listener) {
+        refusalListener = listener;
+    }
+
     @Override
     public void write(PendingTransactionRecord record) throws LogWriteException {
+        boolean isRootDecision = record.state == TxState.COMMITTING && record.superiorId == null;
+        try {
+            writeRecord(isRootDecision ? limitExpiry(record) : record);
+        } catch (LogWriteException | IllegalArgumentException exception) {
+            if (isRootDecision && log.findRecord(KEY_PREFIX + record.id) == null) {
+                refusalListener.accept(record.id);
+            }
+            throw exception;
+        }
+    }
+
+    private void writeRecord(PendingTransactionRecord record) throws LogWriteException {
         scanLock.readLock().lock();
         try {
-            boolean isRootDecision = record.state == TxState.COMMITTING && record.superiorId == null;
-            writer.write(isRootDecision ? limitExpiry(record) : record);
+            writer.write(record);
         } finally {
             scanLock.readLock().unlock();
         }

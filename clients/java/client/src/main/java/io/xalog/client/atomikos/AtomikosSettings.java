@@ -84,17 +84,20 @@ final class AtomikosSettings {
      * registered resources have no branch of it, and would later roll back the branch on an omitted node.
      */
     static void checkResourceNames(List<String> names) {
-        Path file = resolveFile(".resources");
+        Path file = Path.of(AtomikosLog.resolveLogFile() + ".resources");
+        // Release 0.2 had one file for each log_base_name, which JVMs can now share.
+        Path sourceFile = Files.notExists(file) ? resolveFile(".resources") : file;
         try {
-            List<String> recordedNames = Files.exists(file) ? Files.readAllLines(file) : List.of();
+            List<String> recordedNames = Files.notExists(sourceFile) ? List.of() : Files.readAllLines(sourceFile);
             List<String> missingNames =
                     recordedNames.stream().filter(name -> !name.isBlank() && !names.contains(name)).toList();
             if (!missingNames.isEmpty()) {
                 throw new IllegalStateException("Atomikos's log may have decisions for the resources " + missingNames
                         + "; pass them to Configuration.addResource before init(), or, if their nodes have no branch"
-                        + " in doubt, delete their lines from " + file);
+                        + " in doubt, delete their lines from " + sourceFile);
             }
-            List<String> newNames = names.stream().filter(name -> !recordedNames.contains(name)).toList();
+            List<String> newNames =
+                    names.stream().filter(name -> !sourceFile.equals(file) || !recordedNames.contains(name)).toList();
             if (!newNames.isEmpty()) {
                 file.getParent().toFile().mkdirs();
                 Files.write(file, newNames, CREATE, APPEND, SYNC);

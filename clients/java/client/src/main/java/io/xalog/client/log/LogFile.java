@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -16,18 +17,20 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * A file of checksummed batches, each of which is synced before the next is written. The first is a snapshot, and is
- * synced before the file gets its name. Only the last of the others can therefore be torn; any other invalid batch is
- * damage. A batch starts at a block boundary, so a torn write cannot reach an earlier one.
+ * A file of checksummed batches, each of which is synced before the next is written. A batch starts at a block
+ * boundary, so a torn write cannot reach an earlier one. The first holds the synced length, and the second a snapshot;
+ * both are synced before the file gets its name. Only the last batch can be torn, and only beyond the synced length.
+ * Any other invalid or missing batch is damage.
  *
  * <p>A batch is a CRC-32C, the format marker, its own file offset, the payload's length and the payload.
  */
 class LogFile {
     static final int BLOCK_SIZE = 4096;
-    /** "XDL1" in ASCII. */
-    private static final int FORMAT_MARKER = 0x58444c31;
+    /** "XDL2" in ASCII. */
+    private static final int FORMAT_MARKER = 0x58444c32;
     private static final int HEADER_SIZE = 4 * Integer.BYTES;
     private static final int REWRITE_INTERVAL_BYTES = 16 << 20;
+    private static final System.Logger LOGGER = System.getLogger(LogFile.class.getName());
 
     private final Path path;
     /** Null until this process has durably replaced the file. */
@@ -58,7 +61,7 @@ class LogFile {
             payloads.add(payload);
             validLength += getBatchSize(payload);
         }
-        boolean isDamaged = payloads.isEmpty();
+        boolean isDamaged = payloads.isEmpty() || validLength < ByteBuffer.wrap(payloads.remove(0)).getInt();
         for (int offset = validLength; offset < content.length; offset += BLOCK_SIZE) {
             isDamaged |= decodeBatch(content, offset) != null;
         }
@@ -105,20 +108,35 @@ class LogFile {
     void rewriteFile(byte[] snapshot) throws IOException {
         close();
         Path newPath = path.resolveSibling(path.getFileName() + ".new");
+        int newLength = BLOCK_SIZE + getBatchSize(snapshot);
         try (FileChannel newChannel = FileChannel.open(newPath, CREATE, TRUNCATE_EXISTING, WRITE)) {
-            writeBatch(newChannel, 0, snapshot);
+            writeSyncedLength(newChannel, newLength);
+            writeBatch(newChannel, BLOCK_SIZE, snapshot);
+            syncChannel(newChannel);
         }
         Files.move(newPath, path, ATOMIC_MOVE);
         syncDirectory(path.getParent());
         channel = FileChannel.open(path, WRITE);
-        snapshotLength = getBatchSize(snapshot);
+        snapshotLength = newLength;
         syncedLength = snapshotLength;
     }
 
     /** After a failure, the batch may survive a crash until it is discarded or the file is rewritten. */
     void appendBatch(byte[] payload) throws IOException {
         writeBatch(channel, syncedLength, payload);
+        syncChannel(channel);
         syncedLength += getBatchSize(payload);
+        try {
+            writeSyncedLength(channel, syncedLength);
+        } catch (IOException exception) {
+            // The batch is durable, and the earlier length is still a lower bound.
+            LOGGER.log(Level.WARNING, "cannot record the synced length of " + path + ": " + exception);
+        }
+    }
+
+    /** Changes one sector, which a disk writes atomically. The next batch's sync or the kernel makes it durable. */
+    private static void writeSyncedLength(FileChannel target, int length) throws IOException {
+        writeBatch(target, 0, ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
     }
 
     /** Needs no free space. After a failure only {@link #rewriteFile} helps, since a repeated sync proves nothing. */
@@ -126,14 +144,13 @@ class LogFile {
         syncChannel(channel.truncate(syncedLength));
     }
 
-    private void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
+    private static void writeBatch(FileChannel target, int offset, byte[] payload) throws IOException {
         ByteBuffer batch = ByteBuffer.allocate(getBatchSize(payload));
         batch.putInt(0).putInt(FORMAT_MARKER).putInt(offset).putInt(payload.length).put(payload);
         batch.putInt(0, computeChecksum(batch.array(), 0, payload.length)).clear();
         while (batch.hasRemaining()) {
             target.write(batch, offset + batch.position());
         }
-        syncChannel(target);
     }
 
     /** Includes the file's length. Tests override it to inject failures. */

@@ -1,6 +1,7 @@
 package io.xalog.client.log;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,19 +49,43 @@ public final class RunHistory {
      * because another JVM may share it.
      */
     public static void importPreviousLog(DecisionLog log, Path idFile, PreviousLog previousLog) throws IOException {
+        copyRecords(log, idFile, previousLog);
+        Files.write(resolveImportMarker(log), EMPTY_VALUE);
+        LogFile.syncDirectory(log.getPath().getParent());
+    }
+
+    /** Whether log has no run although an import has finished before, so that it may replace a lost file. */
+    public static boolean mayReplaceLostLog(DecisionLog log) {
+        return log.listRecords(KEY_PREFIX).isEmpty() && !Files.notExists(resolveImportMarker(log));
+    }
+
+    private static Path resolveImportMarker(DecisionLog log) {
+        return Path.of(log.getPath() + ".imported");
+    }
+
+    private static void copyRecords(DecisionLog log, Path idFile, PreviousLog previousLog) throws IOException {
+        // The file is kept, because Atomikos's does not name its manager, and another may start first.
+        Path importedIdFile = Path.of(idFile + ".imported");
         if (Files.notExists(idFile)) {
             if (log.listRecords(KEY_PREFIX).isEmpty()) {
-                log.writeRecords(previousLog.readRecords());
+                Map<String, byte[]> records = new HashMap<>(previousLog.readRecords());
+                if (!Files.notExists(importedIdFile)) {
+                    addLogId(records, Files.readAllBytes(importedIdFile));
+                }
+                log.writeRecords(records);
             }
             return;
         }
         try (FileChannel lockedFile = DecisionLog.lockFile(idFile)) {
             Map<String, byte[]> records = new HashMap<>(previousLog.readRecords());
-            String logId = new String(Channels.newInputStream(lockedFile).readAllBytes(), US_ASCII).strip();
-            records.put(KEY_PREFIX + logId, EMPTY_VALUE);
+            addLogId(records, Channels.newInputStream(lockedFile).readAllBytes());
             log.writeRecords(records);
-            Files.delete(idFile);
+            Files.move(idFile, importedIdFile, ATOMIC_MOVE);
         }
+    }
+
+    private static void addLogId(Map<String, byte[]> records, byte[] idFileContent) {
+        records.put(KEY_PREFIX + new String(idFileContent, US_ASCII).strip(), EMPTY_VALUE);
     }
 
     public String getCurrentRunId() {

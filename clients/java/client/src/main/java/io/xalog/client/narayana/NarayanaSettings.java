@@ -24,9 +24,9 @@ import java.util.stream.Stream;
 
 /** Accepts only the configuration of Narayana with which the client is tested. */
 final class NarayanaSettings {
+    static final String JOURNAL_STORE_TYPE = HornetqObjectStoreAdaptor.class.getName();
     private static final String DEFAULT_NODE_IDENTIFIER = "1";
     private static final String DEFAULT_STORE_TYPE = ShadowNoFileLockStore.class.getName();
-    private static final String JOURNAL_STORE_TYPE = HornetqObjectStoreAdaptor.class.getName();
     private static final String XALOG_STORE_TYPE = XalogObjectStore.class.getName();
 
     private final List<String> problems = new ArrayList<>();

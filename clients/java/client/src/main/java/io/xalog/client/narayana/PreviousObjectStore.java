@@ -37,8 +37,10 @@ final class PreviousObjectStore {
         if (type == null) {
             Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
             Path idFile = directory.resolve(idFileName);
-            RunHistory.importPreviousLog(
-                    log, idFile, () -> readFiles(directory.resolve(settings.getLocalOSRoot()), Files.exists(idFile)));
+            Path root = directory.resolve(settings.getLocalOSRoot());
+            // Narayana's other stores create root, so only this directory shows that it has held decisions.
+            boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
+            importStore(log, idFile, wasUsed, () -> readFiles(root));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -48,19 +50,30 @@ final class PreviousObjectStore {
         // Release 0.2 kept the ID of a journal in the journal's directory, which is now that of the log.
         Path idDirectory =
                 store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
-        RunHistory.importPreviousLog(log, idDirectory.resolve(idFileName), () -> readStore(store));
+        // The journal is imported without the user's request, also from a new directory.
+        boolean wasUsed = !type.equals(NarayanaSettings.JOURNAL_STORE_TYPE);
+        importStore(log, idDirectory.resolve(idFileName), wasUsed, () -> readStore(store));
+    }
+
+    /** The old store has the decisions of earlier processes only if it was used, and no later log has been lost. */
+    private static void importStore(DecisionLog log, Path idFile, boolean wasUsed, RunHistory.PreviousLog store)
+            throws IOException {
+        RunHistory.importPreviousLog(log, idFile, () -> {
+            Map<String, byte[]> records = store.readRecords();
+            boolean hasDecision = records.keySet().stream().anyMatch(XalogObjectStore::isTransactionKey);
+            if ((wasUsed || hasDecision || Files.exists(idFile)) && !RunHistory.mayReplaceLostLog(log)) {
+                ProcessHistory.addImportRecord(records);
+            }
+            return records;
+        });
     }
 
     /**
      * Bypasses the store, which takes an empty file or a failed listing for no record. An empty file may be a decision
      * that a crash erased. Narayana cannot load it and marks it as expired, which keeps its branches in doubt.
      */
-    private static Map<String, byte[]> readFiles(Path root, boolean hasIdFile) throws IOException {
+    private static Map<String, byte[]> readFiles(Path root) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
-        // Narayana's other stores create root, so only these show that it has held decisions.
-        if (hasIdFile || Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)))) {
-            ProcessHistory.addImportRecord(records);
-        }
         if (Files.notExists(root)) {
             return records;
         }
@@ -78,7 +91,6 @@ final class PreviousObjectStore {
 
     private static Map<String, byte[]> readStore(ObjectStoreAPI store) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
-        ProcessHistory.addImportRecord(records);
         store.start();
         try {
             InputObjectState types = new InputObjectState();

@@ -30,6 +30,13 @@ record ProcessHistory(DecisionLog log) implements XAResourceOrphanFilter {
 
     void recordCurrentProcess() throws IOException {
         log.writeRecords(Map.of(buildKey(splitUid(new Uid())), new byte[0]));
+        // The time in a process's Uids advances whenever their counter wraps.
+        log.addChangeSource(changes -> {
+            String key = buildKey(splitUid(new Uid()));
+            if (log.findRecord(key) == null) {
+                changes.put(key, new byte[0]);
+            }
+        });
     }
 
     @Override
@@ -54,7 +61,8 @@ record ProcessHistory(DecisionLog log) implements XAResourceOrphanFilter {
         return uid.stringForm().split(":");
     }
 
+    /** Includes the time, because the process ID is a port, which a later process can have too. */
     private static String buildKey(String[] uidFields) {
-        return KEY_PREFIX + String.join(":", uidFields[0], uidFields[1], uidFields[2]);
+        return KEY_PREFIX + String.join(":", uidFields[0], uidFields[1], uidFields[2], uidFields[3]);
     }
 }

@@ -69,6 +69,10 @@ public final class XalogObjectStore implements ObjectStoreAPI {
         return buildTypePrefix(type) + uid.stringForm();
     }
 
+    static boolean isTransactionKey(String key) {
+        return key.startsWith(buildTypePrefix(TRANSACTION_TYPE));
+    }
+
     /** Narayana spells a type both with and without its leading slash. */
     private static String buildTypePrefix(String type) {
         return KEY_PREFIX + (type.startsWith("/") ? type.substring(1) : type) + " ";

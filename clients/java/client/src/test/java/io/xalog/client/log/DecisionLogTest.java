@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DecisionLogTest {
@@ -88,14 +89,21 @@ class DecisionLogTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 17, 20})
     void tornLastBatchIsDiscarded(int writtenByteCount) throws IOException {
-        writeKeys("first", "torn");
-        Files.write(path, Arrays.copyOf(Files.readAllBytes(path), 2 * LogFile.BLOCK_SIZE + writtenByteCount));
+        byte[] syncedContent;
+        try (DecisionLog log = openLog()) {
+            log.writeRecords(Map.of("first", VALUE));
+            syncedContent = Files.readAllBytes(path);
+            log.writeRecords(Map.of("torn", VALUE));
+        }
+        byte[] tornContent = Arrays.copyOf(Files.readAllBytes(path), syncedContent.length + writtenByteCount);
+        System.arraycopy(syncedContent, 0, tornContent, 0, syncedContent.length);
+        Files.write(path, tornContent);
         writeKeys("last");
         assertEquals(Set.of("first", "last"), readKeysFromCopy());
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 12, LogFile.BLOCK_SIZE + 4, LogFile.BLOCK_SIZE + 13, LogFile.BLOCK_SIZE + 18})
+    @ValueSource(ints = {0, 12, LogFile.BLOCK_SIZE + 4, LogFile.BLOCK_SIZE + 13, 2 * LogFile.BLOCK_SIZE + 18})
     void damageBeforeTheLastBatchIsRefused(int offset) throws IOException {
         writeKeys("first", "second");
         byte[] content = Files.readAllBytes(path);
@@ -103,6 +111,21 @@ class DecisionLogTest {
         Files.write(path, content);
         String message = assertThrows(UncheckedIOException.class, () -> DecisionLog.openLog(path)).getMessage();
         assertTrue(message.contains(path.toString()) && message.contains("damaged at offset"), message);
+    }
+
+    /** The log stays open, so nothing depends on a clean stop. */
+    @ParameterizedTest
+    @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+    void lossOfTheLastSyncedBatchesIsRefused(int batchCount, boolean isTruncated) throws IOException {
+        try (DecisionLog log = openLog()) {
+            log.writeRecords(Map.of("first", VALUE));
+            log.writeRecords(Map.of("second", VALUE));
+            byte[] content = Files.readAllBytes(path);
+            byte[] prefix = Arrays.copyOf(content, content.length - batchCount * LogFile.BLOCK_SIZE);
+            Files.write(path, isTruncated ? prefix : Arrays.copyOf(prefix, content.length));
+            String message = assertThrows(UncheckedIOException.class, this::readKeysFromCopy).getMessage();
+            assertTrue(message.contains("damaged at offset " + prefix.length), message);
+        }
     }
 
     @Test

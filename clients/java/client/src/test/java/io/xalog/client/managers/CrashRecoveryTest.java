@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,12 +9,14 @@ import io.xalog.client.log.DecisionLog;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
 import io.xalog.testing.ChildProcess;
+import io.xalog.testing.Ports;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,17 +85,52 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertOutcomes(false);
     }
 
-    private ChildProcess restartWithoutTheLog(Manager manager) throws IOException {
+    private void crashInBookings(Manager manager) throws IOException {
         try (ChildProcess jvm = startManager(manager)) {
             runStep(jvm, "book");
         }
+    }
+
+    private ChildProcess restartWithoutTheLog(Manager manager) throws IOException {
+        crashInBookings(manager);
         Files.move(directory.resolve("log"), directory.resolve("lost-log"));
         return startManager(manager);
     }
 
     @Test
     void narayanaLeavesEveryBranchOfALostLogInDoubt() throws Exception {
-        ChildProcess jvm = restartWithoutTheLog(Manager.NARAYANA);
+        assertScansDecideNothing(restartWithoutTheLog(Manager.NARAYANA));
+    }
+
+    @Test
+    void narayanaTellsALostLogsProcessFromALaterOneWithItsId() throws Exception {
+        jvmOptions.add("-DCoreEnvironmentBean.socketProcessIdPort=" + Ports.findFreePort());
+        // A process's Uids have the second of its start.
+        crashInBookings(Manager.NARAYANA);
+        long crashSecond = Instant.now().getEpochSecond();
+        waitUntil("the next second starts", () -> Instant.now().getEpochSecond() > crashSecond);
+        Files.delete(resolveNarayanaLog());
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
+    }
+
+    @Test
+    void secondImportOfAnOldStoreDoesNotReplaceALostLog() throws Exception {
+        Files.createDirectories(directory.resolve(
+                "log/ShadowNoFileLockStore/defaultStore/StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction"));
+        crashInBookings(Manager.NARAYANA);
+        Files.delete(resolveNarayanaLog());
+        assertScansDecideNothing(startManager(Manager.NARAYANA));
+    }
+
+    @Test
+    void importOfANewJournalDoesNotReplaceALostLog() throws Exception {
+        jvmOptions.add("-DHornetqJournalEnvironmentBean.storeDir=" + directory.resolve("log"));
+        jvmOptions.add("-DObjectStoreEnvironmentBean.objectStoreType="
+                + ApplicationFixture.STORE_PACKAGE + "hornetq.HornetqObjectStoreAdaptor");
+        assertScansDecideNothing(restartWithoutTheLog(Manager.NARAYANA));
+    }
+
+    private void assertScansDecideNothing(ChildProcess jvm) throws Exception {
         // Each lasts at least the orphanSafetyInterval, after which Narayana would roll PostgreSQL's branches back.
         for (int index = 0; index < 4; index++) {
             runStep(jvm, "scan");
@@ -100,14 +138,40 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertBookingsAreAtTheirSteps();
     }
 
-    /** Expected to fail: see journal/bugs/old-log-rolls-back-database-branch.md. */
     @Test
     void knownBugAtomikosRollsBackTheDatabaseBranchesOfALostLog() throws Exception {
         restartWithoutTheLog(Manager.ATOMIKOS);
-        waitUntil("Atomikos rolls back PostgreSQL's branches", () -> queryCount("pg_prepared_xacts") == 0);
+        expectSplitBooking();
+    }
+
+    @Test
+    void knownBugNarayanaRollsBackTheDatabaseBranchesThatACopyOfTheLogLacks() throws Exception {
+        try (ChildProcess jvm = startManager(Manager.NARAYANA)) {
+            runStep(jvm, "scan");
+            Files.copy(resolveNarayanaLog(), directory.resolve("log-copy"));
+            runStep(jvm, "book");
+        }
+        Files.copy(directory.resolve("log-copy"), resolveNarayanaLog(), REPLACE_EXISTING);
+        startManager(Manager.NARAYANA);
+        expectSplitBooking();
+    }
+
+    @Test
+    void knownBugNarayanaKeepsTheRecordOfAFinishedTransaction() throws Exception {
+        crashInBookings(Manager.NARAYANA);
+        ChildProcess jvm = startManager(Manager.NARAYANA);
+        waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
+        runStep(jvm, "scan");
+        runStep(jvm, "scan");
+        expectFailure("k66-narayana-keeps-finished-record", () -> assertEquals(0, countNarayanaRecords()));
+    }
+
+    private void expectSplitBooking() throws Exception {
+        waitUntil("the manager decides PostgreSQL's branches", () -> queryCount("pg_prepared_xacts") == 0);
         String key = new Booking(Participant.NODE_0, Participant.POSTGRES, Step.BETWEEN_COMMITS).getKey();
         assertEquals(1, readCounter(Participant.NODE_0, key));
-        assertEquals(0, readCounter(Participant.POSTGRES, key));
+        expectFailure("old-log-rolls-back-database-branch",
+                () -> assertEquals(1, readCounter(Participant.POSTGRES, key)));
     }
 
     private void assertOutcomes(boolean areAllDecided) throws SQLException {
@@ -138,10 +202,13 @@ class CrashRecoveryTest extends ParticipantsFixture {
         jvm.readUntil("done " + command);
     }
 
+    private Path resolveNarayanaLog() {
+        return DecisionLog.resolveFile(directory.resolve("log"), "test");
+    }
+
     /** Reads a copy, because the manager has locked its log. */
     private long countNarayanaRecords() throws IOException {
-        Path copy = Files.copy(DecisionLog.resolveFile(directory.resolve("log"), "test"),
-                directory.resolve("log-copy"), REPLACE_EXISTING);
+        Path copy = Files.copy(resolveNarayanaLog(), directory.resolve("log-copy"), REPLACE_EXISTING);
         try (DecisionLog log = DecisionLog.openLog(copy)) {
             return log.listRecords("object/").size();
         }

@@ -21,12 +21,29 @@ import java.util.List;
 import java.util.Scanner;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 
 /**
  * An application that changes no setting of its manager, and logs in its working directory. It runs each line of
  * standard input as a command, and prints "result ok" or "result EXCEPTION".
  */
 final class DefaultSettingsProcess {
+    private static final class RollbackObserver extends HookResource {
+        private static final long serialVersionUID = 1L;
+
+        private volatile boolean hasRollback;
+
+        RollbackObserver() {
+            super(null, null);
+        }
+
+        @Override
+        public void rollback(Xid xid) {
+            hasRollback = true;
+        }
+    }
+
+    private final RollbackObserver rollbackObserver = new RollbackObserver();
     private final boolean isNarayana;
     private final List<XalogClient> clients;
     private TransactionManager manager;
@@ -62,6 +79,11 @@ final class DefaultSettingsProcess {
             case "check-interrupt-status" -> assertTrue(Thread.interrupted());
             case "wait-for-rollback-in-prepare" ->
                     manager.getTransaction().enlistResource(new HookResource(this::waitForRollback, null));
+            case "observe-rollback" -> {
+                registerResource("observer", rollbackObserver);
+                manager.getTransaction().enlistResource(rollbackObserver);
+            }
+            case "check-rollback" -> assertTrue(rollbackObserver.hasRollback);
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
             case "read-first" -> clients.get(0).get(new byte[1]);

@@ -117,6 +117,16 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
+    void logIdIsImportedAfterAJvmWithAnotherNameHasStartedInTheDirectory() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");
+        prepareOrphan(Manager.ATOMIKOS, "booking", LOG_ID + "/fedcba9876543210");
+        startApplication(Manager.ATOMIKOS, "jvm", "other").close();
+        startApplication(Manager.ATOMIKOS, "jvm", "booking");
+        waitForOutcome(VALUE);
+    }
+
+    @Test
     void damagedAtomikosLogIsRefused() throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);
         Path log = findFile(".*/tmlog\\d+\\.log");

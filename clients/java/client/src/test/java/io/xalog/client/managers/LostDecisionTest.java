@@ -1,5 +1,7 @@
 package io.xalog.client.managers;
 
+import static io.xalog.client.KnownBugs.expectFailure;
+import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.testing.ChildProcess;
@@ -10,6 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +63,60 @@ class LostDecisionTest extends ApplicationFixture {
         waitForOutcome(VALUE);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void branchStaysInDoubtIfTheCommitOfItsSiblingHasExpired(Manager manager) throws Exception {
+        node = startNode("expiring", "--outcome-retention", "1s");
+        nodes.set(0, node);
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        copyLogDirectory();
+        Xid siblingXid = crashAndFindFirstBranch(jvm);
+        XAResource siblingResource = createClient(node).createSession().getXAResource();
+        siblingResource.commit(siblingXid, false);
+        waitUntil("the commit expires", () -> isUnknown(siblingResource, siblingXid));
+
+        assertLeftToOperator(manager, "copy", "its outcome may have expired");
+    }
+
+    @Test
+    void branchStaysInDoubtIfAnOperatorHasCommittedItsSibling() throws Exception {
+        Xid siblingXid = crashAndFindFirstBranch(startApplication(Manager.NARAYANA, "jvm", "booking"));
+        node.decideHeuristically("commit", siblingXid.toString());
+        assertLeftToOperator(Manager.NARAYANA, "jvm", "an operator has committed it");
+    }
+
+    private Xid crashAndFindFirstBranch(ChildProcess jvm) throws Exception {
+        crashInBooking(jvm, false);
+        return recoverXids(createClient(node).createSession().getXAResource()).get(0);
+    }
+
+    private static boolean isUnknown(XAResource target, Xid committedXid) {
+        try {
+            target.commit(committedXid, false);
+            return false;
+        } catch (XAException exception) {
+            return exception.errorCode == XAException.XAER_NOTA;
+        }
+    }
+
+    private void assertLeftToOperator(Manager manager, String directoryName, String expectedWarning) throws Exception {
+        runRecoveryScan(manager, directoryName, "booking");
+        Path output = directory.resolve(directoryName).resolve("stderr");
+        waitUntil("the resolver has asked the sibling",
+                () -> recoverXids(resource).isEmpty() || Files.readString(output).contains(expectedWarning));
+        assertEquals(1, recoverXids(resource).size());
+    }
+
+    @Test
+    void atomikosRestartsAfterAJvmWithMoreNodesHasSharedItsDirectory() throws Exception {
+        crashInBooking(startApplication(Manager.ATOMIKOS, "jvm", "alpha"), true);
+        nodes.add(startNode("third"));
+        startApplication(Manager.ATOMIKOS, "jvm", "beta");
+        nodes.remove(2);
+        startApplication(Manager.ATOMIKOS, "jvm", "alpha");
+        waitForOutcome(VALUE);
+    }
+
     @Test
     void atomikosWithAnotherNameIgnoresTheLogInACopiedDirectory() throws Exception {
         ChildProcess jvm = startApplication(Manager.ATOMIKOS, "jvm", "alpha");
@@ -78,18 +137,30 @@ class LostDecisionTest extends ApplicationFixture {
         waitForOutcome(VALUE);
     }
 
-    /** The limit on the JVM's file sizes acts like a full volume, on which an empty file can still be written. */
     @ParameterizedTest
     @EnumSource
     void bookingRollsBackIfItsDecisionCannotBeWritten(Manager manager) throws Exception {
-        ChildProcess jvm = startApplication(manager, "jvm", "booking");
-        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second"));
-        ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + jvm.getHandle().pid()),
-                directory.resolve("prlimit.log"));
-        assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
+        ChildProcess jvm = failDecisionWrite(manager);
+        waitForOutcome(null);
         jvm.close();
         startApplication(manager, "jvm", "booking");
         waitForOutcome(null);
+    }
+
+    @Test
+    void knownBugAtomikosSendsOtherResourcesNoRollbackAfterAFailedWrite() throws Exception {
+        String result = runCommands(failDecisionWrite(Manager.ATOMIKOS), "check-rollback");
+        expectFailure("atomikos-failed-decision-keeps-locks", () -> assertEquals("ok", result));
+    }
+
+    /** The limit on the JVM's file sizes acts like a full volume, on which an empty file can still be written. */
+    private ChildProcess failDecisionWrite(Manager manager) throws Exception {
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second observe-rollback"));
+        ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + jvm.getHandle().pid()),
+                directory.resolve("prlimit.log"));
+        assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
+        return jvm;
     }
 
     /** Atomikos's recovery takes a branch that has been prepared for max_timeout for an orphan. */

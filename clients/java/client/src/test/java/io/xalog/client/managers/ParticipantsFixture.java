@@ -15,11 +15,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Gives each test two nodes and PostgreSQL, each of which counts increments by key. */
 abstract class ParticipantsFixture extends NodeFixture {
+    final List<String> jvmOptions = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
     List<XalogNode> nodes;
     List<XalogClient> clients;
     PostgresServer postgres;
@@ -61,8 +63,7 @@ abstract class ParticipantsFixture extends NodeFixture {
     }
 
     ChildProcess startJvm(Class<?> mainClass, List<String> arguments) throws IOException {
-        List<String> command = ChildProcess.buildJavaCommand(
-                List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"), mainClass, arguments);
+        List<String> command = ChildProcess.buildJavaCommand(jvmOptions, mainClass, arguments);
         return closeAfterTest(new ChildProcess(command, directory.resolve("manager.log")));
     }
 }

@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The first node's disk is replaced while the JVM is stopped, so only the manager's log remembers the store. */
 class ReplacedDiskTest extends ApplicationFixture {
@@ -49,12 +49,13 @@ class ReplacedDiskTest extends ApplicationFixture {
     }
 
     /** It lists no branch, so Atomikos would delete the node's undelivered decisions. */
-    @Test
-    void emptyStoreIsRefusedUnderAnAtomikosResourceName() throws Exception {
-        bookAndKillJvmAndNode(Manager.ATOMIKOS);
+    @ParameterizedTest
+    @EnumSource
+    void emptyStoreIsRefusedWithoutAPinnedId(Manager manager) throws Exception {
+        bookAndKillJvmAndNode(manager);
         node.createStore();
         node.start();
         assertContains("pin the new store's ID",
-                runCommands(startApplication(Manager.ATOMIKOS, "jvm", "booking"), "read-first"));
+                runCommands(startApplication(manager, "jvm", "booking"), "read-first"));
     }
 }

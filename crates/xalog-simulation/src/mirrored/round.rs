@@ -147,6 +147,7 @@ impl<'a> Round<'a> {
     }
 
     async fn run_machines(&self) -> Result<()> {
+        self.deployment.borrow_mut().has_filled_volume = false;
         loop {
             {
                 let deployment = &mut **self.deployment.borrow_mut();
@@ -279,7 +280,6 @@ impl<'a> Round<'a> {
     }
 
     async fn run_nodes(&self, world: &mut World) -> Result<()> {
-        self.deployment.borrow_mut().has_filled_volume = false;
         world.model.tolerated_codes =
             Vec::from_iter(self.plan.has_node_fault.then_some(ErrorCode::Unavailable));
         if self.plan.has_node_fault {
@@ -420,7 +420,6 @@ impl<'a> Round<'a> {
         let (engine, mut pending_records) = (&process.engine, PendingRecords::default());
         let mut overload_end_time = Instant::now();
         loop {
-            sleep(Deployment::TICK).await;
             let sequences = engine.get_durable_sequence()..engine.get_log().get_end_position().sequence;
             if pending_records.measure_oldest_age(sequences, Instant::now()) >= MIN_OVERLOADING_STALL {
                 overload_end_time = Instant::now() + MAX_OVERLOAD_AFTER_STALL;
@@ -428,16 +427,19 @@ impl<'a> Round<'a> {
             // A mirror needs a moment to return after the last fault.
             let has_faults = self.plan.fault_probability > 0.0
                 && Instant::now() < self.fault_end_time.get() + Duration::from_secs(1);
-            let codes = &mut process.model.borrow_mut().tolerated_codes;
-            codes.retain(|code| !matches!(code, ErrorCode::Overloaded | ErrorCode::StorageFull));
-            if self.deployment.borrow().has_filled_volume
-                && Instant::now() < self.fault_end_time.get() + MAX_SPACE_REPORT_DELAY
             {
-                codes.push(ErrorCode::StorageFull);
+                let codes = &mut process.model.borrow_mut().tolerated_codes;
+                codes.retain(|code| !matches!(code, ErrorCode::Overloaded | ErrorCode::StorageFull));
+                if self.deployment.borrow().has_filled_volume
+                    && Instant::now() < self.fault_end_time.get() + MAX_SPACE_REPORT_DELAY
+                {
+                    codes.push(ErrorCode::StorageFull);
+                }
+                if has_faults && Instant::now() < overload_end_time {
+                    codes.push(ErrorCode::Overloaded);
+                }
             }
-            if has_faults && Instant::now() < overload_end_time {
-                codes.push(ErrorCode::Overloaded);
-            }
+            sleep(Deployment::TICK).await;
         }
     }
 

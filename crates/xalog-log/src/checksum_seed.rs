@@ -57,7 +57,7 @@ impl ChecksumSeed {
     }
 }
 
-pub(crate) fn format_seed_property(segment: SegmentId) -> String {
+fn format_seed_property(segment: SegmentId) -> String {
     format!("{SEED_PROPERTY_PREFIX}{segment}")
 }
 
@@ -73,6 +73,13 @@ impl Manifest {
 impl LogDirectory {
     fn get_tag(&self, segment: SegmentId) -> SegmentTag {
         SegmentTag::new(self.identity.salt, segment)
+    }
+
+    /// Notes the `seed` of a batch of `segment` for the next write of the manifest, if only its header has it.
+    pub(crate) fn record_seed(&self, segment: SegmentId, seed: ChecksumSeed) {
+        if seed != ChecksumSeed::UNBOUND && seed != self.get_tag(segment).get_seed() {
+            self.set_volatile_property(format_seed_property(segment), seed.0.to_string());
+        }
     }
 
     /// The seed of the first batch of `segment`.

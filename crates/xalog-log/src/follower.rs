@@ -208,6 +208,7 @@ impl FollowerLog {
                     && batch.header.incarnation >= tip.incarnation
                     && batch.is_intact()
             })?;
+            self.get_directory().record_seed(segment, batch.header.seed);
             tip = batch.compute_tip();
             tips.push(tip);
             bytes = &bytes[batch.bytes.len()..];

@@ -439,6 +439,7 @@ impl<'a> Replay<'a> {
             id: batch.header.incarnation,
             first_sequence: batch.header.first_sequence,
         })?;
+        self.directory.record_seed(batch.location.segment, batch.header.seed);
         let tip = batch.visit_records_in_sequence(batch.header.first_sequence, |record| {
             if Some(record.sequence) <= self.cursor.skipped_sequence {
                 return Ok(());

@@ -15,7 +15,6 @@ use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
     batch::{BLOCK_SIZE, BatchBuilder, SegmentTag},
-    checksum_seed::format_seed_property,
     error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
     log::{Shared, WriterState},
@@ -187,9 +186,9 @@ async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<Hea
     }
     let is_staged = batch.staged_file.take().map_or(Ok(false), |file| file.replace_head(segment))?;
     if batch.staged_payload.is_some() {
-        let (directory, value) = (shared.directory.clone(), batch.seed.0.to_string());
+        let (directory, seed) = (shared.directory.clone(), batch.seed);
         // The manifest's lock may be held for a sync.
-        let job = move || directory.set_volatile_property(format_seed_property(segment), value);
+        let job = move || directory.record_seed(segment, seed);
         shared.directory.environment.scheduler.spawn_blocking(Box::new(job));
     }
     let staged_range = batch.staged_payload.clone().filter(|_| is_staged).map(|(range, _)| range);

@@ -357,7 +357,8 @@ fn restore_heuristics(
             .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
         let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {
             Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
-            Err(ReadFailure::DamagedValue(error @ LogError::Corrupted { .. })) if !options.has_mirrors => {
+            // The key has the outcome. With mirrors, a start that meets corruption is repeated after a repair.
+            Err(ReadFailure::DamagedValue(error)) if error.is_failed_read() || !options.has_mirrors => {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }
             Err(ReadFailure::DamagedValue(error)) => return Err(error.into()),

@@ -173,6 +173,16 @@ async fn every_format_version_opens_whole_from_its_checkpoint_and_from_its_log()
     }
 }
 
+/// Known bug: the store cannot prove that no outcome has expired under an earlier release.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a recorded rollback is not reported")]
+async fn an_upgraded_store_without_retention_reports_the_rollback_of_an_unknown_xid() {
+    let node = open_fixture(1);
+    node.roll_back("never started", None).await.unwrap();
+    let code = get_code(node.commit("never started").await);
+    assert_eq!(code, ErrorCode::AlreadyDecided, "a recorded rollback is not reported");
+}
+
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
 #[tokio::test(start_paused = true)]
 async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {

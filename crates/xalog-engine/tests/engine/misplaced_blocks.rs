@@ -80,12 +80,18 @@ async fn an_older_value_of_the_same_key_fails_its_checksum() {
 
 #[tokio::test(start_paused = true)]
 async fn a_staged_value_is_readable_without_the_header_of_its_batch() {
-    let node = TestNode::create(get_options());
-    node.start("large", vec![put("a", vec![0; 40_000]), put("b", "staged value")], Commit).await.unwrap();
-    let node = fill_segment_and_restart(node, 0).await;
-    let (path, _) = find_bytes(&node.disk, "staged value");
-    node.disk.write_file(&path, &[&[0; BLOCK_SIZE], &node.disk.read_file(&path)[BLOCK_SIZE..]].concat());
-    assert_eq!(node.read_value("b").await.unwrap(), b"staged value");
+    for has_early_crash in [false, true] {
+        let mut node = TestNode::create(get_options());
+        node.start("large", vec![put("a", vec![0; 40_000]), put("b", "staged value")], Commit).await.unwrap();
+        if has_early_crash {
+            // No manifest with the batch's seed has been written yet.
+            node = node.lose_power().await;
+        }
+        let node = fill_segment_and_restart(node, 0).await;
+        let (path, _) = find_bytes(&node.disk, "staged value");
+        node.disk.write_file(&path, &[&[0; BLOCK_SIZE], &node.disk.read_file(&path)[BLOCK_SIZE..]].concat());
+        assert_eq!(node.read_value("b").await.unwrap(), b"staged value");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,3 +83,19 @@ async fn failed_reads_of_the_output_of_a_pass_do_not_stop_the_node() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_starts_although_the_details_of_a_heuristic_decision_are_unreadable() {
+    let node = TestNode::create(EngineOptions { is_cleaner_enabled: false, ..get_small_options() });
+    node.start("heuristic", vec![put("undone", "value")], Prepare).await.unwrap();
+    node.roll_back("heuristic", Some("a reason")).await.unwrap();
+    node.overwrite_other_keys(0, 200_000).await;
+    node.engine.write_checkpoint().await.unwrap();
+    node.engine.close().await;
+    node.disk.crash_process();
+    (0..100).for_each(|_| node.disk.schedule_fault(Fault::fail_next(IoKind::Read, "head-000000000000")));
+    let node = TestNode::open(node.disk, get_small_options());
+    assert!(!node.disk.take_injected_faults().is_empty());
+    assert_eq!(node.recover(0, Vec::new()).await.heuristic_branches.len(), 1);
+    node.forget("heuristic").await.unwrap();
+}

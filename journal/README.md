@@ -81,6 +81,7 @@ An option marked † was rejected by argument, and not built.
 | [Profile under Narayana](narayana-profile.md) | Retried work defers its unconditional writes, and locks in parallel: 2.9 to 3.7 times PostgreSQL in short runs | Other lock policies; one network thread; all commits at once |
 | [A dead client's keys](bound-branches.md) | Branches bound to a stream, and the node's pings | A short keepalive timeout†; heartbeat requests† |
 | [Managers' default settings](java-manager-defaults.md) | Refuse unsafe settings; a log ID in each prepare | Matching the manager's name alone; a stack of associations |
+| [The JTA decision log](java-decision-log.md) | One checksummed, locked file for both managers | The managers' own logs; the Artemis journal |
 | [Java retries](java-retries.md) | Branches report to the thread's current attempt | Searching the exception's causes†; a variant for each transaction API† |
 | [Java XA errors](java-xa-error-codes.md) | `XAER_RMFAIL` while in doubt; a serializable resource | `xaAssumeRecoveryComplete`† |
 
@@ -99,4 +100,206 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+
+## Bugs
+
+Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, and K numbers are entries of their list of known bugs; neither is part of this repository.
+
+### Open
+
+- [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
+- [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
+- [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
+- [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
+- [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (open, in part)
+- [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md)
+- [Without mirrors, a damaged last batch can be cut off as a torn tail](bugs/k2-damaged-last-batch-is-cut.md)
+- [`xalog transaction` and a fleet restore give decisions that are not proven](bugs/k20-unproven-decisions.md) (open, in part)
+- [A node starts on some file systems that can lose acknowledged commits](bugs/k21-unsafe-file-system-only-warns.md)
+- [A damaged dead record makes an index repair fail for ever](bugs/k26-repair-fails-at-dead-record.md)
+- [An index repair does not finish on a full volume](bugs/k27-index-repair-needs-free-space.md)
+- [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
+- [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
+- [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
+- [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md)
+- [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md) (open, in part)
+- [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
+- [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
+- [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
+- [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
+- [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md)
+- [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
+- [After a lost or restored decision log, the manager rolls back a database's half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
+- [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
+- [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md)
+- [A leader whose `index/` volume stalls is never replaced](bugs/stalled-index-volume-keeps-leader.md)
+- [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md)
+- [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
+- [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
+
+### Closed
+
+- [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
+- [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
+- [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)
+- [One failed open, or a forced shutdown, erases Atomikos's log](bugs/atomikos-failed-open-erases-log.md)
+- [Atomikos commits without a record after a failed write](bugs/atomikos-full-volume-skips-log.md)
+- [An interrupt blocks Atomikos's commit for ever, or makes a known outcome unknown](bugs/atomikos-interrupt-hangs-commit.md)
+- [Atomikos's nested transactions split bookings and backups, and leave branches in doubt](bugs/atomikos-nested-transactions.md)
+- [Atomikos's recovery rolls back branches of a running transaction, which then commits elsewhere](bugs/atomikos-recovery-rolls-back-live-transaction.md)
+- [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
+- [An Atomikos JVM cannot restart after another in its directory has registered a further node](bugs/atomikos-shared-directory-blocks-restart.md)
+- [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
+- [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
+- [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
+- [Checkpoints of many in-doubt branches exceeded the memory bound, also after a restart](bugs/checkpoint-of-in-doubt-branches-memory.md)
+- [One failed read of an intact checkpoint deleted it](bugs/checkpoint-read-error-deletes-index.md)
+- [One failed read of the cleaner's output stopped the node](bugs/cleaner-read-error-stops-node.md)
+- [A clock that is behind hides an accepted loss from `xalog transaction`](bugs/clock-behind-hides-accepted-loss.md)
+- [A store is connected at an endpoint that is pinned to another](bugs/clone-receives-recovery-commits.md)
+- [A commit raises `ValueError` if the Python client is closed meanwhile](bugs/close-during-commit.md)
+- [Large values that were being read from the disk counted towards no limit](bugs/cold-large-reads-memory.md)
+- [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
+- [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
+- [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
+- [A copy of a member's directory deposed the live leader](bugs/copied-directories-depose-leader.md)
+- [A running node counted a copy of one mirror as the other](bugs/copied-mirror-blocks-restart.md)
+- [A `cp -al` copy changed the original if `log/` or `index/` was a link](bugs/copy-shares-linked-directory.md)
+- [Keys that were crafted to collide slowed the memtable and the lock table](bugs/crafted-keys-slow-the-memtable.md)
+- [One damaged bit in the leader's checkpoint deleted the index of both followers](bugs/damaged-checkpoint-deletes-every-index.md)
+- [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
+- [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
+- [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
+- [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
+- [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
+- [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
+- [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
+- [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)
+- [`dump` printed no later commit once an old segment was unreadable or missing](bugs/dump-stops-at-unreadable-segment.md)
+- [Two clients with one store ID receive each other's writes and commits](bugs/equal-store-ids-redirect-writes.md)
+- [A failed sync of a repaired batch was ignored, and the page cache hid the damage](bugs/failed-repair-sync-is-ignored.md)
+- [A fenced session's waiting request keeps its locks](bugs/fenced-request-keeps-locks.md)
+- [Stores restored from different cuts served together, and nothing reported the split](bugs/fleet-restore-mixes-cuts.md)
+- [A store of a restored fleet caught up from its surviving mirror, and left the cut](bugs/fleet-restore-rolls-forward-from-mirror.md)
+- [A follower can use no reserve, so a group hangs and a full member cannot vote](bugs/follower-cannot-use-its-reserve.md)
+- [A follower of another group sends clients to the wrong store](bugs/foreign-leader-hint.md)
+- [`Forget` and some operator calls are not logged](bugs/forget-needs-no-role.md)
+- [Recovery takes a forgotten heuristic decision for the coordinator's](bugs/forgotten-heuristic-decides-unmarked-transaction.md)
+- [On a nearly full volume, an interrupted backup left the previous one without its index](bugs/full-backup-volume-deletes-previous-index.md)
+- [A mirror that was dropped while its volume was full could be promoted](bugs/full-mirror-is-not-told-of-drop.md)
+- [Import stored a wrong key from concatenated CSV files](bugs/import-concatenated-csv.md)
+- [CSV import stored decimal and large numbers, `NULL` and a total row without a word](bugs/import-csv-number-unchecked.md)
+- [A superseded import recreated its progress file, and every later import failed](bugs/import-fenced-run-blocks-file.md)
+- [Import dropped rows and altered values when text followed a closing quote](bugs/import-stray-quote.md)
+- [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
+- [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
+- [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
+- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md)
+- [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
+- [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
+- [An expired commit is reported as rolled back](bugs/k15-expired-commit-reported-rolled-back.md)
+- [xaAssumeRecoveryComplete loses a database's half of a booking](bugs/k17-assume-recovery-complete.md)
+- [A DataSource beside the application's own manager commits a rolled-back booking](bugs/k17-unenlisted-data-source.md)
+- [With asyncPrepare, a booking commits although one node never voted](bugs/k18-async-prepare-splits-booking.md)
+- [Recovery rolls back a committed branch on a restored store, because its sibling is released](bugs/k19-resolve-rolls-back-released-commit.md)
+- [The cleaner gave a damaged value a valid batch checksum, and a backup then replaced its intact copy](bugs/k23-damaged-value-replaces-good-backup.md)
+- [A resumed import wrote rows again, over about 40,000 acknowledged updates](bugs/k24-resumed-import-overwrites-updates.md)
+- [Single decisions can take the checkpoint's space when the cleaner is slow](bugs/k29-decisions-take-checkpoint-space.md)
+- [The Python client goes on with an old disk](bugs/k3-python-client-uses-old-disk.md)
+- [A restarted JVM accepts an old or empty disk](bugs/k3-restarted-jvm-uses-old-disk.md)
+- [A delayed promise request overwrote the successor's promise](bugs/k5-delayed-fence.md)
+- [A server with an application's certificate receives the log and confirms commits](bugs/k53-application-certificate-confirms.md)
+- [A client of a restored copy stops the healthy group](bugs/k57-client-of-copy-stops-original.md)
+- [A mirror's image from during its last confirmed batch was not recognized as old](bugs/k6-image-with-torn-batch.md)
+- [The caller gets `OutcomeUnknown` for a commit that the coordinator has proved](bugs/k60-proven-commit-reported-unknown.md)
+- [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
+- [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
+- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md)
+- [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
+- [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
+- [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
+- [Key locks took twice the memory that they were charged](bugs/lock-memory-undercharged.md)
+- [A write with a long `--lock-timeout` reports a final refusal](bugs/long-lock-timeout-exit-status.md)
+- [A lost, old or damaged manager's log rolls back decided branches if its ID file survives](bugs/lost-log-with-id-file.md)
+- [A running node exits when its `reserve` file is lost](bugs/lost-reserve-stops-the-node.md)
+- [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
+- [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
+- [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
+- [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
+- [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
+- [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
+- [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)
+- [One failed read of a commit record makes recovery roll back an acknowledged booking](bugs/narayana-read-error-expires-commit-record.md)
+- [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
+- [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
+- [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
+- [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
+- [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
+- [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
+- [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
+- [A restarted, replaced node took a rolled-back mirror for a witness](bugs/old-mirror-is-witness-after-restart.md)
+- [A Java orphan is rolled back after its siblings' commits have expired](bugs/orphan-ignores-expired-sibling.md)
+- [On a full volume, outcomes use up the reserve, and deletes are then refused for good](bugs/outcomes-consume-the-reserve.md)
+- [Outcomes expired while the node answered nothing](bugs/outcomes-expire-while-nothing-is-served.md)
+- [One request of 61 MiB took 3 GB before it was refused](bugs/oversized-request-memory.md)
+- [A promoted mirror kept the files of its unfinished snapshot](bugs/partial-files-remain-after-promotion.md)
+- [A paused client kept 16 MiB for each of its streams, without a total](bugs/paused-client-memory.md)
+- [Python's `add(key, None)` adds 0](bugs/python-add-accepts-none.md)
+- [A write in an `atexit` handler fails](bugs/python-atexit-write-fails.md)
+- [Signals, forks and finalizers break the Python client's connection](bugs/python-connection-shares-locks-with-callers.md)
+- [A forked child rolls back its parent's prepared branch](bugs/python-forked-child-rolls-back-branch.md)
+- [The Python client cannot use PEM files that Windows saved](bugs/python-pem-byte-order-mark.md)
+- [`Branch.rollback()` leaves a prepared branch in doubt, without an error](bugs/python-prepared-branch-ignores-rollback.md)
+- [Python reports a refused decision as work to be retried](bugs/python-refused-decision-looks-retryable.md)
+- [One failed read made a follower zero intact, confirmed batches](bugs/read-error-cuts-confirmed-batches.md)
+- [A batch that was damaged after the log had been compared with its copies was cut off](bugs/recovery-cuts-compared-batch.md)
+- [The point of a refused old disk enters later votes, which nobody can then resolve](bugs/refused-old-disk-blocks-recovery.md)
+- [A refused handshake fences the store's streams](bugs/refused-session-fences-streams.md)
+- [The coordinator moves a `read_committed` get before the lock that guards it](bugs/reordered-read-committed.md)
+- [A segment that the cleaner once found damaged was never cleaned again](bugs/repaired-segment-is-never-cleaned.md)
+- [A follower listed an incarnation twice, and the store then contradicted its own history](bugs/repeated-incarnation-marks-store-stale.md)
+- [A replaced leader answers from its stale state](bugs/replaced-leader-answers-writes.md)
+- [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
+- [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
+- [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
+- [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
+- [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
+- [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
+- [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
+- [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
+- [A rollback does not end a wait that holds no lock](bugs/rollback-does-not-cancel-read-committed.md)
+- [A scan with a limit keeps a lock beyond its `resume_key`](bugs/scan-locks-beyond-resume-key.md)
+- [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
+- [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
+- [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
+- [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
+- [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
+- [A follower whose disk stalled during its catch-up filled the leader's volume](bugs/stalled-catch-up-fills-leader.md)
+- [A log collector that stopped reading hung every request](bugs/stalled-log-reader-hangs-requests.md)
+- [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
+- [A node whose sync never returned was healthy to `/health` and to every alert](bugs/stalled-sync-raises-no-alert.md)
+- [A start that waited for a full or stalled mirror did not name it](bugs/start-hides-failing-mirror.md)
+- [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
+- [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
+- [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
+- [Damage that reached the end of the log silently shortened the history](bugs/tail-damage-after-clean-stop.md)
+- [A certificate that is not valid yet replaces a working one](bugs/tls-reload-accepts-unusable-certificate.md)
+- [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
+- [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
+- [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
+- [A node did not fetch a truncated segment from its mirror](bugs/truncated-sealed-segment-is-not-repaired.md)
+- [An image from a mirror's first copy passed the test for a rollback](bugs/unadmitted-mirror-image-hides-successor.md)
+- [A unary call accepts a session and fences nothing](bugs/unary-session-fences-nothing.md)
+- [An unfinished generator stalls every thread of a Python client](bugs/unfinished-generator-stalls-client.md)
+- [`UNLESS_VOTED` rolls back a large branch whose `Prepare` is running](bugs/unless-voted-cancels-running-prepare.md)
+- [Without a store ID, one silent node limits Narayana's recovery to one record in 10 s](bugs/unpinned-silent-node-blocks-recovery.md)
+- [A drop that no mirror had stored hid a mirror of the successor](bugs/unpublished-drop-outranks-successor.md)
+- [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
+- [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
+- [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
+- [A new Narayana log claims the processes of a lost one](bugs/upgraded-narayana-lost-log-rolls-back-database.md)
+- [`verify` passed backups that `restore` refuses](bugs/verify-passes-unrestorable-backup.md)
+- [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)
+- [Reads that wait for a key in doubt make another key unwritable](bugs/waiting-reads-starve-other-key.md)
+- [`resolve --watch` asks a copy of a store, if two endpoints serve it](bugs/watcher-asks-copy-of-store.md)

@@ -7,4 +7,4 @@ Scripts: record/empty-member-blocks-election (K31)
 - **Symptom:** one member comes back empty, and another restarts before it is refilled. All three run, but nothing is served until `admit-member --accept-data-loss-risk`. Nothing is lost.
 - **Cause:** the empty directory has a new ID, which only an admitted follower can witness, and the restarted one is admitted only by the old ID.
 - **Tried:** I considered taking the empty directory as proof that the one permitted loss has happened, so that the restarted member is intact. That is unsafe. The empty directory may be a substitute under the same name, while the real member is only cut off. The restarted member may then be the one that lost data: it elected the real member, confirmed its commits and was rolled back. The old leader sees the same replies in both cases. The manual now names the remedy.
-- **Test:** none; the `--group` simulation accepts this stop.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `group_recovers_from_an_empty_member_and_a_restart`, which is expected to fail.

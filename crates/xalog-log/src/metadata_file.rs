@@ -89,6 +89,18 @@ pub fn get_temporary_path(path: &Path) -> PathBuf {
 /// Durably replaces the file at `path`. An error for which [`LogError::is_storage_full`] holds
 /// leaves the old content; after any other, a crash may leave either.
 pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Result<(), LogError> {
+    replace_without_directory_sync(file_system, path, bytes)?;
+    let directory = path.parent().expect("a file path has a parent");
+    // The rename has happened, so even ENOSPC must not read as "no effect".
+    file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)
+}
+
+/// [`replace`], after which a crash may leave either content until the caller has synced the directory.
+pub fn replace_without_directory_sync(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    bytes: &[u8],
+) -> Result<(), LogError> {
     let temporary_path = get_temporary_path(path);
     let write_and_rename = || {
         let file = file_system.create_file(&temporary_path).with_path(IoAction::Create, &temporary_path)?;
@@ -102,8 +114,5 @@ pub fn replace(file_system: &dyn FileSystem, path: &Path, bytes: &[u8]) -> Resul
         if error.is_storage_full() {
             let _ = file_system.remove_file(&temporary_path);
         }
-    })?;
-    let directory = path.parent().expect("a file path has a parent");
-    // The rename has happened, so even ENOSPC must not read as "no effect".
-    file_system.sync_directory(directory).map_err(io::Error::other).with_path(IoAction::Sync, directory)
+    })
 }

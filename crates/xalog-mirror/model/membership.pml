@@ -170,7 +170,9 @@ hidden byte base, latest, answers, base_members[2];
 #ifdef WITHOUT_CONFIRMED_BATCHES
 #define HAS_CONFIRMED_BATCHES(n, m) 1
 #else
-#define HAS_CONFIRMED_BATCHES(n, m) CONTAINS(copy[m].records, copy[n].acknowledged)
+/* The promise is later than the records of earlier epochs. */
+#define HAS_CONFIRMED_BATCHES(n, m) \
+  ((copy[n].acknowledged & 7) != copy[n].epoch || CONTAINS(copy[m].records, copy[n].acknowledged))
 #endif
 #define IS_WITNESS(n, m) (HAS_KEPT_PROMISES(n, m) && !IS_NEW(n, m) && HAS_CONFIRMED_BATCHES(n, m))
 #define IS_ABSENT_OR_NEW(n, m) (base_members[m] == 0 || (HAS_KEPT_PROMISES(n, m) && IS_NEW(n, m)))

@@ -289,7 +289,9 @@ impl MirroredNode {
             tracing::error!(%error, "the store is damaged; trying to repair it from a mirror");
         }
         let agreement =
-            Startup { node: self, replica: replica.clone(), state, progress }.reach_agreement().await?;
+            Startup { node: self, replica: replica.clone(), state, progress, timeout_count: 0.into() }
+                .reach_agreement()
+                .await?;
         let tip = replica.get_tip();
         let job = move || replica.delete_staged_files().map(|()| replica.close());
         run_blocking(&self.environment, job).await?;

@@ -20,7 +20,7 @@ use crate::{
     state::Membership,
     tuning::{
         CHECKPOINT_INTERVAL, HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, MAX_STREAMED_SEGMENT_COUNT,
-        SESSION_RETRY_DELAY,
+        SESSION_RETRY_DELAY, extend_timeout,
     },
 };
 
@@ -57,17 +57,6 @@ async fn watch_mirror(link: &Link, sender: &Mutex<AppendSender>, tip: LogTip) ->
                 link.epoch
             );
         }
-    }
-}
-
-/// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.
-async fn watch_writes(link: &Link) -> Result<Infallible> {
-    loop {
-        sleep(HEARTBEAT_INTERVAL).await;
-        let Ok(result) = timeout(HEARTBEAT_TIMEOUT, link.call(Request::WaitForWrites)).await else {
-            fail!(Unreachable, "it has not finished a write within {HEARTBEAT_TIMEOUT:?}")
-        };
-        result?;
     }
 }
 
@@ -160,7 +149,7 @@ impl Session<'_> {
                 tokio::select! {
                     biased;
                     result = self.send_catch_up_snapshots(&link) => result?,
-                    error = watch_writes(&link) => return error,
+                    error = self.watch_writes(&link) => return error,
                 }
             }
         };
@@ -169,6 +158,20 @@ impl Session<'_> {
             result = self.stream_batches(&link, tip, pin) => result,
             result = self.publish_membership(&link) => result,
             result = self.send_checkpoints(&link) => result,
+        }
+    }
+
+    /// Returns once a mirror that receives a snapshot has stalled. The snapshot's pin would fill the node's volume.
+    async fn watch_writes(&self, link: &Link) -> Result<Infallible> {
+        let write_timeout =
+            extend_timeout(HEARTBEAT_TIMEOUT, self.inspect(|mirror| mirror.write_timeout_count));
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let Ok(result) = timeout(write_timeout, link.call(Request::WaitForWrites)).await else {
+                self.update(|mirror| mirror.write_timeout_count += 1);
+                fail!(Unreachable, "it has not finished a write within {write_timeout:?}")
+            };
+            result?;
         }
     }
 
@@ -185,7 +188,7 @@ impl Session<'_> {
             fail!(Unreachable, "it has restarted");
         }
         let (sender, mut pin, mut confirmed_tip) = (stream.sender.clone(), Some(pin), tip);
-        self.update(|mirror| mirror.sender = Arc::downgrade(&sender));
+        self.update(|mirror| (mirror.sender, mirror.write_timeout_count) = (Arc::downgrade(&sender), 0));
         loop {
             let is_near = self.record_confirmation(confirmed_tip, &stream);
             pin.take_if(|_| is_near);

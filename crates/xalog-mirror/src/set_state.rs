@@ -40,6 +40,8 @@ pub struct MirrorState {
     pub sender: Weak<Mutex<AppendSender>>,
     /// Why the latest session ended, until the next has begun.
     pub session_error: Option<String>,
+    /// The catch-ups in a row that a slow write has ended.
+    pub write_timeout_count: u32,
     pub checkpoint_error: Option<String>,
     /// In a group: why its last readmission failed.
     pub witness_error: Option<String>,

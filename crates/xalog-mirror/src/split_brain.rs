@@ -6,7 +6,7 @@
 //! that there is none only if it shows that it is not old: it has its ID, its promise and, intact, the last
 //! batch that it is known to have confirmed. A copy that shows nothing is no witness, whatever the reason.
 
-use xalog_log::{LogDirectory, LogTip, MAX_UNCONFIRMED_BATCH_COUNT};
+use xalog_log::{Location, LogDirectory, LogTip, MAX_UNCONFIRMED_BATCH_COUNT};
 
 use crate::{
     error::{Result, fail},
@@ -72,25 +72,39 @@ impl PromiseSurvey {
     }
 }
 
-/// Returns false only if the headers of a node's log permit that no mirror confirmed the batch after `tip`.
+/// Returns the start of the last head segment that begins before the epoch of `own_tip`.
+fn find_segment_before_epoch(log: &LogDirectory, own_tip: LogTip) -> Option<Location> {
+    let heads = log.list_used_segments(own_tip).into_iter().rev().filter(|(segment, _)| segment.is_head());
+    heads.map(|(segment, _)| Location { segment, offset: 0 }).find(|start| {
+        let header = log.open_reader(start.segment).and_then(|mut reader| reader.read_header(0));
+        matches!(header, Ok(Some(header)) if header.incarnation != own_tip.incarnation)
+    })
+}
+
+/// Returns false only if the headers of a node's log permit that no mirror confirmed a batch after `tip` in the
+/// log's last epoch. A mirror's promise of that epoch is later than every batch of the earlier ones.
 fn has_confirmed_batch_after(log: &LogDirectory, tip: LogTip, own_tip: LogTip) -> bool {
     let (mut location, mut incarnation, mut batch_count) = (tip.next_batch, tip.incarnation, 0);
+    if incarnation != own_tip.incarnation {
+        location = location.max(find_segment_before_epoch(log, own_tip).unwrap_or(location));
+    }
     while tip < own_tip && location < own_tip.next_batch {
         let header =
             log.open_reader(location.segment).and_then(|mut reader| reader.read_header(location.offset));
         // The cleaner removes only confirmed batches, and an unreadable header may be the marker.
         let Ok(Some(header)) = header else { return true };
-        if header.incarnation != incarnation {
-            (incarnation, batch_count) = (header.incarnation, 0);
-        } else if header.body_length == 0 && !header.ends_segment && header.first_sequence > tip.sequence + 1
-        {
-            // The marker of an idle log waits until every record is confirmed.
-            return true;
+        if header.incarnation == own_tip.incarnation {
+            // The marker of an idle log waits until every record is confirmed. An epoch's first batch is empty too.
+            let is_marker =
+                header.incarnation == incarnation && header.body_length == 0 && !header.ends_segment;
+            batch_count += usize::from(header.body_length > 0);
+            if (is_marker && header.first_sequence > tip.sequence + 1)
+                || batch_count > MAX_UNCONFIRMED_BATCH_COUNT
+            {
+                return true;
+            }
         }
-        batch_count += usize::from(header.body_length > 0);
-        if batch_count > MAX_UNCONFIRMED_BATCH_COUNT {
-            return true;
-        }
+        incarnation = header.incarnation;
         location = location.skip_batch(header.get_batch_length(), header.ends_segment);
     }
     false

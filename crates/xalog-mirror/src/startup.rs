@@ -1,10 +1,16 @@
 //! Before a mirrored node opens its engine: it hears from every mirror, obtains their promises, and adopts
 //! the most recent copy of the log.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+};
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use xalog_engine::{RecoveryProgress, StoreError};
 use xalog_log::{Incarnation, LogError, LogTip, StoreId};
 
@@ -19,7 +25,10 @@ use crate::{
     replica::Replica,
     split_brain::{NO_WITNESS_REASON, PromiseSurvey},
     state::{Member, Membership, ReplicaState, Role},
-    tuning::{FIRST_STARTUP_WARNING_DELAY, HEARTBEAT_TIMEOUT, STARTUP_RETRY_DELAY, STARTUP_WARNING_INTERVAL},
+    tuning::{
+        FIRST_STARTUP_WARNING_DELAY, HEARTBEAT_TIMEOUT, STARTUP_RETRY_DELAY, STARTUP_WARNING_INTERVAL,
+        extend_timeout,
+    },
 };
 
 /// The mirrors' statuses by address.
@@ -63,6 +72,8 @@ pub struct Startup<'a> {
     pub replica: Arc<Replica>,
     pub state: ReplicaState,
     pub progress: &'a RecoveryProgress,
+    /// Of the calls to mirrors, in all attempts.
+    pub timeout_count: AtomicU32,
 }
 
 impl Startup<'_> {
@@ -110,10 +121,23 @@ impl Startup<'_> {
 
     /// A mirror whose disk has stalled must become one that the operator can drop.
     async fn call_mirror(&self, link: &Link, request: Request) -> Result<ReplicaStatus> {
-        let Ok(result) = timeout(HEARTBEAT_TIMEOUT, link.call_for_status(request)).await else {
-            fail!(Unreachable, "it did not answer within {HEARTBEAT_TIMEOUT:?}")
+        let call_timeout = extend_timeout(HEARTBEAT_TIMEOUT, self.timeout_count.load(Ordering::Relaxed));
+        let dropped_addresses = self.node.get_dropped_addresses();
+        let wait_for_drop = async {
+            sleep(HEARTBEAT_TIMEOUT).await;
+            while self.node.get_dropped_addresses() == dropped_addresses {
+                sleep(STARTUP_RETRY_DELAY).await;
+            }
         };
-        result
+        tokio::select! {
+            biased;
+            result = link.call_for_status(request) => return result,
+            () = sleep(call_timeout) => {
+                self.timeout_count.fetch_add(1, Ordering::Relaxed);
+            }
+            () = wait_for_drop => {}
+        }
+        fail!(Unreachable, "it did not answer within {HEARTBEAT_TIMEOUT:?}")
     }
 
     /// Asks the configured mirrors, and the members of the latest membership that anyone has.

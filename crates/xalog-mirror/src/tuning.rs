@@ -4,6 +4,14 @@ use std::time::Duration;
 
 use xalog_log::MAX_UNCONFIRMED_BYTES;
 
+/// A timeout doubles at most this often.
+const MAX_DOUBLING_COUNT: u32 = 5;
+
+/// For a step that starts from the beginning after each timeout, and so would never end on a slow disk.
+pub fn extend_timeout(timeout: Duration, failure_count: u32) -> Duration {
+    timeout * (1 << failure_count.min(MAX_DOUBLING_COUNT))
+}
+
 // Startup
 
 /// Between attempts to obtain the promise of every mirror.
@@ -73,7 +81,7 @@ pub const EXHAUSTION_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 // Groups
 
-/// Covers two slow writes of a state file. The other members start no election meanwhile.
+/// Covers two slow writes of a state file. The other members start no election meanwhile. See [`extend_timeout`].
 pub const VOTE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that answers nothing for this long is replaced.
 pub const MEMBER_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);

@@ -14,7 +14,7 @@ use crate::{
     protocol::{Link, LocalPeer, ReplicaStatus, Request},
     startup::Statuses,
     state::Member,
-    tuning::VOTE_TIMEOUT,
+    tuning::{VOTE_TIMEOUT, extend_timeout},
 };
 
 impl GroupMember {
@@ -31,8 +31,9 @@ impl GroupMember {
         tracing::info!(epoch, "starting an election");
         let mirror = follower.clone();
         let own_link = Link::new(LocalPeer::create(environment, move |call| mirror.handle_call(call)), epoch);
-        let Ok(votes) = timeout(VOTE_TIMEOUT, self.collect_votes(&own_link, status)).await else {
-            fail!(Unreachable, "no quorum has voted within {VOTE_TIMEOUT:?}")
+        let vote_timeout = extend_timeout(VOTE_TIMEOUT, self.election.lock().get_failed_election_count());
+        let Ok(votes) = timeout(vote_timeout, self.collect_votes(&own_link, status)).await else {
+            fail!(Unreachable, "no quorum has voted within {vote_timeout:?}")
         };
         let (own_vote, votes) = votes?;
         self.election.modify(|election| election.become_leader(own_vote.clone()));

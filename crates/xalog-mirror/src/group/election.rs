@@ -176,6 +176,10 @@ impl Election {
         self.role == MemberRole::Leader
     }
 
+    pub fn get_failed_election_count(&self) -> u32 {
+        self.failed_election_count
+    }
+
     pub fn get_status(&self) -> &ReplicaStatus {
         &self.status
     }

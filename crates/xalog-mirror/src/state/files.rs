@@ -1,7 +1,7 @@
 //! The files that hold a [`ReplicaState`].
 //!
 //! Nothing else shows that a store is replicated, and no other directory knows this one's promise. So
-//! `log/replica` has a copy, which is written after it and before anyone learns of the new state.
+//! `log/replica` has a copy, which is written with it, before anyone learns of the new state.
 
 use std::{
     io,
@@ -91,11 +91,17 @@ impl ReplicaState {
         let (file_system, log_directory) =
             (&*environment.file_system, data_directory.join(LOG_DIRECTORY_NAME));
         file_system.create_directory(&log_directory).with_path(IoAction::Create, &log_directory)?;
-        metadata_file::replace(file_system, &get_path(data_directory, REPLICA_FILE_NAME), &self.encode())?;
+        let replace_file = |name| {
+            metadata_file::replace_without_directory_sync(
+                file_system,
+                &get_path(data_directory, name),
+                &self.encode(),
+            )
+        };
+        replace_file(REPLICA_FILE_NAME)?;
         // A backup has promised nothing.
         if self.role != Role::Backup {
-            let copy_path = get_path(data_directory, REPLICA_COPY_FILE_NAME);
-            match metadata_file::replace(file_system, &copy_path, &self.encode()) {
+            match replace_file(REPLICA_COPY_FILE_NAME) {
                 // An outdated copy would be worse than none.
                 Err(error) if error.is_storage_full() => {
                     delete_durably(environment, data_directory, REPLICA_COPY_FILE_NAME)?
@@ -103,6 +109,8 @@ impl ReplicaState {
                 result => result?,
             }
         }
+        // One sync for both names, because each vote waits for this.
+        sync_log_directory(environment, data_directory)?;
         if self.is_admitted {
             delete_durably(environment, data_directory, REVOCATION_FILE_NAME)?;
         }

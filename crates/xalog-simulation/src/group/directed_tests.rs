@@ -5,13 +5,16 @@ use std::time::Duration;
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
 use tokio::time::{sleep, timeout};
-use xalog_engine::Engine;
+use xalog_engine::{Engine, EngineOptions};
 use xalog_mirror::{
     MirrorError,
     group::{MEMBER_COUNT, MemberRole},
     protocol::{Link, ReplicaStatus, Request},
 };
-use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_platform::{
+    simulated_disk::SimulatedDisk,
+    simulated_scheduler::{Delays, build_runtime},
+};
 use xalog_proto::{Completion, Response, Xid};
 
 use super::{
@@ -38,6 +41,9 @@ struct Fixture {
     processes: Vec<MemberProcess>,
     leader_engine: Engine,
     later_leaderships: mpsc::UnboundedReceiver<Leadership>,
+    leadership_sender: mpsc::UnboundedSender<Leadership>,
+    options: EngineOptions,
+    delays: Delays,
 }
 
 impl Fixture {
@@ -52,7 +58,16 @@ impl Fixture {
         };
         let processes = (0..=NEW_INDEX).map(start_member).collect();
         let leader_engine = leaderships.select_next_some().await.engine;
-        let fixture = Self { seed, network, processes, leader_engine, later_leaderships: leaderships };
+        let fixture = Self {
+            seed,
+            network,
+            processes,
+            leader_engine,
+            later_leaderships: leaderships,
+            leadership_sender: sender,
+            options: world.options.clone(),
+            delays: world.delays,
+        };
         for index in 0..MEMBER_COUNT {
             fixture.wait_for_admission(index).await;
         }
@@ -201,5 +216,93 @@ fn former_leader_follows_with_the_space_of_its_reserve() {
         while fixture.get_status(LEADER_INDEX).await.tip < Some(tip) {
             sleep(POLL_INTERVAL).await;
         }
+    });
+}
+
+impl Fixture {
+    /// Replaces the process at `index`, and returns the previous one.
+    fn start_process(&mut self, index: usize, disk: &SimulatedDisk) -> MemberProcess {
+        let host = Host::start(&format_address(index), disk, self.seed + 100 + index as u64, self.delays);
+        let peers = (0..MEMBER_COUNT).filter(|other| *other != index).map(format_address).collect();
+        let process = MemberProcess::start(
+            host,
+            &self.network,
+            peers,
+            self.options.clone(),
+            self.leadership_sender.clone(),
+        );
+        std::mem::replace(&mut self.processes[index], process)
+    }
+}
+
+/// An open bug: `journal/bugs/k11-memory-snapshot-keeps-admission.md`.
+#[test]
+#[should_panic(expected = "an acknowledged record is lost")]
+fn member_that_is_restored_from_a_memory_snapshot_does_not_vote() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        // The paused process and its disk are the snapshot. A copy runs on in their place.
+        let address = format_address(RETAINED_INDEX);
+        fixture.processes[RETAINED_INDEX].pause_tasks();
+        let listener = fixture.network.0.lock().listeners[&address].clone();
+        let disk = listener.0.disk.fork(fixture.seed);
+        disk.crash_process();
+        let snapshot = fixture.start_process(RETAINED_INDEX, &disk);
+        // Ends the leader's stream to the paused process.
+        fixture.isolate_member(RETAINED_INDEX);
+        sleep(Duration::from_secs(1)).await;
+        fixture.network.0.lock().cut_links.clear();
+        fixture.wait_for_admission(RETAINED_INDEX).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        commit_value(&fixture.leader_engine, "row", 1).await;
+        let (epoch, sequence) =
+            (fixture.leader_engine.get_log().get_incarnation(), fixture.leader_engine.get_durable_sequence());
+
+        fixture.isolate_member(LEADER_INDEX);
+        fixture.processes[LEADER_INDEX].host.disk.crash_process();
+        fixture.processes[RETAINED_INDEX] = snapshot;
+        fixture.network.0.lock().listeners.insert(address, listener);
+        fixture.processes[RETAINED_INDEX].resume_tasks();
+        if let Ok(successor) =
+            timeout(Duration::from_secs(20), fixture.later_leaderships.select_next_some()).await
+        {
+            let log = successor.engine.get_log();
+            let has_record = log.get_manifest().contains_point(epoch, sequence, log.get_tip().sequence);
+            assert!(has_record, "an acknowledged record is lost");
+        }
+    });
+}
+
+/// An open bug: `journal/bugs/empty-member-blocks-election.md`.
+#[test]
+#[should_panic(expected = "the restarted member is not admitted")]
+fn group_recovers_from_an_empty_member_and_a_restart() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.start_process(REMOVED_INDEX, &SimulatedDisk::new(fixture.seed));
+        let disk = fixture.processes[RETAINED_INDEX].host.disk.fork(fixture.seed);
+        disk.crash_process();
+        fixture.start_process(RETAINED_INDEX, &disk);
+        let admission = timeout(Duration::from_secs(30), fixture.wait_for_admission(RETAINED_INDEX)).await;
+        assert!(admission.is_ok(), "the restarted member is not admitted");
+    });
+}
+
+/// An open bug: `journal/bugs/stalled-index-volume-keeps-leader.md`.
+#[test]
+#[should_panic(expected = "a leader without checkpoints stays")]
+fn leader_whose_checkpoints_stall_is_replaced() {
+    run_schedule(async |mut fixture| {
+        let _hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("checkpoint.after_flush");
+        let engine = &fixture.leader_engine;
+        for index in 0.. {
+            let xid = Xid { global_transaction_id: format!("{index}").into(), ..Xid::default() };
+            let request = build_execute(xid, vec![build_put(b"row", &[1; 8000])], Completion::Commit);
+            if !matches!(engine.handle_durably(request, &"client".into()).await, Ok(Response::Execute(_))) {
+                break;
+            }
+        }
+        let election = timeout(Duration::from_secs(30), fixture.later_leaderships.select_next_some()).await;
+        assert!(election.is_ok(), "a leader without checkpoints stays");
     });
 }

@@ -8,7 +8,9 @@ use xalog_mirror::{MirroredNode, drop_mirrors_offline, promote_mirror, protocol:
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
 use xalog_simulation::DATA_DIRECTORY;
 
-use crate::mirror_setup::{START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, try_start};
+use crate::mirror_setup::{
+    START_TIMEOUT, Setup, add_mirror, drop_mirror, start_idle_store, start_with_outdated_mirror, try_start,
+};
 
 /// Returns the node, which has given up a start that waits for `expected_reason`.
 async fn assert_restart_waits(setup: &Setup, expected_reason: &str) -> Arc<MirroredNode> {
@@ -346,4 +348,35 @@ fn a_copy_does_not_fence_a_mirror_that_the_original_has_added_again() {
             assert_eq!(setup.get_mirror_status(0).promised_epoch, epoch);
         });
     }
+}
+
+#[test]
+fn a_start_outlasts_a_mirror_that_is_slow_to_promise() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        setup.crash_node();
+        setup.network.state.lock().promise_delay = Duration::from_secs(20);
+        setup.start_node().await;
+        setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+#[test]
+fn a_promoted_mirror_restarts_without_a_decision_while_the_other_catches_up() {
+    build_runtime().block_on(async {
+        let mut setup = start_with_outdated_mirror().await;
+        setup.crash_node();
+        setup.stop_mirror(1);
+        setup.node_disk = setup.mirror_disks.pop().unwrap();
+        setup.node_disk.set_capacity(u64::MAX / 2);
+        promote_mirror(&setup.create_environment(&setup.node_disk), Path::new(DATA_DIRECTORY), &[], false)
+            .unwrap();
+        setup.start_mirror(0);
+        setup.network.state.lock().file_delay = 2 * START_TIMEOUT;
+        assert!(try_start(&setup.create_node()).await.is_none());
+        setup.node_disk.crash_process();
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        setup.start_node().await;
+        setup.audit_rows(setup.get_engine()).await;
+    });
 }

@@ -32,6 +32,7 @@ const COMMIT_LENGTH: u64 = 8 << 10;
 pub struct NetworkState {
     pub mirrors: BTreeMap<usize, Arc<Mirror>>,
     pub file_delay: Duration,
+    pub promise_delay: Duration,
     pub discard_calls: Vec<Call>,
     /// How many transfers of a snapshot have begun.
     pub transfer_count: usize,
@@ -78,7 +79,11 @@ impl Peer for Connection {
         if stalled_index == Some(index) {
             return Box::pin(std::future::pending());
         }
-        let delay = if self.is_for_files { state.file_delay } else { Duration::ZERO };
+        let delay = match call.request {
+            Request::Promise { .. } => state.promise_delay,
+            _ if self.is_for_files => state.file_delay,
+            _ => Duration::ZERO,
+        };
         Box::pin(async move {
             if !delay.is_zero() {
                 sleep(delay).await;

@@ -68,3 +68,18 @@ async fn heartbeats_do_not_wait_behind_the_slow_syncs_of_followers() {
     try_put(&client, "row", "value").await.unwrap();
     assert_eq!(get_epoch(), epoch);
 }
+
+/// Two votes then take longer than the first attempt of an election may.
+#[tokio::test]
+async fn followers_with_slow_syncs_elect_a_leader() {
+    let mut group = TestGroup::start().await;
+    group.wait_until_redundant().await;
+    let leader = group.wait_for_leader().await;
+    let delay_votes = |offset| {
+        let member = &group.members[(leader + offset) % 3];
+        Tracer::attach_to_process(member, "fsync,fdatasync", "delay_enter=900ms", &["log/replica.tmp"])
+    };
+    let _tracers = join_all([1, 2].map(delay_votes)).await;
+    group.members[leader].kill().unwrap();
+    try_put(&group.connect_to_leader().await, "row", "value").await.unwrap();
+}

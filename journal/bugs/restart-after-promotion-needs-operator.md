@@ -1,0 +1,10 @@
+# A restart of a promoted mirror needed the operator while the other mirror caught up
+
+Status: fixed
+Scripts: mirrors2/restart-after-promotion-needs-operator
+
+- **Found by:** a model tester who attacked the fixes of this round, on real processes.
+- **Symptom:** the second start called the intact, lagging mirror rolled back, and asked for `--accept-split-brain-risk`.
+- **Cause:** [the rule of evidence](old-mirror-is-witness-after-restart.md) demanded every confirmed batch, also of earlier epochs, which only the promoted directory had.
+- **Fix:** a witness has promised the node's last epoch, which is later than all of those. So only the confirmed batches of that epoch can show that it is old.
+- **Test:** `crates/xalog-simulation/tests/simulation/mirror_evidence.rs`, `a_promoted_mirror_restarts_without_a_decision_while_the_other_catches_up`.

@@ -1,0 +1,10 @@
+# An upgrade from 0.2.0 during a mirror's first copy needs the operator
+
+Status: open
+Scripts: mirrors2/upgrade-during-first-copy-needs-operator
+
+- **Found by:** a model tester who attacked the fixes of this round, on real processes.
+- **Symptom:** the first start with the new binary waits until the mirror is dropped and added again. Nothing is lost.
+- **Cause:** 0.2.0 did not record which members it had never admitted, so the mirror looks like [an old image](unadmitted-mirror-image-hides-successor.md).
+- **Tried:** taking every member of an old state file for new would start without the operator, but a replaced node that is started with the new binary could then serve old rows. I kept the refusal, and the upgrade's first step now waits for the copy.
+- **Test:** none. The refusal itself is `an_image_from_before_the_first_copy_is_no_witness` in `mirror_evidence.rs`.

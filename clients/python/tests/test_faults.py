@@ -2,7 +2,9 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from conftest import run_xalog, wait_until
@@ -243,3 +245,21 @@ def test_commit_is_unknown_if_the_client_closes_meanwhile(client, proxy, connect
     with pytest.raises(xalog.UnavailableError, match="closed") as caught:
         later_transaction.commit()
     assert not caught.value.retryable
+
+
+def test_commit_that_expires_while_the_machine_is_suspended_is_unknown(start_node, connect, monkeypatch):
+    client = connect(start_node("--outcome-retention=4s").endpoint)
+    transaction = client.begin_transaction()
+    transaction.put(b"a", b"1")
+    send_request = transaction._send_request
+
+    def lose_response(request, response_class):
+        send_request(request, response_class)
+        wait_until(lambda: client.get_branch_state(transaction.xid) is BranchState.UNKNOWN)
+        raise xalog.UnavailableError(xalog.ErrorCode.UNAVAILABLE, "the connection is closed")
+
+    monkeypatch.setattr(transaction, "_send_request", lose_response)
+    # A suspension does not advance the monotonic clock.
+    monkeypatch.setattr("xalog._branch.time", SimpleNamespace(monotonic=lambda: 0.0, time=time.time))
+    with pytest.raises(xalog.OutcomeUnknownError, match="expired"):
+        transaction.commit()

@@ -1,10 +1,9 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use xalog_proto::*;
 
-use crate::{Attempt, Client, ClientError, CommitRecord};
+use crate::{Attempt, Client, ClientError, CommitRecord, CommitTime};
 
 /// One XA branch on one node. Carries the branch token from each request to the next.
 ///
@@ -20,7 +19,7 @@ pub struct Branch {
     attempt: Option<Attempt>,
     is_bound_to_stream: bool,
     /// When its one-phase commit was sent.
-    commit_time: Option<Instant>,
+    commit_time: Option<CommitTime>,
     /// Of that commit, until a rollback is proven.
     commit_record: Mutex<Option<CommitRecord>>,
 }
@@ -122,7 +121,7 @@ impl Branch {
         let send_rollback =
             || self.client.rollback(RollbackRequest { xid: Some(self.xid.clone()), ..Default::default() });
         let response = self.client.resend_after_failover(send_rollback).await?;
-        if self.commit_time.is_some_and(|time| !response.proves_rollback(time.elapsed())) {
+        if self.commit_time.is_some_and(|time| !response.proves_rollback(time.get_age())) {
             let reason = format!("the outcome of branch {} may have expired", self.xid);
             return Err(ClientError::Unanswered {
                 endpoint: self.client.get_endpoint().into(),
@@ -189,7 +188,7 @@ impl Branch {
         // Set before the await, so that it also holds when the caller drops this future.
         self.is_rollback_only = true;
         if completion == Completion::Commit {
-            self.commit_time.get_or_insert_with(Instant::now);
+            self.commit_time.get_or_insert_with(CommitTime::now);
             self.commit_record.get_mut().get_or_insert_with(CommitRecord::begin);
         }
         let mut request = ExecuteRequest {

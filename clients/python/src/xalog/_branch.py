@@ -222,13 +222,18 @@ class Transaction(_Session):
 
     def commit(self) -> None:
         """Returns once the commit is durable. Any XalogError but OutcomeUnknownError means a rollback."""
-        start_time = time.monotonic()
+        monotonic_time, wall_time = time.monotonic(), time.time()
+
+        def get_age() -> float:
+            # The monotonic clock stops while the machine is suspended, and the wall clock may step back.
+            return max(time.monotonic() - monotonic_time, time.time() - wall_time)
+
         try:
             self._send_commit()
         except UnavailableError:
             if self.state is not BranchState.UNKNOWN:
                 raise
-            if not resolve_outcome(self._channel, self.xid, lambda: time.monotonic() - start_time):
+            if not resolve_outcome(self._channel, self.xid, get_age):
                 self.state = BranchState.ROLLED_BACK
                 raise
             self.state = BranchState.COMMITTED

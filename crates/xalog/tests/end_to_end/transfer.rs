@@ -1,6 +1,7 @@
 //! `xalog import` and `xalog export` against real nodes.
 
 mod formats;
+mod lost_response;
 mod resumption;
 
 use std::{

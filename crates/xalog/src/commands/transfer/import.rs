@@ -20,7 +20,7 @@ use xalog_client::{Client, ClientOptions, HandshakeHook, operation};
 use xalog_proto::{GetStoreInfoRequest, Operation, Session};
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::batches::BatchWriter;
+use self::batches::{BatchWriter, OutcomeExpired};
 use super::{
     SAVE_INTERVAL, SavedPoint, Totals, TransferArguments, append_suffix, describe_next_step,
     input::{ContentHash, InputArguments},
@@ -215,9 +215,9 @@ async fn write_batches(
         if batch_count > progress.borrow().batch_count {
             match writer.commit_batch(batch_index, operations).await {
                 Ok(()) => {}
-                Err(failure) if failure.may_have_committed => return Err(failure.error.into()),
+                Err(failure) if failure.may_have_committed => return Err(failure.error),
                 Err(failure) => {
-                    result = Err(failure.error.into());
+                    result = Err(failure.error);
                     break;
                 }
             }
@@ -257,13 +257,12 @@ impl Import<'_> {
         self.progress_file.save(&self.progress)
     }
 
-    /// Adds the batches that the last run committed after it saved its progress. Returns false if the store may
-    /// have discarded their outcomes.
-    async fn settle_last_run(&mut self) -> Result<bool> {
+    /// Adds the batches that the last run committed after it saved its progress.
+    async fn settle_last_run(&mut self) -> Result<()> {
         let connections = &self.progress.connections;
         let Some(start_time) = connections.iter().filter_map(|connection| connection.unsettled_since).min()
         else {
-            return Ok(true);
+            return Ok(());
         };
         let count_batches = async |(index, connection): (usize, &ConnectionProgress)| {
             self.create_writer(index).count_committed_batches(connection.batch_count).await
@@ -273,12 +272,12 @@ impl Import<'_> {
         if retained_age
             .is_some_and(|retained_age| start_time.elapsed().unwrap_or(Duration::MAX) >= retained_age)
         {
-            return Ok(false);
+            return Err(OutcomeExpired.into());
         }
         for (connection, batch_count) in self.progress.connections.iter_mut().zip(batch_counts) {
             connection.batch_count = batch_count;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Writes every batch that is not committed, and saves the progress as it goes. The outer error says that
@@ -322,6 +321,13 @@ impl Import<'_> {
 
     fn describe_failure(&self, error: anyhow::Error) -> anyhow::Error {
         let row_count = self.progress.get_position().row_count;
+        if error.is::<OutcomeExpired>() {
+            return ExitStatus::Refused.with_message(format!(
+                "{error}, so it is unknown which of the rows after the first {row_count} are written; delete {:?} to \
+                 write every row again",
+                self.progress_file.path
+            ));
+        }
         let next_step = describe_next_step(&error, &self.progress_file.path);
         error.context(format!(
             "the import stopped after {row_count} rows, with some later ones written, and {next_step}"
@@ -329,14 +335,7 @@ impl Import<'_> {
     }
 
     async fn import_rows(&mut self) -> Result<()> {
-        if !self.settle_last_run().await.map_err(|error| self.describe_failure(error))? {
-            return Err(ExitStatus::Refused.with_message(format!(
-                "the outcomes of the last run's commits may have expired, so it is unknown which of the rows after the \
-                 first {} it wrote; delete {:?} to write every row again",
-                self.progress.get_position().row_count,
-                self.progress_file.path
-            )));
-        }
+        self.settle_last_run().await.map_err(|error| self.describe_failure(error))?;
         let result = match self.write_rows().await? {
             Err(error) if !error.is::<InputChanged>() => return Err(self.describe_failure(error)),
             result => result.context("repeating the command writes every row again"),

@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
-use xalog_client::{Branch, Client, ClientError};
-use xalog_proto::{BranchState, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest, Xid};
+use xalog_client::{Branch, Client, ClientError, CommitTime};
+use xalog_proto::{
+    BranchState, GetBranchRequest, Operation, ReleaseOutcomesRequest, RollbackRequest, RollbackResponse, Xid,
+};
 
 use crate::commands::transfer::{Retries, retry_request};
 
@@ -23,9 +25,14 @@ pub struct BatchWriter {
     pub retry_timeout: Duration,
 }
 
+/// The store may have discarded the outcome of a commit, so the batch can be neither skipped nor repeated.
+#[derive(Debug, thiserror::Error)]
+#[error("the outcomes of the last commits may have expired")]
+pub struct OutcomeExpired;
+
 /// Why a batch is not known to be committed.
 pub struct BatchFailure {
-    pub error: ClientError,
+    pub error: anyhow::Error,
     pub may_have_committed: bool,
 }
 
@@ -37,16 +44,23 @@ impl BatchWriter {
         Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() }
     }
 
-    /// Rolls an attempt back unless it has committed, and returns whether it has. It cannot commit afterwards.
-    async fn settle_attempt(&self, xid: Xid, retries: &mut Retries) -> Result<bool, ClientError> {
+    /// Rolls an attempt back unless it has committed, which returns `None`. It cannot commit afterwards.
+    async fn settle_attempt(
+        &self,
+        xid: Xid,
+        retries: &mut Retries,
+    ) -> Result<Option<RollbackResponse>, ClientError> {
         let request = RollbackRequest { xid: Some(xid), ..Default::default() };
-        while let Err(error) = self.client.rollback(request.clone()).await {
+        loop {
+            let error = match self.client.rollback(request.clone()).await {
+                Ok(response) => return Ok(Some(response)),
+                Err(error) => error,
+            };
             if error.get_node_error().is_some_and(|error| error.state() == BranchState::Committed) {
-                return Ok(true);
+                return Ok(None);
             }
             retries.wait_after(error).await?;
         }
-        Ok(false)
     }
 
     pub async fn commit_batch(
@@ -57,20 +71,24 @@ impl BatchWriter {
         let (mut retries, mut attempt_index) = (Retries::new(self.retry_timeout), 0);
         loop {
             let xid = self.create_xid(batch_index, attempt_index);
-            let mut branch = Branch::new(&self.client, xid.clone());
+            let (mut branch, commit_time) = (Branch::new(&self.client, xid.clone()), CommitTime::now());
             let Err(error) = branch.execute_and_commit(operations.clone()).await else { return Ok(()) };
             let may_have_committed = error.is_outcome_unknown();
-            let create_failure = |error| BatchFailure { error, may_have_committed };
+            let create_failure =
+                |error: ClientError| BatchFailure { error: error.into(), may_have_committed };
             retries.wait_after(error).await.map_err(create_failure)?;
-            if self.settle_attempt(xid, &mut retries).await.map_err(create_failure)? {
+            let Some(response) = self.settle_attempt(xid, &mut retries).await.map_err(create_failure)? else {
                 return Ok(());
+            };
+            if may_have_committed && !response.proves_rollback(commit_time.get_age()) {
+                return Err(BatchFailure { error: OutcomeExpired.into(), may_have_committed });
             }
             attempt_index += 1;
         }
     }
 
     /// Returns how many batches this writer has committed, given that it has at least `batch_count`. Its
-    /// session must be fenced.
+    /// session must be fenced, and the caller must check afterwards that no outcome has expired.
     pub async fn count_committed_batches(&self, mut batch_count: u64) -> Result<u64, ClientError> {
         let mut attempt_index = 0;
         loop {
@@ -83,8 +101,8 @@ impl BatchWriter {
             }
             (batch_count, attempt_index) =
                 match self.settle_attempt(xid, &mut Retries::new(self.retry_timeout)).await? {
-                    true => (batch_count + 1, 0),
-                    false => (batch_count, attempt_index + 1),
+                    None => (batch_count + 1, 0),
+                    Some(_) => (batch_count, attempt_index + 1),
                 };
         }
     }

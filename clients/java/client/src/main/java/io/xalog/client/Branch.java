@@ -316,7 +316,7 @@ final class Branch {
 
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
     void commitOnePhase() {
-        long commitStartNanos = System.nanoTime();
+        OutcomeResolver.CommitTime commitTime = OutcomeResolver.CommitTime.now();
         addToCurrentAttempt();
         synchronized (executionLock) {
             try {
@@ -332,7 +332,7 @@ final class Branch {
                     abort();
                     throw exception;
                 }
-                if (!OutcomeResolver.resolveCommit(client.getNode(), xid, commitStartNanos)) {
+                if (!OutcomeResolver.resolveCommit(client.getNode(), xid, commitTime)) {
                     recordRollbackDecision();
                     throw exception;
                 }

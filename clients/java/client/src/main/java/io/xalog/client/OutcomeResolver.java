@@ -12,16 +12,28 @@ import java.util.concurrent.TimeUnit;
  */
 final class OutcomeResolver {
     /** When the commits started that were reported as unknown. Any client of this JVM may ask again, and repeatedly. */
-    private static final Map<XalogXid, Long> START_NANOS = new ConcurrentHashMap<>();
+    private static final Map<XalogXid, CommitTime> COMMIT_TIMES = new ConcurrentHashMap<>();
 
     private OutcomeResolver() {
     }
 
-    /** For the commit itself, which was sent after startNanos. */
-    static boolean resolveCommit(NodeApi node, XalogXid xid, long startNanos) {
-        START_NANOS.putIfAbsent(xid, startNanos);
+    /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
+    record CommitTime(long monotonicNanos, long unixMillis) {
+        static CommitTime now() {
+            return new CommitTime(System.nanoTime(), System.currentTimeMillis());
+        }
+
+        long getAgeMillis() {
+            return Math.max(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - monotonicNanos),
+                    System.currentTimeMillis() - unixMillis);
+        }
+    }
+
+    /** For the commit itself, which was sent after commitTime. */
+    static boolean resolveCommit(NodeApi node, XalogXid xid, CommitTime commitTime) {
+        COMMIT_TIMES.putIfAbsent(xid, commitTime);
         boolean isCommitted = resolveOutcome(node, xid);
-        START_NANOS.remove(xid);
+        COMMIT_TIMES.remove(xid);
         return isCommitted;
     }
 
@@ -36,9 +48,9 @@ final class OutcomeResolver {
             }
             throw new OutcomeUnknownException(xid, exception);
         }
-        Long startNanos = START_NANOS.get(xid);
-        if (response.hasRetainedAgeMs() && (startNanos == null || Long.compareUnsigned(
-                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), response.getRetainedAgeMs()) >= 0)) {
+        CommitTime commitTime = COMMIT_TIMES.get(xid);
+        if (response.hasRetainedAgeMs() && (commitTime == null
+                || Long.compareUnsigned(commitTime.getAgeMillis(), response.getRetainedAgeMs()) >= 0)) {
             throw new OutcomeUnknownException(xid, "the node has no record of it, and it may have expired", null);
         }
         return false;

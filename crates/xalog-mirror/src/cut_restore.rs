@@ -27,6 +27,8 @@ const RESOLVED_CUT_PROPERTY: &str = "resolved-cut";
 /// The manifest property that holds [`StoreCut::name`] and [`StoreCut::fleet_store_ids`], separated by spaces.
 /// It is empty once the operator has accepted a loss of this store alone.
 const RESTORED_CUT_PROPERTY: &str = "restored-cut";
+/// When [`RESTORED_CUT_PROPERTY`] was set, in milliseconds of Unix time.
+const RESTORE_TIME_PROPERTY: &str = "restore-time";
 
 /// One store's part of a fleet backup.
 pub struct StoreCut {
@@ -58,15 +60,22 @@ pub fn read_restored_cut(properties: &BTreeMap<String, String>) -> Option<Restor
     let mut fields = properties.get(RESTORED_CUT_PROPERTY)?.split(' ');
     let name = fields.next()?.into();
     let store_ids = fields.filter_map(|field| Some(field.parse::<StoreId>().ok()?.0.into())).collect();
-    Some(RestoredCut { name, store_ids })
+    let read_time = |property: &str| properties.get(property)?.parse().ok();
+    Some(RestoredCut { name, store_ids, restore_time_unix_ms: read_time(RESTORE_TIME_PROPERTY).unwrap_or(0) })
 }
 
-/// Records that the store need not match the others of any fleet restore. Blocks.
+/// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.
+fn record_restore(environment: &Environment, data_directory: &Path, fields: &str) -> Result<()> {
+    let replica = Replica::open(environment, data_directory)?;
+    let (directory, _) = replica.require_log()?;
+    directory
+        .set_property(RESTORE_TIME_PROPERTY, Some(&environment.scheduler.get_unix_time_ms().to_string()))?;
+    Ok(directory.set_property(RESTORED_CUT_PROPERTY, Some(fields))?)
+}
+
+/// Records that the store need not match the others of any fleet restore up to now. Blocks.
 pub fn detach_from_cut(environment: &Environment, data_directory: &Path) -> Result<()> {
-    Ok(Replica::open(environment, data_directory)?
-        .require_log()?
-        .0
-        .set_property(RESTORED_CUT_PROPERTY, Some(""))?)
+    record_restore(environment, data_directory, "")
 }
 
 async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
@@ -134,16 +143,6 @@ pub async fn restore_cut(
     let commit_flags: Vec<u8> =
         decisions.iter().map(|decision| matches!(decision, Request::Commit(_)).into()).collect();
     let resolution_name = format!("{cut_name}/{:08x}", crc32c::crc32c(&commit_flags));
-    let set_property = async |property: &'static str, value: &str| {
-        let (job_environment, path, value) =
-            (environment.clone(), data_directory.to_owned(), value.to_owned());
-        let job = move || {
-            let replica = Replica::open(&job_environment, &path)?;
-            let (directory, _) = replica.require_log()?;
-            Ok(directory.set_property(property, Some(&value))?)
-        };
-        run_blocking(environment, job).await
-    };
     let fields =
         Vec::from_iter([name].into_iter().chain(fleet_store_ids.iter().map(StoreId::to_string))).join(" ");
     let (manifest, damage) = match find_earlier_copy(environment, data_directory, &cut_name, incarnation)? {
@@ -192,8 +191,14 @@ pub async fn restore_cut(
     .await;
     engine.close().await;
     result?;
-    set_property(RESTORED_CUT_PROPERTY, &fields).await?;
-    set_property(RESOLVED_CUT_PROPERTY, &resolution_name).await?;
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    run_blocking(environment, move || accept_data_loss(&job_environment, &path).map(|_| damage)).await
+    let finish_restore = move || {
+        record_restore(&job_environment, &path, &fields)?;
+        Replica::open(&job_environment, &path)?
+            .require_log()?
+            .0
+            .set_property(RESOLVED_CUT_PROPERTY, Some(&resolution_name))?;
+        accept_data_loss(&job_environment, &path).map(|_| damage)
+    };
+    run_blocking(environment, finish_restore).await
 }

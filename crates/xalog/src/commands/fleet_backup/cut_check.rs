@@ -23,7 +23,14 @@ pub fn check_restored_cuts<'a>(nodes: impl Iterator<Item = (&'a str, &'a NodeSta
             stores.iter().filter(|(_, store_id, _)| cut.store_ids.contains(store_id))
         {
             let difference = match other_cut {
-                Some(other_cut) if other_cut.name.is_empty() || other_cut.name == cut.name => continue,
+                Some(other_cut) if other_cut.name == cut.name => continue,
+                // A loss from before this restore says nothing about the transactions that it splits.
+                Some(other_cut) if other_cut.name.is_empty() => {
+                    match other_cut.restore_time_unix_ms >= cut.restore_time_unix_ms {
+                        true => continue,
+                        false => "was not, and its loss was accepted before that restore".into(),
+                    }
+                }
                 Some(other_cut) => format!("from cut {}", other_cut.name),
                 None => "was not".into(),
             };

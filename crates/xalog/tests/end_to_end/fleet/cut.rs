@@ -164,3 +164,31 @@ async fn status_and_resolve_fail_unless_all_stores_are_restored_from_one_cut_wit
     serve_store(&mut fleet, 1, "earlier").await;
     fleet.run_command(&["status"]).assert_success();
 }
+
+/// Restores the store of `node_index` into the directory `name`, and serves that.
+async fn serve_restored_store(fleet: &mut Fleet, node_index: usize, name: &str) {
+    fleet.restore_backup(name, &["--store-id", &fleet.get_store_id(node_index)]).assert_success();
+    fleet.cluster.nodes[node_index].data_directory = fleet.get_path(name);
+    fleet.cluster.nodes[node_index].restart().unwrap();
+    fleet.wait_until_ready().await;
+}
+
+#[tokio::test]
+async fn a_loss_that_was_accepted_before_a_fleet_restore_does_not_exempt_a_store_from_it() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    let accept_loss = async |fleet: &mut Fleet| {
+        let node = &mut fleet.cluster.nodes[1];
+        node.kill().unwrap();
+        run_xalog(&["accept-data-loss", "--data-directory", node.data_directory.to_str().unwrap()])
+            .assert_success();
+        node.restart().unwrap();
+        fleet.wait_until_ready().await;
+    };
+    fleet.back_up().assert_success();
+    accept_loss(&mut fleet).await;
+    fleet.commit_everywhere("later").await;
+    serve_restored_store(&mut fleet, 0, "restored").await;
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
+    accept_loss(&mut fleet).await;
+    fleet.run_command(&["status"]).assert_success();
+}

@@ -17,7 +17,7 @@ use xalog_log::{IDENTITY_FILE_NAME, StoreId};
 use xalog_platform::Environment;
 
 pub(crate) use self::checked_copy::find_damaged_files;
-use self::checked_copy::{mark_damaged_files, remove_index, stage_files};
+use self::checked_copy::{discard_staged_files, mark_damaged_files, remove_index, stage_files};
 use crate::{
     error::{MirrorError, Result, fail},
     mirror::open_in_role,
@@ -195,10 +195,7 @@ impl<'a> StoreBackup<'a> {
         let transfer = Transfer::new(Pace::CATCH_UP, connect)?;
         let damaged_files = stage_files(replica, &transfer, &snapshot, progress).await?;
         if !damaged_files.is_empty() {
-            // The node may repair them under the same versions, so the next run must not resume with these.
-            let mut intact_files = snapshot.files.clone();
-            intact_files.retain(|file| !damaged_files.contains(file));
-            replica.staging.delete_staged_except(&intact_files)?;
+            discard_staged_files(replica, &snapshot, &damaged_files)?;
             if let Some(file) = damaged_files.into_iter().find(|file| file.get_segment().is_some()) {
                 return Err(MirrorError::DamagedFile(file.name));
             }

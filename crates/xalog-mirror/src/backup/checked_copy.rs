@@ -92,13 +92,26 @@ pub async fn find_damaged_files(
     run_blocking(&replica.files.environment, job).await
 }
 
-/// Makes the next copy of `snapshot` replace the damaged files that it would keep. Returns their names.
+/// Makes the next copy of `snapshot` replace the damaged files that it would keep or resume with. Returns the
+/// names of the former.
 pub async fn mark_damaged_files(replica: &Arc<Replica>, snapshot: &Snapshot) -> Result<Vec<String>> {
     let missing_files = replica.connect().list_missing_files(snapshot).await?;
     let damaged_files = find_damaged_files(replica, snapshot, false, &missing_files).await?;
     let names: Vec<String> = damaged_files.into_iter().map(|file| file.name).collect();
     replica.damaged_names.lock().extend(names.iter().cloned());
+    // What an interrupted run has staged says nothing about the source's present copy.
+    discard_staged_files(replica, snapshot, &find_damaged_files(replica, snapshot, true, &[]).await?)?;
     Ok(names)
+}
+
+/// Deletes the staged copies of `files`, which are among those of `snapshot`.
+pub fn discard_staged_files(replica: &Replica, snapshot: &Snapshot, files: &[FileEntry]) -> Result<()> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    let mut kept_files = snapshot.files.clone();
+    kept_files.retain(|file| !files.contains(file));
+    replica.staging.delete_staged_except(&kept_files)
 }
 
 /// Stages the files that `replica` lacks, and returns those that have arrived damaged.

@@ -253,3 +253,19 @@ async fn an_unreadable_destination_is_not_reported_as_damage_of_the_source() {
     let error = back_up_to_disk(&source, &disk).await.unwrap_err().to_string();
     assert!(error.starts_with("cannot read /backup/log/"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_that_an_interrupted_run_has_staged_is_copied_again() {
+    let (source, disk) = (open_source(&create_source(10).await), SimulatedDisk::new(2));
+    disk.schedule_fault(Fault::fail_next(IoKind::Rename, "log/install"));
+    back_up_to_disk(&source, &disk).await.unwrap_err();
+    disk.crash_process();
+    let mut staged_files = read_backup_files(&disk);
+    staged_files.retain(|(path, _)| path.extension().is_some_and(|extension| extension == "staged"));
+    assert!(staged_files.iter().any(|(path, _)| path.starts_with("/backup/log")));
+    for (path, bytes) in staged_files {
+        disk.write_file(path, &vec![0; bytes.len()]);
+    }
+    assert!(back_up_to_disk(&source, &disk).await.unwrap().summary.has_checkpoint);
+    assert_eq!(verify_backup(&disk), Some(10));
+}

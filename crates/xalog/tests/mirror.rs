@@ -159,7 +159,14 @@ async fn a_mirror_is_dropped_from_a_stopped_node() {
     empty_directory(&mut node.process.mirrors[0]);
     let address = node.process.mirrors[0].get_endpoint();
     run_on_directory(&["drop-mirror", &address], &node.process.data_directory).assert_failure(4, RISK_FLAG);
-    run_on_directory(&["drop-mirror", &address, RISK_FLAG], &node.process.data_directory).assert_success();
+    let drop_mirror = |store_id: &str| {
+        run_on_directory(
+            &["drop-mirror", &address, RISK_FLAG, "--store-id", store_id],
+            &node.process.data_directory,
+        )
+    };
+    drop_mirror(&"0".repeat(32)).assert_failure(8, "but --store-id is");
+    drop_mirror(&node.process.read_store_id().unwrap().to_string()).assert_success();
     check_store(&node.crash_and_restart()).await;
     assert_eq!(node.run_command(&["mirrors"]).assert_success(), "no mirrors\n");
 }

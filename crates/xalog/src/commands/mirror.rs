@@ -1,6 +1,9 @@
 //! Running a mirror, and changing a store's mirrors.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -9,7 +12,8 @@ use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use xalog_client::{AdminClient, ClientOptions};
-use xalog_engine::Environment;
+use xalog_engine::{Environment, LOG_DIRECTORY_NAME};
+use xalog_log::{IDENTITY_FILE_NAME, Identity, StoreId, metadata_file};
 use xalog_mirror::{
     MirrorError, drop_mirrors_offline,
     grpc::GrpcTransport,
@@ -285,10 +289,26 @@ pub struct DropArguments {
     connection: ConnectionArguments,
 }
 
+/// Fails if `data_directory` holds another store. A directory without one belongs to any, as it does online.
+fn check_directory_store_id(data_directory: &Path, expected_id: StoreId) -> Result<()> {
+    let path = data_directory.join(LOG_DIRECTORY_NAME).join(IDENTITY_FILE_NAME);
+    match metadata_file::read::<Identity>(&*Environment::from_os().file_system, &path)? {
+        Some(Identity { store_id, .. }) if store_id != expected_id => Err(ExitStatus::DamagedStore
+            .with_message(format!(
+                "{data_directory:?} holds store {store_id}, but --store-id is {expected_id}"
+            ))),
+        _ => Ok(()),
+    }
+}
+
 pub async fn run_drop(arguments: DropArguments) -> Result<()> {
     let DropArguments { addresses, data_directory, accept_split_brain_risk, connection } = arguments;
     let dropped = addresses.join(" and ");
     if let Some(directory) = data_directory {
+        connection
+            .store_id
+            .iter()
+            .try_for_each(|store_id| check_directory_store_id(&directory, StoreId(*store_id)))?;
         let remaining =
             drop_mirrors_offline(&Environment::from_os(), &directory, &addresses, accept_split_brain_risk)?;
         let remaining =

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use x509_parser::{error::X509Error, nom, parse_x509_certificate};
+use x509_parser::{certificate::X509Certificate, error::X509Error, nom, parse_x509_certificate};
 
 use crate::warnings::is_warning_due;
 
@@ -24,6 +24,11 @@ impl Role {
             Self::Operator => "xalog-operator",
             Self::Peer => "xalog-peer",
         }
+    }
+
+    pub(crate) fn is_granted_by(self, certificate: &X509Certificate) -> bool {
+        let mut units = certificate.subject().iter_organizational_unit();
+        units.any(|unit| unit.as_str() == Ok(self.get_organizational_unit()))
     }
 }
 
@@ -51,12 +56,8 @@ impl Caller {
         certificate_der: &[u8],
     ) -> Result<Self, nom::Err<X509Error>> {
         let (_, certificate) = parse_x509_certificate(certificate_der)?;
-        let subject = certificate.subject();
-        let is_granted = |role: &Role| {
-            subject.iter_organizational_unit().any(|unit| unit.as_str() == Ok(role.get_organizational_unit()))
-        };
-        let roles = Role::ALL.into_iter().filter(is_granted).collect();
-        Ok(Self { address, subject: Some(subject.to_string()), roles })
+        let roles = Role::ALL.into_iter().filter(|role| role.is_granted_by(&certificate)).collect();
+        Ok(Self { address, subject: Some(certificate.subject().to_string()), roles })
     }
 
     /// Succeeds if the caller has one of `roles`. Otherwise logs the refusal of `call_name`.

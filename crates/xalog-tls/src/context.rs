@@ -1,19 +1,19 @@
 //! Parsed credentials, which can be replaced while connections are being made.
 
-use std::{fmt, io, path::PathBuf, sync::Arc};
+use std::{fmt, io, net::IpAddr, path::PathBuf, sync::Arc};
 
 use parking_lot::RwLock;
 use tokio_rustls::rustls::{
     self, ClientConfig, RootCertStore, ServerConfig,
-    client::verify_server_cert_signed_by_trust_anchor,
+    client::{verify_server_cert_signed_by_trust_anchor, verify_server_name},
     crypto::ring,
     pki_types::{
-        CertificateDer, PrivateKeyDer, UnixTime,
+        CertificateDer, PrivateKeyDer, ServerName, UnixTime,
         pem::{self, PemObject},
     },
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
 };
-use x509_parser::parse_x509_certificate;
+use x509_parser::{certificate::X509Certificate, extensions::GeneralName, parse_x509_certificate};
 
 use crate::Role;
 
@@ -111,6 +111,20 @@ fn convert_identity_error(error: rustls::Error) -> TlsError {
     }
 }
 
+/// The names under which clients accept `certificate`. An arbitrary label stands for a wildcard.
+fn list_server_names(certificate: &X509Certificate) -> Vec<ServerName<'static>> {
+    let extension = certificate.subject_alternative_name().ok().flatten();
+    let convert_name = |name: &GeneralName| match *name {
+        GeneralName::DNSName(name) => name.replace('*', "any-label").try_into().ok(),
+        GeneralName::IPAddress(bytes) => {
+            let address = <[u8; 4]>::try_from(bytes).map(IpAddr::from);
+            address.or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok().map(ServerName::from)
+        }
+        _ => None,
+    };
+    extension.iter().flat_map(|extension| &extension.value.general_names).filter_map(convert_name).collect()
+}
+
 impl Credentials {
     pub fn parse(options: &TlsOptions) -> Result<Self, TlsError> {
         let (chain, certificate_expiry_time) = parse_certificates("certificate", &options.certificate_pem)?;
@@ -174,7 +188,25 @@ impl Credentials {
                 "unlike the previous one, it is no server certificate of an authority in the CA file";
             return Err(create_invalid_error("certificate", reason));
         }
-        Ok(())
+        let create_loss_error = |lost_part: String| {
+            let reason = format!(
+                "unlike the previous one, it lacks {lost_part}; restart the process if that is intended"
+            );
+            Err(create_invalid_error("certificate", reason))
+        };
+        let (_, previous_certificate) =
+            parse_x509_certificate(&previous.chain[0]).expect("it has been parsed before");
+        if Role::Peer.is_granted_by(&previous_certificate) && !Role::Peer.is_granted_by(&certificate) {
+            return create_loss_error(format!("OU={}", Role::Peer.get_organizational_unit()));
+        }
+        let parsed = ParsedCertificate::try_from(&self.chain[0]).map_err(convert_identity_error)?;
+        match list_server_names(&previous_certificate)
+            .iter()
+            .find(|name| verify_server_name(&parsed, name).is_err())
+        {
+            Some(name) => create_loss_error(format!("the subjectAltName {}", name.to_str())),
+            None => Ok(()),
+        }
     }
 }
 

@@ -95,3 +95,20 @@ async fn a_certificate_that_clients_would_reject_does_not_replace_a_working_one(
         run_with_tls(&node, &tls, &["status"]).assert_success();
     }
 }
+
+#[tokio::test]
+async fn a_renewal_without_the_peer_role_or_an_earlier_name_does_not_replace_a_working_certificate() {
+    let authority = Authority::generate();
+    let tls = authority.issue_with_unit("127.0.0.1", "xalog-peer");
+    let (directory, flags) = write_files(&tls);
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    for (renewal, expected_reason) in [
+        (authority.issue_certificate("127.0.0.1"), "lacks OU=xalog-peer"),
+        (authority.issue_with_unit("localhost", "xalog-peer"), "lacks the subjectAltName 127.0.0.1"),
+    ] {
+        replace_files(directory.path(), &renewal);
+        wait_for_log_event(&node.process, "cannot reload", expected_reason).await;
+        run_with_tls(&node, &tls, &["status"]).assert_success();
+    }
+}

@@ -129,6 +129,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md)
+- [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md) (open for segments of earlier releases)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back a database's half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
@@ -226,7 +227,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
-- [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)

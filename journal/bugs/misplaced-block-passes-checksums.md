@@ -1,6 +1,6 @@
 # Intact bytes in the wrong place passed as records and values
 
-Status: fixed
+Status: open for segments of earlier releases
 Scripts: storage/misdirected-block-returns-old-value, storage/foreign-block-parses-and-rows-vanish, replication/cleaner-drops-in-doubt-prepare
 
 - **Found by:** two model testers, on real processes.
@@ -18,4 +18,5 @@ Scripts: storage/misdirected-block-returns-old-value, storage/foreign-block-pars
   predicting the segment of a staged payload fails under load, so such a batch has a random seed.
 - **Test:** `xalog-engine/tests/engine/misplaced_blocks.rs`: `an_older_value_of_the_same_key_fails_its_checksum`,
   `a_foreign_record_stops_the_cleaner_and_a_rebuild_instead_of_hiding_a_prepare_record`; `format.rs`:
-  `a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cleaned`.
+  `a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cleaned`, and the expected failure
+  `another_value_of_the_same_key_fails_its_checksum_in_a_segment_of_an_earlier_version`.

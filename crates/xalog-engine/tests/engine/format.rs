@@ -7,7 +7,7 @@ use std::{fs, path::PathBuf};
 use xalog_engine::{
     EngineOptions,
     offline::OfflineStore,
-    records::{LogRecord, get_payload_location},
+    records::{LogRecord, get_payload_location, split_stored_value},
 };
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
@@ -120,6 +120,29 @@ async fn a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cle
 #[should_panic(expected = "the segment remains")]
 async fn damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
     assert!(clean_damaged_dead_value(2, &[0, 4]).await, "the segment remains");
+}
+
+/// Known bug: these checksums cover the key and the value, but no position.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a misplaced value was returned")]
+async fn another_value_of_the_same_key_fails_its_checksum_in_a_segment_of_an_earlier_version() {
+    let node = open_fixture(2);
+    let encode_value = |value: &[u8]| {
+        let checksum = split_stored_value(b"\0old/kept", &[&[0; 4], value].concat()).1;
+        [&checksum.to_le_bytes(), value].concat()
+    };
+    let (current, misplaced) = (encode_value(b"old"), encode_value(b"bad"));
+    for path in node.disk.list_files("/data/log") {
+        let mut bytes = node.disk.read_file(&path);
+        if let Some(offset) = bytes.windows(current.len()).position(|window| window == current) {
+            bytes[offset..offset + misplaced.len()].copy_from_slice(&misplaced);
+            node.disk.write_file(&path, &bytes);
+        }
+    }
+    let result = node.read(get("old/kept")).await;
+    let is_misplaced = result.is_ok() && node.read_value("old/kept").await.unwrap() == b"bad";
+    assert!(!is_misplaced, "a misplaced value was returned");
+    assert_eq!(get_code(result), ErrorCode::DataCorrupted);
 }
 
 /// Replaces every segment of the fixture.

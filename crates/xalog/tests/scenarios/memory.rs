@@ -75,10 +75,7 @@ async fn filling_the_branch_memory_with_locks_stays_within_the_sizing_rule() {
     assert_peak_memory(&node, max_bytes);
 }
 
-#[tokio::test]
-async fn checkpoints_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
-    let _permit = acquire_large_test_permit().await;
-    let (mut node, max_bytes) = start_node_with_small_cache();
+async fn fill_with_prepared_branches(node: &TestNode) {
     let client = node.create_client();
     let prepare = |index: usize| {
         let request =
@@ -86,6 +83,30 @@ async fn checkpoints_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_
         try_start_branch(&client, ExecuteRequest { coordinator_context: vec![7; 4096], ..request })
     };
     stream::iter(0..).map(prepare).buffer_unordered(1000).all(async |has_memory| has_memory).await;
+}
+
+/// Known bug: each backup holds copies of the checkpoint, which no branch is charged for.
+#[tokio::test]
+#[should_panic(expected = "bytes were resident")]
+async fn backups_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (node, max_bytes) = start_node_with_small_cache();
+    fill_with_prepared_branches(&node).await;
+    node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();
+    let back_up = || {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_str().unwrap();
+        node.run_command(&["backup", "--timeout=120s", "--backup-directory", path]).assert_success();
+    };
+    std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(back_up)).map(|thread| thread.join().unwrap()));
+    assert_peak_memory(&node, max_bytes);
+}
+
+#[tokio::test]
+async fn checkpoints_of_as_many_in_doubt_branches_as_fit_stay_within_the_sizing_rule() {
+    let _permit = acquire_large_test_permit().await;
+    let (mut node, max_bytes) = start_node_with_small_cache();
+    fill_with_prepared_branches(&node).await;
     for _ in 0..2 {
         node.create_client().wait_until_ready(LONG_TIMEOUT).await.unwrap();
         node.run_command(&["checkpoint", "--timeout=120s"]).assert_success();

@@ -50,6 +50,11 @@ final class StoreMemory {
         return request.setKnownPoint(point).setSkipStaleMark(true).build();
     }
 
+    /** The incarnation that the check requires, or 0. knownId may be empty. */
+    long getIncarnation(ByteString knownId, boolean isPinned) {
+        return buildCheck(knownId, isPinned).getKnownPoint().getIncarnation();
+    }
+
     /** The remedy for a refused check. The property names the point, so it cannot accept a later loss too. */
     String describeRemedy(GetStoreInfoRequest check, ByteString reportedId) {
         return "; the decision log " + log.getPath() + " remembers that. If it is intended, "

@@ -120,7 +120,7 @@ final class StreamOpener {
      * store may be an old copy, and the next search leaves that to the handshake.
      */
     private ManagedChannel findLeader() throws InterruptedException {
-        long minIncarnation = hasSearchFailed ? 0 : getIncarnation();
+        long minIncarnation = hasSearchFailed ? 0 : getKnownIncarnation();
         hasSearchFailed = true;
         try (LeaderSearch search = startSearch()) {
             ManagedChannel channel = search.findLeader(
@@ -128,6 +128,12 @@ final class StreamOpener {
             hasSearchFailed = false;
             return channel;
         }
+    }
+
+    private long getKnownIncarnation() {
+        StoreMemory currentMemory = memory;
+        return currentMemory == checkedMemory ? getIncarnation()
+                : Math.max(getIncarnation(), currentMemory.getIncarnation(storeId, isPinned));
     }
 
     private void runHandshake(MultiplexStream stream, Duration timeout) throws InterruptedException {

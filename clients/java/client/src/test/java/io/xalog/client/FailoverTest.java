@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
+import io.xalog.client.log.DecisionLog;
+import io.xalog.testing.ChildProcess;
 import io.xalog.testing.XalogGroup;
 import io.xalog.testing.XalogNode;
 import io.xalog.v1.Error;
 import io.xalog.v1.ErrorCode;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +95,41 @@ class FailoverTest extends NodeFixture {
         for (XalogClient member : clients) {
             assertEquals(storeId, Retries.callTransaction(LONG_TIMEOUT, member::getStoreId));
         }
+    }
+
+    /** A copy with an earlier incarnation stands for a deposed leader, and at first is alone in answering. */
+    @Test
+    void newClientWaitsForTheIncarnationThatTheDecisionLogRemembers() throws Exception {
+        XalogNode deposed = startNode("deposed");
+        deposed.kill();
+        node.kill();
+        Files.move(deposed.getDataDirectory(), directory.resolve("unused"));
+        ChildProcess.runCommand(List.of("cp", "-a", node.getDataDirectory().toString(),
+                deposed.getDataDirectory().toString()), directory.resolve("cp.log"));
+        deposed.start();
+        node.start();
+        // A start advances the incarnation by a random amount.
+        while (readIncarnation(node) <= readIncarnation(deposed)) {
+            node.restart();
+        }
+        DecisionLog log = closeAfterTest(DecisionLog.openLog(directory.resolve("decisions")));
+        client.getNode().rememberStore(log, "store");
+        String storeId = client.getStoreId();
+        log.flushUpdates().join();
+
+        FaultProxy proxy = closeAfterTest(new FaultProxy(node.getEndpoint()));
+        proxy.setRefusesConnections(true);
+        useClient(configureClient(proxy.getEndpoint() + "+" + deposed.getEndpoint()).setStoreId(storeId));
+        client.getNode().rememberStore(log, "store");
+        assertTrue(assertError(ErrorCode.ERROR_CODE_UNAVAILABLE, client::getStoreId).isRetryable());
+    }
+
+    private long readIncarnation(XalogNode target) throws InterruptedException {
+        StreamOpener opener =
+                new StreamOpener(new MemberSet(target.getEndpoint()), new ChannelFactory(null), ByteString.EMPTY);
+        closeAfterTest(opener::close);
+        opener.openStream(LONG_TIMEOUT);
+        return opener.getIncarnation();
     }
 
     @Test

@@ -55,8 +55,8 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     static AtomikosLog openLog() {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
         try {
-            RunHistory.importPreviousLog(
-                    log, AtomikosSettings.resolveFile(".id"), () -> encodeRecords(PreviousAtomikosLog.readRecords()));
+            RunHistory.importPreviousLog(log, AtomikosSettings.resolveFile(".id"), false,
+                    () -> encodeRecords(PreviousAtomikosLog.readRecords()));
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();

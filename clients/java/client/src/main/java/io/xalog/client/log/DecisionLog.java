@@ -61,6 +61,8 @@ public final class DecisionLog implements AutoCloseable {
         thread.setDaemon(true);
         return thread;
     });
+    /** Whether the current batch may be on the disk without being in records. Only the writer uses it. */
+    private boolean isBatchUnsettled;
 
     DecisionLog(LogFile file) throws IOException {
         this.file = file;
@@ -175,6 +177,7 @@ public final class DecisionLog implements AutoCloseable {
     private void writeQueuedUpdates() {
         List<Update> batch = new ArrayList<>();
         updates.drainTo(batch);
+        isBatchUnsettled = false;
         try {
             Map<String, byte[]> changes = new HashMap<>();
             batch.forEach(update -> changes.putAll(update.changes()));
@@ -183,10 +186,13 @@ public final class DecisionLog implements AutoCloseable {
                 writeChanges(changes);
             }
             batch.forEach(update -> update.completion().complete(null));
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException | Error failure) {
+            // A JVM may survive an OutOfMemoryError on this thread.
+            if (!isBatchUnsettled) {
+                batch.forEach(update -> update.completion().completeExceptionally(failure));
+            }
             LOGGER.log(batch.isEmpty() ? Level.DEBUG : Level.WARNING,
-                    "cannot write to the decision log " + getPath() + ": " + exception);
-            batch.forEach(update -> update.completion().completeExceptionally(exception));
+                    "cannot write to the decision log " + getPath() + ": " + failure);
         }
     }
 
@@ -194,11 +200,13 @@ public final class DecisionLog implements AutoCloseable {
         if (file.needsRewrite()) {
             file.rewriteFile(encodeChanges(records));
         }
+        isBatchUnsettled = true;
         try {
             file.appendBatch(encodeChanges(changes));
-        } catch (IOException exception) {
+        } catch (IOException | RuntimeException | Error failure) {
             discardFailedBatch();
-            throw exception;
+            isBatchUnsettled = false;
+            throw failure;
         }
         changes.forEach(this::applyChange);
     }
@@ -213,7 +221,7 @@ public final class DecisionLog implements AutoCloseable {
                     file.rewriteFile(encodeChanges(records));
                 }
                 return;
-            } catch (IOException exception) {
+            } catch (IOException | OutOfMemoryError exception) {
                 LOGGER.log(Level.ERROR, "commits wait until the decision log " + getPath()
                         + " can discard a failed write: " + exception);
                 LockSupport.parkNanos(REPAIR_INTERVAL_NANOS);

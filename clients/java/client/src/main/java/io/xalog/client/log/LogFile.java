@@ -125,13 +125,14 @@ class LogFile {
     void appendBatch(byte[] payload) throws IOException {
         writeBatch(channel, syncedLength, payload);
         syncChannel(channel);
-        syncedLength += getBatchSize(payload);
+        int newLength = syncedLength + getBatchSize(payload);
         try {
-            writeSyncedLength(channel, syncedLength);
+            writeSyncedLength(channel, newLength);
         } catch (IOException exception) {
             // The batch is durable, and the earlier length is still a lower bound.
             LOGGER.log(Level.WARNING, "cannot record the synced length of " + path + ": " + exception);
         }
+        syncedLength = newLength;
     }
 
     /** Changes one sector, which a disk writes atomically. The next batch's sync or the kernel makes it durable. */

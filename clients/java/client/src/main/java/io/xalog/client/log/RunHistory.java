@@ -44,12 +44,13 @@ public final class RunHistory {
     }
 
     /**
-     * Copies the records of previousLog if log is new, or if release 0.2 has run since and left its idFile. The ID in
-     * that file starts the context of all its branches, so it counts as one run. previousLog itself stays unchanged,
-     * because another JVM may share it.
+     * Copies the records of previousLog if log is new, if isRequired, or if release 0.2 has run since and left its
+     * idFile. The ID in that file starts the context of all its branches, so it counts as one run. previousLog itself
+     * stays unchanged, because another JVM may share it.
      */
-    public static void importPreviousLog(DecisionLog log, Path idFile, PreviousLog previousLog) throws IOException {
-        copyRecords(log, idFile, previousLog);
+    public static void importPreviousLog(DecisionLog log, Path idFile, boolean isRequired, PreviousLog previousLog)
+            throws IOException {
+        copyRecords(log, idFile, isRequired, previousLog);
         Files.write(resolveImportMarker(log), EMPTY_VALUE);
         LogFile.syncDirectory(log.getPath().getParent());
     }
@@ -63,11 +64,12 @@ public final class RunHistory {
         return Path.of(log.getPath() + ".imported");
     }
 
-    private static void copyRecords(DecisionLog log, Path idFile, PreviousLog previousLog) throws IOException {
+    private static void copyRecords(DecisionLog log, Path idFile, boolean isRequired, PreviousLog previousLog)
+            throws IOException {
         // The file is kept, because Atomikos's does not name its manager, and another may start first.
         Path importedIdFile = Path.of(idFile + ".imported");
         if (Files.notExists(idFile)) {
-            if (log.listRecords(KEY_PREFIX).isEmpty()) {
+            if (isRequired || log.listRecords(KEY_PREFIX).isEmpty()) {
                 Map<String, byte[]> records = new HashMap<>(previousLog.readRecords());
                 if (!Files.notExists(importedIdFile)) {
                     addLogId(records, Files.readAllBytes(importedIdFile));

@@ -135,9 +135,13 @@ final class NarayanaSettings {
     /** Narayana reads these once, so a later change of their beans has no effect. */
     private void checkStartedValues(RecoveryStore store) {
         if (!(store instanceof XalogObjectStore)) {
+            // XalogObjectStore alone would use another directory, and import the default store.
+            String journalAdvice = !(store instanceof HornetqObjectStoreAdaptor) ? ""
+                    : ", objectStoreDir to the journal's storeDir, and the system property "
+                            + PreviousObjectStore.TYPE_PROPERTY + " to " + JOURNAL_STORE_TYPE;
             problems.add("Narayana has already opened " + store.getClass().getName() + ", which can lose decisions;"
                     + " register the clients first, or set ObjectStoreEnvironmentBean.objectStoreType to "
-                    + XALOG_STORE_TYPE);
+                    + XALOG_STORE_TYPE + journalAdvice);
         }
         String identifier = arjPropertyManager.getCoreEnvironmentBean().getNodeIdentifier();
         if (!identifier.equals(TxControl.getXANodeName())) {

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Imports the records of the object store that an application used before {@link XalogObjectStore}. */
@@ -40,7 +41,7 @@ final class PreviousObjectStore {
             Path root = directory.resolve(settings.getLocalOSRoot());
             // Narayana's other stores create root, so only this directory shows that it has held decisions.
             boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
-            importStore(log, idFile, wasUsed, () -> readFiles(root));
+            importStore(log, null, idFile, wasUsed, () -> readFiles(root));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -52,18 +53,23 @@ final class PreviousObjectStore {
                 store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
         // The journal is imported without the user's request, also from a new directory.
         boolean wasUsed = !type.equals(NarayanaSettings.JOURNAL_STORE_TYPE);
-        importStore(log, idDirectory.resolve(idFileName), wasUsed, () -> readStore(store));
+        importStore(log, type, idDirectory.resolve(idFileName), wasUsed, () -> readStore(store));
     }
 
-    /** The old store has the decisions of earlier processes only if it was used, and no later log has been lost. */
-    private static void importStore(DecisionLog log, Path idFile, boolean wasUsed, RunHistory.PreviousLog store)
-            throws IOException {
-        RunHistory.importPreviousLog(log, idFile, () -> {
+    /**
+     * The old store has the decisions of earlier processes only if it was used, and no later log has been lost. type is
+     * null for the default store. Any other is imported once, even if the user names it only after the first start.
+     */
+    private static void importStore(DecisionLog log, String type, Path idFile, boolean wasUsed,
+            RunHistory.PreviousLog store) throws IOException {
+        String typeKey = "imported-store/" + Objects.requireNonNullElse(type, "default");
+        RunHistory.importPreviousLog(log, idFile, type != null && log.findRecord(typeKey) == null, () -> {
             Map<String, byte[]> records = store.readRecords();
             boolean hasDecision = records.keySet().stream().anyMatch(XalogObjectStore::isTransactionKey);
             if ((wasUsed || hasDecision || Files.exists(idFile)) && !RunHistory.mayReplaceLostLog(log)) {
                 ProcessHistory.addImportRecord(records);
             }
+            records.put(typeKey, new byte[0]);
             return records;
         });
     }

@@ -19,9 +19,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +34,7 @@ class DecisionLogTest {
 
     /** The number of coming syncs that fail, after their data has reached the file. */
     private final AtomicInteger syncFailureCount = new AtomicInteger();
+    private volatile boolean failsWithError;
     private Path path;
 
     @BeforeEach
@@ -44,6 +47,9 @@ class DecisionLogTest {
             @Override
             void syncChannel(FileChannel target) throws IOException {
                 if (syncFailureCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+                    if (failsWithError) {
+                        throw new OutOfMemoryError("injected failure");
+                    }
                     throw new IOException("injected failure");
                 }
                 super.syncChannel(target);
@@ -143,8 +149,10 @@ class DecisionLogTest {
 
     /** The second failure is that of the truncation. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void recordOfAFailedWriteNeverAppears(int failureCount) throws IOException {
+    @CsvSource({"1,false", "2,false", "1,true", "2,true"})
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void recordOfAFailedWriteNeverAppears(int failureCount, boolean isError) throws IOException {
+        failsWithError = isError;
         try (DecisionLog log = openLog()) {
             log.writeRecords(Map.of("updated", VALUE));
             syncFailureCount.set(failureCount);

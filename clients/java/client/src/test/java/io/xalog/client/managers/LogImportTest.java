@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,14 +74,46 @@ class LogImportTest extends ApplicationFixture {
         "HashedStore,xalog.previousObjectStoreType"})
     void otherObjectStoreIsImported(String className, String importProperty) throws Exception {
         String type = STORE_PACKAGE + className;
+        Map<String, String> properties = crashWithStore(type);
+        properties.put(importProperty, type);
+        assertRestartCommits(properties, "register init");
+    }
+
+    @Test
+    void storeThatIsNamedAfterTheFirstStartIsImported() throws Exception {
+        String type = STORE_PACKAGE + "HashedStore";
+        Map<String, String> properties = crashWithStore(type);
+        startApplication(Manager.NARAYANA, "jvm", "booking").close();
+        properties.put("xalog.previousObjectStoreType", type);
+        assertRestartCommits(properties, "register init");
+    }
+
+    @Test
+    void refusalOfAnOpenedJournalNamesTheSettingsThatImportIt() throws Exception {
+        String type = STORE_PACKAGE + "hornetq.HornetqObjectStoreAdaptor";
+        Map<String, String> properties = crashWithStore(type);
+        properties.put(STORE_TYPE_PROPERTY, type);
+        try (ChildProcess jvm = startJvm(Manager.NARAYANA, "jvm", properties)) {
+            assertContains("xalog.previousObjectStoreType to " + type, runCommands(jvm, "open-store register"));
+        }
+        properties.put(STORE_TYPE_PROPERTY, XalogObjectStore.class.getName());
+        properties.put("ObjectStoreEnvironmentBean.objectStoreDir", "HornetqJournalStore");
+        properties.put("xalog.previousObjectStoreType", type);
+        assertRestartCommits(properties, "open-store register init");
+    }
+
+    /** Returns the JVM's properties, except for the store's type. */
+    private Map<String, String> crashWithStore(String type) throws Exception {
         Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
         properties.put("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
         properties.put(STORE_TYPE_PROPERTY, type);
         crashWithOwnLog(Manager.NARAYANA, properties);
-
         properties.remove(STORE_TYPE_PROPERTY);
-        properties.put(importProperty, type);
-        assertEquals("ok", runCommands(startJvm(Manager.NARAYANA, "jvm", properties), "register init"));
+        return properties;
+    }
+
+    private void assertRestartCommits(Map<String, String> properties, String commands) throws Exception {
+        assertEquals("ok", runCommands(startJvm(Manager.NARAYANA, "jvm", properties), commands));
         waitForOutcome(VALUE);
     }
 

@@ -97,15 +97,21 @@ class RetriesTest extends NodeFixture {
         assertEquals(1, attemptCount);
     }
 
+    /** On a loaded machine the write may time out too. That is retried, so each attempt has its own branch and key. */
     @Test
     void unknownOutcomeIsNotRetried() throws Exception {
         useClient(configureClient(node.getEndpoint()).setRequestTimeout(Duration.ofSeconds(4)));
-        assertXaError(XAException.XAER_RMFAIL, () -> runCounted(TIMEOUT, () -> {
-            runBranch(xid, branch -> branch.put(KEY, VALUE));
+        List<XalogXid> committingXids = new ArrayList<>();
+        assertXaError(XAException.XAER_RMFAIL, () -> Retries.runTransaction(TIMEOUT, () -> {
+            assertEquals(List.of(), committingXids);
+            XalogXid branchXid = createXid();
+            session = client.createSession();
+            resource = session.getXAResource();
+            runBranch(branchXid, branch -> branch.put(branchXid.getGlobalTransactionId(), VALUE));
             node.getProcess().sendSignal("STOP");
-            resource.commit(xid, true);
+            committingXids.add(branchXid);
+            resource.commit(branchXid, true);
         }));
-        assertEquals(1, attemptCount);
     }
 
     /** An unknown manager may have committed another resource. */

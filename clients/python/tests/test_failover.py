@@ -8,6 +8,7 @@ import pytest
 from conftest import BINARY, ENVIRONMENT, run_xalog, wait_until
 
 import xalog
+from xalog.v1 import xalog_pb2 as proto
 
 WORKER_COUNT = 4
 # Longer than any wait of the test, so that only the failure detector can leave a paused leader.
@@ -141,3 +142,14 @@ def test_reused_address_is_outvoted_by_the_members(members, foreign_follower, co
     assert client.get_store_id() == connect(leader.endpoint).get_store_id()
     with pytest.raises(xalog.XalogError, match="different stores"):
         connect("+".join([*members, foreign_follower])).get_store_id()
+
+
+def test_hint_of_an_earlier_search_does_not_end_the_search(node, connect, cleanup):
+    """node has taken the address of a former leader, and the members are down."""
+    store_id = bytes(range(16))
+    endpoint = "+".join([reserve_address(cleanup), reserve_address(cleanup), node.endpoint])
+    client = connect(endpoint, store_id=store_id.hex())
+    hint = proto.Error(code=proto.ERROR_CODE_NOT_LEADER, leader_address=node.endpoint, store_id=store_id)
+    client._channel._connection.members.record_leader_hint(hint)
+    with pytest.raises(xalog.UnavailableError, match="no member leads"):
+        client.get_store_id()

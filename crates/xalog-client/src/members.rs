@@ -274,8 +274,14 @@ impl MemberSet {
     ) -> Option<&'a ClientError> {
         let all_addresses = self.list_addresses(store_id);
         let addresses = self.addresses.borrow();
-        let mut own_hints =
-            addresses.leader_hints.iter().filter(|(id, _)| store_id.is_none_or(|store_id| store_id == *id));
+        // The address in the hint of an earlier search may have passed to another store.
+        let is_current = |id: &[u8], address: &str| {
+            let mut errors = results.values().filter_map(|result| result.as_ref().err()?.get_node_error());
+            errors.any(|error| error.store_id == id && error.leader_address == address)
+        };
+        let mut own_hints = addresses.leader_hints.iter().filter(|(id, (_, address))| {
+            store_id.is_none_or(|store_id| store_id == *id) && is_current(id, address)
+        });
         own_hints.find_map(|(_, (_, address))| get_refusal(results, address)).or_else(|| {
             let refusals = all_addresses.iter().map(|address| get_refusal(results, address));
             refusals.collect::<Option<Vec<_>>>()?.pop()

@@ -43,16 +43,15 @@ class MemberSet:
     def is_group(self) -> bool:
         return len(self.configured_addresses) > 1 or bool(self.reported_addresses) or self._has_follower
 
-    def list_hinted_addresses(self, store_id: bytes) -> list[str]:
-        """Those that followers of store_id have named, or of any store if it is empty."""
-        hints = self.leader_hints.copy().values()
-        return [hint.leader_address for hint in hints if store_id in (b"", hint.store_id)]
+    def list_hints(self, store_id: bytes) -> list[proto.Error]:
+        """Those of the followers of store_id, or of any store if it is empty."""
+        return [hint for hint in self.leader_hints.copy().values() if store_id in (b"", hint.store_id)]
 
     def list_addresses(self, store_id: bytes) -> list[str]:
         addresses = {
             *self.configured_addresses,
             *self.reported_addresses,
-            *self.list_hinted_addresses(store_id),
+            *(hint.leader_address for hint in self.list_hints(store_id)),
         }
         # A member with an empty disk states no store.
         if hint := self.leader_hints.get(b""):
@@ -194,8 +193,15 @@ class LeaderSearch:
     def _find_final_refusal(self) -> proto.Error | None:
         """The refusal of the leader that this store's followers name, or of every address."""
         refusals = {address: probe.get_refusal() for address, probe in self._probes.items()}
-        for address in self._members.list_hinted_addresses(self._store_id):
-            if refusal := refusals.get(address):
+        # The address in the hint of an earlier search may have passed to another store.
+        current_hints = {
+            (probe.error.store_id, probe.error.leader_address)
+            for probe in self._probes.values()
+            if probe.error
+        }
+        for hint in self._members.list_hints(self._store_id):
+            is_current = (hint.store_id, hint.leader_address) in current_hints
+            if is_current and (refusal := refusals.get(hint.leader_address)):
                 return refusal
         return refusals.popitem()[1] if all(refusals.values()) else None
 

@@ -231,3 +231,37 @@ async fn an_outage_beside_another_stores_member_is_retryable() {
     let error = create_client_with(&nodes.each_ref(), options).read_value("key").await.unwrap_err();
     assert!(error.is_retryable(), "{error}");
 }
+
+#[tokio::test]
+async fn the_hint_of_an_earlier_search_does_not_end_the_search() {
+    let [follower, mut replaced, mut leader] = [(); 3].map(|()| ScriptedNode::start());
+    follower.probes.lock().response = Some(create_not_leader(&replaced.endpoint));
+    let client = create_client(&[&follower, &leader]);
+    let first_request = client.execute(create_execute("first"));
+    let mut stream = start_leading(&mut replaced, 1).await;
+    receive_work(&mut stream).await;
+    follower.probes.lock().response = Some(create_not_leader(""));
+    *replaced.probes.lock() = Probes { response: Some(create_refusal(ErrorCode::StaleStore)), count: 0 };
+    drop(stream);
+    first_request.await.unwrap_err();
+    let mut request = client.execute(create_execute("booking"));
+    let script = async {
+        let probe_count = replaced.probes.lock().count;
+        wait_for_probes(&replaced, probe_count + 3).await;
+        receive_work(&mut start_leading(&mut leader, 2).await).await.1
+    };
+    tokio::select! {
+        biased;
+        received = script => assert_eq!(received, Request::Execute(create_execute("booking"))),
+        result = &mut request => panic!("{result:?}"),
+    }
+}
+
+#[tokio::test]
+async fn the_refusal_of_the_leader_that_a_follower_names_ends_the_search() {
+    let [follower, paused, leader] = [(); 3].map(|()| ScriptedNode::start());
+    follower.probes.lock().response = Some(create_not_leader(&leader.endpoint));
+    leader.probes.lock().response = Some(create_refusal(ErrorCode::StaleStore));
+    let error = create_client(&[&follower, &paused]).read_value("key").await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::StaleStore), "{error}");
+}

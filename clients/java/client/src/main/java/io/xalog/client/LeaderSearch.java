@@ -148,14 +148,21 @@ final class LeaderSearch implements AutoCloseable {
             }
             sendDueProbes();
             // Any other address may have passed from a replaced member to another store.
-            for (String address : members.listHintedLeaders(storeId)) {
-                Probe probe = probes.get(address);
-                if (probe != null && probe.isRefused()) {
+            for (Error hint : members.listHints(storeId)) {
+                Probe probe = probes.get(hint.getLeaderAddress());
+                if (probe != null && probe.isRefused() && isCurrentHint(hint)) {
                     throw new XalogException(probe.error, false, null);
                 }
             }
         }
         throw combineFailures();
+    }
+
+    /** The address in the hint of an earlier search may have passed to another store. */
+    private boolean isCurrentHint(Error hint) {
+        return probes.values().stream().map(probe -> probe.error).filter(Objects::nonNull).anyMatch(error ->
+                error.getStoreId().equals(hint.getStoreId())
+                        && error.getLeaderAddress().equals(hint.getLeaderAddress()));
     }
 
     private void sendDueProbes() {

@@ -44,7 +44,7 @@ final class MemberSet {
     synchronized Set<String> listAddresses(ByteString storeId) {
         Set<String> addresses = new LinkedHashSet<>(configuredAddresses);
         addresses.addAll(reportedAddresses);
-        addresses.addAll(listHintedLeaders(storeId));
+        listHints(storeId).forEach(hint -> addresses.add(hint.getLeaderAddress()));
         // A follower states no store before it has one, or if it runs release 0.2.
         if (leaderHints.containsKey(ByteString.EMPTY)) {
             addresses.add(leaderHints.get(ByteString.EMPTY).getLeaderAddress());
@@ -52,11 +52,10 @@ final class MemberSet {
         return addresses;
     }
 
-    /** The addresses that the followers of storeId name, or those of any store if it is empty. */
-    synchronized List<String> listHintedLeaders(ByteString storeId) {
+    /** The hints of the followers of storeId, or those of any store if it is empty. */
+    synchronized List<Error> listHints(ByteString storeId) {
         return leaderHints.values().stream()
                 .filter(hint -> storeId.isEmpty() || hint.getStoreId().equals(storeId))
-                .map(Error::getLeaderAddress)
                 .toList();
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use xalog_client::Client;
+use xalog_client::{Client, ClientError, ClientOptions};
 use xalog_proto::{GetStoreInfoRequest, GetStoreInfoResponse, Session};
 
 use crate::{
@@ -23,16 +23,34 @@ impl ConfiguredEndpoint {
         store_id.try_into().map_err(|_| format!("{} reported a store ID that is not 16 bytes", self.endpoint))
     }
 
+    /// Looks for the pinned store first. Without its ID, most of the endpoint's addresses must be its members,
+    /// which no longer holds after two replacements.
+    async fn probe_store(&self, shared: &Shared) -> Result<(Client, GetStoreInfoResponse), ClientError> {
+        // A client pins the first store that answers, so each probe needs a new one.
+        let probe_with_id = async |expected_store_id| {
+            let options = ClientOptions { expected_store_id, ..build_client_options(&shared.options) };
+            let probe = Client::new(&self.endpoint, options)?;
+            probe.get_store_info(GetStoreInfoRequest::default()).await.map(|response| (probe, response))
+        };
+        let pinned_key = shared.pins.lock().find_only_store(&self.endpoint);
+        let pinned_store = pinned_key.and_then(|key| shared.stores.stores.read().get(&key).cloned());
+        if let Some(store_id) = pinned_store.and_then(|store| Some(store.record.lock().as_ref()?.store_id)) {
+            match probe_with_id(Some(store_id.into())).await {
+                // The store that serves instead is either repinned, or named in its refusal.
+                Err(error) if shared.options.repin_endpoints || !error.is_retryable() => {}
+                result => return result,
+            }
+        }
+        probe_with_id(None).await
+    }
+
     /// Connects and pins the store that this endpoint serves. Returns it with the sequence number of its pin.
     ///
     /// A refused store gets no request, even if the log knows it: it may be a copy.
     async fn connect_store(&self, shared: &Shared) -> Result<(Arc<Store>, u64), String> {
         let endpoint = &self.endpoint;
-        // A client pins the first store that answers, so each probe needs a new one.
-        let probe = Client::new(endpoint, build_client_options(&shared.options))
-            .map_err(|error| error.to_string())?;
-        let response = probe.get_store_info(GetStoreInfoRequest::default()).await;
-        let store_id = self.extract_store_id(response.map_err(|error| error.to_string())?)?;
+        let (probe, response) = self.probe_store(shared).await.map_err(|error| error.to_string())?;
+        let store_id = self.extract_store_id(response)?;
         let key = StoreKey::from_store_id(&store_id);
         if shared.stores.retired_keys.contains(&key) {
             return Err(format!("{endpoint} serves store {key}, which is retired"));

@@ -28,6 +28,12 @@ impl PinTable {
         self.pins.iter().filter(|(pinned, _)| shares_address(pinned, endpoint)).map(|&(_, key)| key)
     }
 
+    /// `None` if `endpoint` has no pin, or has addresses of several stores.
+    pub fn find_only_store(&self, endpoint: &str) -> Option<StoreKey> {
+        let mut keys = self.list_pinned_stores(endpoint);
+        keys.next().filter(|&first_key| keys.all(|key| key == first_key))
+    }
+
     pub fn start_epoch(&mut self, endpoints: &[&str], retired_keys: &[StoreKey]) {
         self.pins.retain(|(_, key)| !retired_keys.contains(key));
         let new_endpoints =

@@ -3,7 +3,10 @@
 use xalog_coordinator::*;
 use xalog_proto::{BranchState::*, ErrorCode};
 
-use crate::{cluster::*, proxy::Flow};
+use crate::{
+    cluster::*,
+    proxy::{Flow, Proxy},
+};
 
 async fn try_booking(coordinator: &Coordinator, node_index: usize) -> Result<(), TransactionError> {
     coordinator.begin().execute_and_commit(build_puts([node_index], "probe")).await.map(drop)
@@ -130,4 +133,19 @@ async fn decision_log_of_which_only_the_manifest_is_left_is_refused() {
     }
     let error = Coordinator::open(&directory, &[], build_options()).await.err().expect("the log has opened");
     assert!(error.to_string().contains("file is missing"), "{error}");
+}
+
+/// The two proxies without a target stand for members that have been replaced.
+#[tokio::test(flavor = "multi_thread")]
+async fn pinned_store_is_found_at_a_minority_of_its_endpoints_addresses() {
+    let cluster = Cluster::start(1).await;
+    cluster.open_coordinator().await.close().await;
+    let [second, third] = [Proxy::start().await, Proxy::start().await];
+    let endpoints = [format!("{}+{}+{}", cluster.get_endpoints()[0], second.endpoint, third.endpoint)];
+    for repin_endpoints in [false, true] {
+        let coordinator =
+            cluster.open_at(&endpoints, CoordinatorOptions { repin_endpoints, ..build_options() }).await;
+        wait_until(async || try_booking(&coordinator, 0).await.is_ok()).await;
+        coordinator.close().await;
+    }
 }

@@ -36,8 +36,7 @@ final class StoreMemory {
      * a rehearsal's copy. A pinned ID replaces the remembered one.
      */
     GetStoreInfoRequest buildCheck(ByteString reportedId, boolean isPinned) {
-        byte[] rememberedId = isPinned ? null : log.findRecord(nameKey);
-        ByteString storeId = rememberedId == null ? reportedId : ByteString.copyFrom(rememberedId);
+        ByteString storeId = isPinned ? reportedId : getStoreIdOrDefault(reportedId);
         GetStoreInfoRequest.Builder request = GetStoreInfoRequest.newBuilder().setExpectedStoreId(storeId);
         HistoryPoint point = decodePoint(log.findRecord(buildPointKey(storeId)));
         if (point == null) {
@@ -48,6 +47,11 @@ final class StoreMemory {
             return request.build();
         }
         return request.setKnownPoint(point).setSkipStaleMark(true).build();
+    }
+
+    ByteString getStoreIdOrDefault(ByteString defaultId) {
+        byte[] rememberedId = log.findRecord(nameKey);
+        return rememberedId == null ? defaultId : ByteString.copyFrom(rememberedId);
     }
 
     /** The incarnation that the check requires, or 0. knownId may be empty. */

@@ -122,7 +122,24 @@ final class StreamOpener {
     private ManagedChannel findLeader() throws InterruptedException {
         long minIncarnation = hasSearchFailed ? 0 : getKnownIncarnation();
         hasSearchFailed = true;
-        try (LeaderSearch search = startSearch()) {
+        StoreMemory currentMemory = memory;
+        // Without an ID, most configured addresses must be members, which no longer holds after two replacements.
+        if (storeId.isEmpty() && currentMemory != null) {
+            ByteString rememberedId = currentMemory.getStoreIdOrDefault(ByteString.EMPTY);
+            try {
+                return runSearch(rememberedId, minIncarnation);
+            } catch (XalogException failure) {
+                // The handshake with the store that serves instead refuses it, and names the remedy.
+                if (failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE) {
+                    throw failure;
+                }
+            }
+        }
+        return runSearch(storeId, minIncarnation);
+    }
+
+    private ManagedChannel runSearch(ByteString expectedId, long minIncarnation) throws InterruptedException {
+        try (LeaderSearch search = new LeaderSearch(members, channelFactory, expectedId)) {
             ManagedChannel channel = search.findLeader(
                     incarnation -> Long.compareUnsigned(incarnation, minIncarnation) >= 0, () -> !isClosed);
             hasSearchFailed = false;

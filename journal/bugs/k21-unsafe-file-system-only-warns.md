@@ -12,3 +12,4 @@ Scripts: none (K21)
   project is tested, so refusing it means passing the flag in every script and example first. A disk that ignores
   flushes cannot be detected, and damage can still match a CRC-32C by chance.
 - **Test:** `xalog/tests/scenarios/volatile_volume.rs`, for tmpfs. NFS was not run.
+  `a_node_refuses_ext4_without_a_journal` is expected to fail.

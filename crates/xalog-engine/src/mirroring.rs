@@ -24,6 +24,8 @@ use crate::{
 /// An accepted loss sets the incarnation counter to the seconds since 2026-01-01, which keeps incarnations
 /// below 2^63 until 2094.
 pub const ACCEPTED_LOSS_ORIGIN_UNIX_S: i64 = 1_767_225_600;
+/// A manifest property. If it is empty, the engine sets it before its next vote, in milliseconds of Unix time.
+pub const FIRST_VOTE_TIME_PROPERTY: &str = "first-vote-time";
 const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leading fields of a checkpoint file.
@@ -127,6 +129,19 @@ impl Engine {
     pub async fn supply_table_copies<F: Future>(&self, restore_table: impl Fn(TableSummary) -> F) {
         let node = self.get_node();
         node.index_repair.supply_copies(&node.state.index, restore_table).await
+    }
+
+    /// Reads the table `file_name`, if the index still has it, and starts its repair if it is damaged.
+    pub async fn check_table(&self, file_name: String) {
+        let (node, owned_node) = (self.get_node(), self.get_node().clone());
+        let job = move || {
+            let index = &owned_node.state.index;
+            let table = index.list_tables().into_iter().find(|table| table.file_name == file_name);
+            table.is_some_and(|table| index.verify_table(table.number).is_err())
+        };
+        if node.run_disk_job(job).await == Some(true) {
+            node.index_repair.trigger.wake_workers();
+        }
     }
 
     /// Replaces the damaged table `number` with `bytes`. Fails unless they are an intact copy.

@@ -21,7 +21,7 @@ use crate::{
     state::{State, retention::RetentionClock, values::ValueReader},
     status::counters::{Counters, RecoveryReport},
     store_view::StoreView,
-    xa::commit_hold::CommitHolds,
+    xa::{commit_hold::CommitHolds, first_vote::FirstVote},
 };
 
 pub(crate) struct Node {
@@ -37,6 +37,7 @@ pub(crate) struct Node {
     pub checkpointer: Checkpointer,
     pub cleaner: Cleaner,
     pub commit_holds: CommitHolds,
+    pub first_vote: FirstVote,
     pub warm_up: WarmUp,
     pub staging_lock: Arc<tokio::sync::Mutex<()>>,
     pub index_repair: IndexRepair,

@@ -26,6 +26,7 @@ const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(10);
 pub enum FileSystemType {
     /// With a journal.
     Ext4,
+    Ext4WithoutJournal,
     /// Needs at least 300 MiB.
     Xfs,
     /// Most kernels refuse [`PowerLossVolume::cut_power`] for it.
@@ -40,6 +41,7 @@ impl FileSystemType {
                 "mkfs.ext4",
                 &["-m", "0", "-O", "has_journal", "-E", "lazy_itable_init=1,lazy_journal_init=1"],
             ),
+            Self::Ext4WithoutJournal => ("mkfs.ext4", &["-O", "^has_journal"]),
             Self::Xfs => ("mkfs.xfs", &[]),
             Self::Btrfs => ("mkfs.btrfs", &[]),
         };
@@ -50,7 +52,7 @@ impl FileSystemType {
 
     fn get_mount_options(self) -> &'static str {
         match self {
-            Self::Ext4 => "loop,noinit_itable",
+            Self::Ext4 | Self::Ext4WithoutJournal => "loop,noinit_itable",
             Self::Xfs | Self::Btrfs => "loop",
         }
     }

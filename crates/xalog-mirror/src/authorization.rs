@@ -14,6 +14,7 @@ pub(crate) fn get_permitted_roles(request: &Request) -> &'static [Role] {
         | Request::ReplaceMember { .. }
         | Request::ForceAdmission
         | Request::HoldCommits { .. }
+        | Request::CheckTable { .. }
         | Request::TakeCut => &[Role::Operator],
         // Both a backup and a node that catches up read a snapshot.
         Request::OpenSnapshot | Request::ReadFile { .. } | Request::CloseSnapshot => {

@@ -5,7 +5,10 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use xalog_engine::{Engine, EngineOptions, Failure, RecoveryProgress, offline::create_overlay};
+use xalog_engine::{
+    Engine, EngineOptions, Failure, RecoveryProgress, mirroring::FIRST_VOTE_TIME_PROPERTY,
+    offline::create_overlay,
+};
 use xalog_log::{Incarnation, Manifest, StoreId};
 use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response, RestoredCut};
@@ -61,7 +64,12 @@ pub fn read_restored_cut(properties: &BTreeMap<String, String>) -> Option<Restor
     let name = fields.next()?.into();
     let store_ids = fields.filter_map(|field| Some(field.parse::<StoreId>().ok()?.0.into())).collect();
     let read_time = |property: &str| properties.get(property)?.parse().ok();
-    Some(RestoredCut { name, store_ids, restore_time_unix_ms: read_time(RESTORE_TIME_PROPERTY).unwrap_or(0) })
+    Some(RestoredCut {
+        name,
+        store_ids,
+        restore_time_unix_ms: read_time(RESTORE_TIME_PROPERTY).unwrap_or(0),
+        first_vote_time_unix_ms: read_time(FIRST_VOTE_TIME_PROPERTY),
+    })
 }
 
 /// Sets [`RESTORED_CUT_PROPERTY`] to `fields`. Blocks.
@@ -70,7 +78,9 @@ fn record_restore(environment: &Environment, data_directory: &Path, fields: &str
     let (directory, _) = replica.require_log()?;
     directory
         .set_property(RESTORE_TIME_PROPERTY, Some(&environment.scheduler.get_unix_time_ms().to_string()))?;
-    Ok(directory.set_property(RESTORED_CUT_PROPERTY, Some(fields))?)
+    directory.set_property(RESTORED_CUT_PROPERTY, Some(fields))?;
+    // Only the stores of a cut are compared by their first votes.
+    Ok(directory.set_property(FIRST_VOTE_TIME_PROPERTY, (!fields.is_empty()).then_some(""))?)
 }
 
 /// Records that the store need not match the others of any fleet restore up to now. Blocks.

@@ -389,6 +389,7 @@ impl MirroredNode {
             Request::OpenSnapshot => return Ok((require_store()?.open_lease().await?, Bytes::new())),
             Request::HoldCommits { timeout } => require_store()?.hold_commits(call.epoch, timeout)?,
             Request::TakeCut => return Ok((require_store()?.take_cut(call.epoch).await?, Bytes::new())),
+            Request::CheckTable { name } => require_store()?.engine.check_table(name).await,
             Request::CloseSnapshot => require_store()?.close_lease(call.epoch),
             request @ Request::ReadFile { .. } => {
                 let store = require_store()?;

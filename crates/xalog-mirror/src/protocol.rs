@@ -114,6 +114,10 @@ pub enum Request {
     },
     /// Is answered once the requests that were running have ended, so a stalled disk differs from a slow network.
     WaitForWrites,
+    /// A backup has received this table damaged. The node checks its own file, and repairs it.
+    CheckTable {
+        name: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

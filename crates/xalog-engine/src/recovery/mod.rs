@@ -269,6 +269,7 @@ fn assemble_node(
         checkpointer: Checkpointer::new(index_directory, published, replayed_bytes),
         cleaner: Default::default(),
         commit_holds: Default::default(),
+        first_vote: Default::default(),
         warm_up: Default::default(),
         staging_lock: Default::default(),
         index_repair: Default::default(),

@@ -23,6 +23,7 @@
 pub mod commit_hold;
 mod decisions;
 mod execute;
+pub mod first_vote;
 mod large_record;
 mod prefetch;
 pub mod queries;
@@ -57,6 +58,9 @@ impl Node {
         client: &Arc<str>,
         presence: Option<&StreamPresence>,
     ) -> Result<Reply, RequestError> {
+        if self.first_vote.may_be_request(&request) {
+            Box::pin(self.first_vote.record_time(self)).await;
+        }
         if self.commit_holds.may_hold_request(&request) {
             Box::pin(self.commit_holds.wait_for_release()).await;
         }

@@ -11,7 +11,7 @@ use futures::{TryFutureExt, TryStreamExt, future::join_all, stream::FuturesUnord
 use serde_json::json;
 use xalog_client::{Client, find_leader_address};
 use xalog_engine::Environment;
-use xalog_mirror::{StoreBackup, TransferProgress, grpc::GrpcTransport};
+use xalog_mirror::{SnapshotSummary, StoreBackup, TransferProgress, grpc::GrpcTransport};
 
 use super::{
     directory::{FleetDirectory, FleetManifest, StoreEntry},
@@ -60,6 +60,12 @@ fn check_no_store_omitted(previous: &FleetManifest, store_ids: &[String]) -> Res
         "--endpoints lacks store {}, which the previous backup found at {:?}; list it, or use another directory",
         store.store_id, store.endpoint
     )))
+}
+
+fn check_has_index(summary: &SnapshotSummary) -> Result<()> {
+    let message = "its index is damaged or being rebuilt, so its branches in doubt could not be read from the backup; try \
+                   again once the node has repaired it";
+    if summary.has_checkpoint { Ok(()) } else { Err(ExitStatus::Refused.with_message(message.to_string())) }
 }
 
 /// Runs one future for each of `stores` concurrently, until the first failure.
@@ -127,16 +133,15 @@ pub async fn back_up_fleet(
                 "it now serves store {}",
                 summary.store_id
             );
-            ensure!(
-                summary.has_checkpoint,
-                "its index is damaged or being rebuilt, so its branches in doubt could not be read from the backup"
-            );
-            anyhow::Ok(())
+            check_has_index(&summary)
         };
         run_on_stores(&stores, backups.iter_mut().zip(&stores).map(open_snapshot)).await?;
         let pause = take_consistent_cut(&stores, &mut backups, hold_timeout).await?;
         let cut_time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-        let copies = backups.iter().zip(&progress).map(|(backup, progress)| backup.copy_snapshot(progress));
+        let copies = backups.iter().zip(&progress).map(async |(backup, progress)| {
+            let report = backup.copy_snapshot(progress).await?;
+            check_has_index(&report.summary).map(|()| report)
+        });
         anyhow::Ok((pause, cut_time, run_with_progress_bar(&progress, run_on_stores(&stores, copies)).await?))
     }
     .await;

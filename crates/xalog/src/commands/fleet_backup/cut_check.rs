@@ -17,13 +17,18 @@ pub fn check_restored_cuts<'a>(nodes: impl Iterator<Item = (&'a str, &'a NodeSta
             Some((endpoint, &status.point.as_ref()?.store_id, &status.restored_cut))
         })
         .collect();
-    for (endpoint, _, cut) in &stores {
+    for (endpoint, own_id, cut) in &stores {
         let Some(cut) = cut else { continue };
         for (other_endpoint, _, other_cut) in
-            stores.iter().filter(|(_, store_id, _)| cut.store_ids.contains(store_id))
+            stores.iter().filter(|(_, store_id, _)| store_id != own_id && cut.store_ids.contains(store_id))
         {
             let difference = match other_cut {
-                Some(other_cut) if other_cut.name == cut.name => continue,
+                Some(other_cut) if other_cut.name == cut.name => match other_cut.first_vote_time_unix_ms {
+                    Some(time) if time < cut.restore_time_unix_ms => {
+                        "had voted by then, after an earlier restore".into()
+                    }
+                    _ => continue,
+                },
                 // A loss from before this restore says nothing about the transactions that it splits.
                 Some(other_cut) if other_cut.name.is_empty() => {
                     match other_cut.restore_time_unix_ms >= cut.restore_time_unix_ms {

@@ -22,6 +22,16 @@ impl Fixture {
         fixture
     }
 
+    /// The node has not noticed the damage.
+    async fn start_with_damaged_table() -> Self {
+        let fixture = Self::start();
+        fixture.back_up().assert_success();
+        try_put(&fixture.node.create_client(), "a-slot", "value").await.unwrap();
+        fixture.node.run_command(&["checkpoint"]).assert_success();
+        flip_bits(find_bytes(&fixture.node.process.data_directory, "table", "a-slot"), &[1]);
+        fixture
+    }
+
     fn verify_backup(&self) -> CommandResult {
         run_xalog(&["verify", "--backup-directory", self.backup_directory.to_str().unwrap()])
     }
@@ -67,14 +77,11 @@ async fn a_damaged_value_under_a_valid_batch_checksum_fails_the_backup() {
 
 #[tokio::test]
 async fn a_damaged_table_of_the_node_never_enters_a_backup() {
-    let mut fixture = Fixture::start();
-    fixture.back_up().assert_success();
-    try_put(&fixture.node.create_client(), "a-slot", "value").await.unwrap();
-    fixture.node.run_command(&["checkpoint"]).assert_success();
-    flip_bits(find_bytes(&fixture.node.process.data_directory, "table", "a-slot"), &[1]);
+    let fixture = Fixture::start_with_damaged_table().await;
     fixture.back_up().assert_failure(4, "would lose its own");
     fixture.verify_backup().assert_success();
 
+    let mut fixture = Fixture::start_with_damaged_table().await;
     fixture.backup_directory.set_extension("new");
     fixture.back_up().assert_failure(0, "has every record but no index");
     fixture.verify_backup().assert_success();
@@ -114,4 +121,37 @@ async fn verify_and_restore_both_refuse_a_backup_without_an_intact_role() {
     fs::remove_file(path).unwrap();
     fixture.verify_backup().assert_failure(4, "holds no backup");
     fixture.restore("restored", &[]).assert_failure(4, "holds no backup");
+}
+
+#[tokio::test]
+async fn a_node_repairs_the_damaged_table_that_a_fleet_backup_has_found() {
+    let fixture = Fixture::start_with_damaged_table().await;
+    let (endpoint, directory) =
+        (fixture.node.process.get_endpoint(), fixture.backup_directory.with_extension("fleet"));
+    let back_up_fleet = || {
+        let directory = directory.to_str().unwrap();
+        run_xalog(&[
+            "backup",
+            "--endpoints",
+            &endpoint,
+            "--hold-timeout=30s",
+            "--backup-directory",
+            directory,
+        ])
+    };
+    back_up_fleet().assert_failure(4, "its index is damaged");
+    wait_until("a fleet backup succeeds", async || back_up_fleet().exit_code == Some(0)).await;
+}
+
+/// An open bug: see `journal/bugs/restore-copies-nothing-from-damaged-backup.md`.
+#[tokio::test]
+#[should_panic(expected = "no segment is restored")]
+async fn a_backup_with_a_damaged_last_record_restores_its_earlier_records() {
+    let mut fixture = Fixture::start_with_backup().await;
+    try_put(&fixture.node.create_client(), "last-key", "value").await.unwrap();
+    fixture.back_up().assert_success();
+    flip_bits(find_bytes(&fixture.backup_directory, "segment", "last-key"), &[1]);
+    assert_eq!(fixture.restore("restored", &["--accept-data-loss"]).exit_code, Some(8));
+    let first_segment = fixture.node.process.data_directory.join("log/head-000000000000.segment");
+    assert!(first_segment.exists(), "no segment is restored");
 }

@@ -45,8 +45,8 @@ async fn a_restored_store_does_not_catch_up_from_a_mirror_that_has_later_commits
     assert_eq!([fleet.find_key("before").await.len(), fleet.find_key("after").await.len()], [1, 0]);
 }
 
-#[tokio::test]
-async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_emptied() {
+/// Returns the group and its store ID. The cut has the key `before`, but not `after`.
+async fn start_restored_group() -> (TestGroup, String) {
     let mut group = TestGroup::start().await;
     let backup_flag = format!("--backup-directory={}", group.directory.path().join("backup").display());
     let client = Client::new(&group.get_endpoint(), build_client_options()).unwrap();
@@ -72,6 +72,25 @@ async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_
     ])
     .assert_success();
     group.start_members().await;
+    (group, store_id)
+}
+
+/// An open bug: see `journal/bugs/cut-check-passes-second-restore.md`.
+#[tokio::test]
+#[should_panic(expected = "the new leader does not report the vote")]
+async fn every_member_of_a_restored_group_reports_the_first_vote() {
+    let (group, _) = start_restored_group().await;
+    group.transfer_leadership(0).await;
+    prepare_branch(&group.connect_to_leader().await, "booking", vec![operation::put("key", "value")]).await;
+    group.transfer_leadership(1).await;
+    let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
+    let first_vote_time = status.unwrap().restored_cut.unwrap().first_vote_time_unix_ms;
+    assert!(first_vote_time.is_some(), "the new leader does not report the vote");
+}
+
+#[tokio::test]
+async fn a_group_serves_the_cut_after_one_member_is_restored_and_the_others_are_emptied() {
+    let (group, store_id) = start_restored_group().await;
     // The members that started empty know the cut too.
     group.transfer_leadership(1).await;
     let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
@@ -191,4 +210,38 @@ async fn a_loss_that_was_accepted_before_a_fleet_restore_does_not_exempt_a_store
     fleet.run_command(&["status"]).assert_failure(8, &format!("but {} was not", fleet.get_endpoint(1)));
     accept_loss(&mut fleet).await;
     fleet.run_command(&["status"]).assert_success();
+}
+
+#[tokio::test]
+async fn status_fails_if_a_second_restore_from_one_cut_leaves_out_a_store_that_has_voted() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    fleet.back_up().assert_success();
+    // A store may run, and commit in one phase, before the others are restored.
+    serve_restored_store(&mut fleet, 1, "first-1").await;
+    try_put(&fleet.create_client(1), "local", "value").await.unwrap();
+    serve_restored_store(&mut fleet, 0, "first-0").await;
+    fleet.commit_everywhere("booking").await;
+    fleet.run_command(&["status"]).assert_success();
+
+    serve_restored_store(&mut fleet, 0, "second-0").await;
+    fleet.cluster.nodes[1].restart().unwrap();
+    fleet.wait_until_ready().await;
+    fleet.prepare_branch("later", 1).await;
+    fleet.run_command(&["status"]).assert_failure(8, &format!("but {} had voted", fleet.get_endpoint(1)));
+    serve_restored_store(&mut fleet, 1, "second-1").await;
+    fleet.run_command(&["status"]).assert_success();
+}
+
+/// An open bug: see `journal/bugs/k19-restoring-one-store-splits-transactions.md`.
+#[tokio::test]
+#[should_panic(expected = "the transaction is split")]
+async fn restoring_one_store_keeps_later_transactions_atomic() {
+    let mut fleet = Fleet::start(2, &[]).await;
+    run_xalog(&["backup", &fleet.get_backup_flag(), "--endpoint", &fleet.get_endpoint(0)]).assert_success();
+    fleet.commit_everywhere("booking").await;
+    fleet.restore_backup("restored", &[]).assert_success();
+    fleet.cluster.nodes[0].data_directory = fleet.get_path("restored");
+    fleet.cluster.nodes[0].restart().unwrap();
+    fleet.wait_until_ready().await;
+    assert_ne!(fleet.find_key("booking").await.len(), 1, "the transaction is split");
 }

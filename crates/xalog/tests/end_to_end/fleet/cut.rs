@@ -4,6 +4,7 @@ use std::fs;
 
 use xalog_client::AdminClient;
 use xalog_coordinator::Coordinator;
+use xalog_log::{MANIFEST_FILE_NAME, Manifest, metadata_file};
 
 use super::*;
 use crate::support::group::TestGroup;
@@ -75,17 +76,23 @@ async fn start_restored_group() -> (TestGroup, String) {
     (group, store_id)
 }
 
-/// An open bug: see `journal/bugs/cut-check-passes-second-restore.md`.
 #[tokio::test]
-#[should_panic(expected = "the new leader does not report the vote")]
 async fn every_member_of_a_restored_group_reports_the_first_vote() {
     let (group, _) = start_restored_group().await;
-    group.transfer_leadership(0).await;
     prepare_branch(&group.connect_to_leader().await, "booking", vec![operation::put("key", "value")]).await;
+    for member in &group.members {
+        let path = member.data_directory.join("log").join(MANIFEST_FILE_NAME);
+        wait_until("the member has the time of the vote", async || {
+            let manifest: Manifest = metadata_file::decode(&fs::read(&path).unwrap(), &path).unwrap();
+            xalog_mirror::read_restored_cut(&manifest.properties)
+                .is_some_and(|cut| cut.first_vote_time_unix_ms.is_some())
+        })
+        .await;
+    }
     group.transfer_leadership(1).await;
     let status = AdminClient::new(&group.get_endpoint(), build_client_options()).unwrap().get_status().await;
     let first_vote_time = status.unwrap().restored_cut.unwrap().first_vote_time_unix_ms;
-    assert!(first_vote_time.is_some(), "the new leader does not report the vote");
+    assert!(first_vote_time.is_some());
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ Scripts: storage/misdirected-block-returns-old-value, storage/foreign-block-pars
   values alone.
 - **Fix:** Format version 3 binds the checksum of each record and value to its segment and offset; see
   `checksum_seed.rs`. A batch of an earlier version has no seed, so if its checksum fails, a head segment must have
-  consecutive sequence numbers, and a sealed one is neither cleaned nor used for a rebuild unless damaged values explain the mismatch. A misplaced value within
+  consecutive sequence numbers, and a sealed one is neither cleaned nor used for a rebuild unless [its damage is confined to values](upgraded-dead-value-blocks-backups.md). A misplaced value within
   such an old segment still passes until the cleaner rewrites it. Costs: a multiplication for each value, and the
   cleaner computes each batch checksum. Options that lost: the version cannot be covered, because a prepare record does
   not know it; a boundary in the manifest between old and new data would have to be kept equal on all copies; and

@@ -115,6 +115,7 @@ impl World {
             crash_count: host.crash_count,
             start_time: Instant::now(),
             is_traced: self.is_traced,
+            has_outcome_retention: self.options.outcome_retention.is_some(),
         };
         let work = async {
             process.check_recovery().await.context("wrong state after an election")?;

@@ -44,6 +44,7 @@ pub struct Process<'a> {
     pub(crate) crash_count: u64,
     pub(crate) start_time: Instant,
     pub(crate) is_traced: bool,
+    pub(crate) has_outcome_retention: bool,
 }
 
 /// Tells the model about a request whose future is dropped.
@@ -80,11 +81,11 @@ impl Process<'_> {
         let mut reply = self.wait_for("a request", self.engine.handle_request(request, &client)).await?;
         // The model forgets an expired outcome, so it checks an unproven rollback like any other.
         match &mut reply.response {
-            Response::GetBranch(branch) if branch.has_unproven_rollback => {
+            Response::GetBranch(branch) if branch.has_unproven_rollback && self.has_outcome_retention => {
                 ensure!(branch.state() == BranchState::Unspecified, "an unproven rollback has no state");
                 branch.set_state(BranchState::RolledBack);
             }
-            Response::Error(error) if error.has_unproven_rollback => {
+            Response::Error(error) if error.has_unproven_rollback && self.has_outcome_retention => {
                 ensure!(error.code() == ErrorCode::UnknownXid, "an unproven rollback is no decision");
                 error.set_code(ErrorCode::AlreadyDecided);
                 error.set_state(BranchState::RolledBack);

@@ -245,6 +245,7 @@ impl World {
             crash_count,
             start_time: Instant::now(),
             is_traced: self.is_traced,
+            has_outcome_retention: self.options.outcome_retention.is_some(),
         };
         let mut work = Box::pin(async {
             let end_full_disk = async {

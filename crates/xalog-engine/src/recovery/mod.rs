@@ -341,6 +341,9 @@ pub(crate) fn read_checkpoint(
     }
 }
 
+/// Details that a start cannot read are missing until the next one, so only a lasting error may lose them.
+const DETAILS_READ_ATTEMPTS: usize = 8;
+
 fn restore_heuristics(
     state: &State,
     directory: &LogDirectory,
@@ -356,10 +359,16 @@ fn restore_heuristics(
         }
         let (id, outcome) = Heuristic::parse_row_key(&key)
             .ok_or_else(|| StoreError::IndexDamaged("malformed heuristic key".into()))?;
-        let details = match read_stored_value(directory, &key, entry.value, ReadMode::Blocking) {
+        let read_details = || read_stored_value(directory, &key, entry.value, ReadMode::Blocking);
+        let result =
+            (1..DETAILS_READ_ATTEMPTS).fold(read_details(), |result, _| result.or_else(|_| read_details()));
+        let details = match result {
             Ok(value) => postcard::from_bytes(&value).unwrap_or_default(),
             // The key has the outcome. With mirrors, a start that meets corruption is repeated after a repair.
-            Err(ReadFailure::DamagedValue(error)) if error.is_failed_read() || !options.has_mirrors => {
+            Err(ReadFailure::DamagedValue(error))
+                if error.is_failed_read()
+                    || matches!(error, LogError::Corrupted { .. }) && !options.has_mirrors =>
+            {
                 HeuristicDetails { reason: error.to_string(), ..Default::default() }
             }
             Err(ReadFailure::DamagedValue(error)) => return Err(error.into()),

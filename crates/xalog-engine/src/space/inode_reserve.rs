@@ -22,13 +22,21 @@ pub struct InodeReserve {
     directory: PathBuf,
     /// The files are named by their numbers. Those below `RESERVED_INODE_COUNT - missing_count` exist.
     missing_count: AtomicU64,
+    /// The volume's free inodes when files were last missing. A lack of blocks can leave some.
+    free_count: AtomicU64,
     change_lock: Mutex<()>,
 }
 
 impl InodeReserve {
     pub fn new(file_system: Arc<dyn FileSystem>, parent: &Path) -> Self {
         let directory = parent.join(INODE_RESERVE_DIRECTORY_NAME);
-        Self { file_system, directory, missing_count: AtomicU64::new(0), change_lock: Mutex::new(()) }
+        Self {
+            file_system,
+            directory,
+            missing_count: AtomicU64::new(0),
+            free_count: AtomicU64::new(0),
+            change_lock: Mutex::new(()),
+        }
     }
 
     /// `None` if the volume has no limit.
@@ -40,8 +48,13 @@ impl InodeReserve {
         self.directory.join(number.to_string())
     }
 
-    pub fn get_missing_count(&self) -> u64 {
+    fn get_missing_count(&self) -> u64 {
         self.missing_count.load(Relaxed)
+    }
+
+    /// The missing files for which the volume has no free inode either.
+    pub fn get_shortfall(&self) -> u64 {
+        self.get_missing_count().saturating_sub(self.free_count.load(Relaxed))
     }
 
     /// Adopts the existing files. Deleting one that a copy shares would free no inode, so it is replaced.
@@ -84,7 +97,9 @@ impl InodeReserve {
         // The monitor tries again.
         create_files().or_else(|error| {
             if is_storage_full(&error) || is_resource_exhausted(&error) { Ok(()) } else { Err(error) }
-        })
+        })?;
+        self.free_count.store(self.count_free_inodes()?.unwrap_or(u64::MAX), Relaxed);
+        Ok(())
     }
 
     /// Repeats `operation` while it fails for lack of space, no inode is free, and the reserve has one.
@@ -99,6 +114,7 @@ impl InodeReserve {
             && self.get_missing_count() < RESERVED_INODE_COUNT
             && self.count_free_inodes()? == Some(0)
         {
+            self.free_count.store(0, Relaxed);
             let number = RESERVED_INODE_COUNT - 1 - self.missing_count.fetch_add(1, Relaxed);
             match self.file_system.remove_file(&self.get_path(number)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}

@@ -93,7 +93,7 @@ impl Reserve {
     }
 
     pub(super) fn get_missing_inode_count(&self) -> u64 {
-        self.files.iter().map(|file| file.inodes.get_missing_count()).max().unwrap_or(0)
+        self.files.iter().map(|file| file.inodes.get_shortfall()).max().unwrap_or(0)
     }
 
     pub(super) fn get_covered_write_bytes(&self) -> u64 {

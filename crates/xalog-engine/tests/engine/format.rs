@@ -7,7 +7,7 @@ use std::{fs, path::PathBuf};
 use xalog_engine::{
     EngineOptions,
     offline::OfflineStore,
-    records::{LogRecord, get_payload_location, split_stored_value},
+    records::{LogRecord, VALUE_CHECKSUM_SIZE, get_payload_location, split_stored_value},
 };
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
@@ -80,9 +80,9 @@ fn open_fixture(version: u32) -> TestNode {
     TestNode::open(disk.into(), get_options())
 }
 
-/// Flips a bit at each of `offsets` in the first value of a sealed segment, counted from its checksum, and deletes
-/// that row. Returns whether the cleaner then removes the segment.
-async fn clean_damaged_dead_value(version: u32, offsets: &[u32]) -> bool {
+/// Flips a bit at each of `offsets` in the first or last value of a sealed record, counted from its checksum, and
+/// deletes its values, except a counter that a branch holds. Returns whether the cleaner then removes the segment.
+async fn clean_damaged_dead_value(version: u32, is_last_value: bool, offsets: &[u32]) -> bool {
     let node = open_fixture(version);
     let segment =
         node.engine.get_log().list_segments().into_iter().find(|segment| !segment.is_head()).unwrap();
@@ -91,12 +91,17 @@ async fn clean_damaged_dead_value(version: u32, offsets: &[u32]) -> bool {
     let mut records = reader.read_next_batch().unwrap().unwrap().parse_records().map(Result::unwrap);
     let rows = records.find(|record| matches!(record.decode(), Ok(LogRecord::Rows(_)))).unwrap();
     let Ok(LogRecord::Rows(decoded_rows)) = rows.decode() else { unreachable!() };
-    let first_row = decoded_rows.iter().find(|row| row.length.is_some()).unwrap();
+    let lengths: Vec<_> = decoded_rows.iter().filter_map(|row| row.length).collect();
+    let preceding_lengths = &lengths[..if is_last_value { lengths.len() - 1 } else { 0 }];
+    let start = preceding_lengths.iter().map(|length| VALUE_CHECKSUM_SIZE + length).sum::<u32>();
     for offset in offsets {
-        node.disk.flip_bit(&path, (get_payload_location(&rows).offset + offset).into(), 0);
+        node.disk.flip_bit(&path, (get_payload_location(&rows).offset + start + offset).into(), 0);
     }
-    let key = str::from_utf8(&first_row.key[1..]).unwrap();
-    node.start("deletion", vec![delete(key)], Commit).await.unwrap();
+    let keys = decoded_rows.iter().filter_map(|row| row.key.strip_prefix(&[0]));
+    let deletions =
+        keys.filter(|key| !key.ends_with(b"counter")).map(|key| delete(str::from_utf8(key).unwrap()));
+    node.start("deletion", deletions.collect(), Commit).await.unwrap();
+    node.forget("old/heuristic").await.unwrap();
     let node = if offsets.len() == 1 { node.rebuild().await } else { node };
     node.engine.clean_segments(vec![segment]).await.unwrap().is_empty()
 }
@@ -104,22 +109,32 @@ async fn clean_damaged_dead_value(version: u32, offsets: &[u32]) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_damaged_dead_value_of_an_earlier_version_stops_neither_a_rebuild_nor_the_cleaner() {
     for (version, offset) in [(1, 0), (1, 4), (2, 3), (2, 4)] {
-        assert!(clean_damaged_dead_value(version, &[offset]).await, "version {version}, offset {offset}");
+        for is_last_value in [false, true] {
+            let is_cleaned = clean_damaged_dead_value(version, is_last_value, &[offset]).await;
+            assert!(is_cleaned, "version {version}, offset {offset}, is_last_value {is_last_value}");
+        }
     }
 }
 
-/// Their record checksums do not cover a position, so any record of such a batch could be another segment's.
+#[tokio::test(start_paused = true)]
+async fn damage_that_ends_within_a_record_of_an_earlier_version_is_cleaned() {
+    for version in [1, 2] {
+        assert!(clean_damaged_dead_value(version, false, &[0, 4]).await, "version {version}");
+    }
+}
+
+/// Their record checksums do not cover a position, so the record after such damage could be another segment's.
 #[tokio::test(start_paused = true)]
 async fn a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cleaned() {
     for version in [1, 2] {
-        assert!(!clean_damaged_dead_value(version, &[0, 4]).await, "version {version}");
+        assert!(!clean_damaged_dead_value(version, true, &[0, 4]).await, "version {version}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the segment remains")]
-async fn damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
-    assert!(clean_damaged_dead_value(2, &[0, 4]).await, "the segment remains");
+async fn damage_across_the_last_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
+    assert!(clean_damaged_dead_value(2, true, &[0, 4]).await, "the segment remains");
 }
 
 /// Known bug: these checksums cover the key and the value, but no position.

@@ -371,6 +371,7 @@ impl<'a> Round<'a> {
             crash_count: node.host.crash_count,
             start_time: Instant::now(),
             is_traced: world.is_traced,
+            has_outcome_retention: world.options.outcome_retention.is_some(),
         };
         // Until then, the model's pending replies have the sequence numbers of an earlier process.
         let has_recovered = Cell::new(false);

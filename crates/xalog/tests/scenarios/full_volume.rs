@@ -418,6 +418,20 @@ async fn a_volume_without_a_free_inode_serves_restarts_and_decisions() {
     setup.check_recovery().await;
 }
 
+/// As after an upgrade, there is no block for the directory of the inode reserve.
+#[tokio::test]
+#[ignore = "needs root"]
+async fn a_full_volume_without_an_inode_reserve_serves_the_rollback_of_an_unknown_xid() {
+    let mut setup = Setup::start(FileSystemType::Ext4, Load::new(1, 1000, 1)).await;
+    setup.node.process.kill().unwrap();
+    fs::remove_dir_all(setup.node.process.data_directory.join("reserve.inodes")).unwrap();
+    fs::File::open(&setup.node.process.data_directory).unwrap().sync_all().unwrap();
+    setup.allocate_free_space();
+    fs::File::open(setup.get_filler_path()).unwrap().sync_all().unwrap();
+    setup.node.crash_and_restart().wait_until_ready(LONG_TIMEOUT).await.unwrap();
+    create_branch(&setup.node.create_client(), "unknown").rollback().await.unwrap();
+}
+
 impl Setup {
     /// Makes a `cp -al` copy of the data directory, and fills the volume.
     fn link_copy_and_fill_volume(&self) {

@@ -109,6 +109,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
+- [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
@@ -133,9 +134,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
 - [After a lost or restored decision log, the manager rolls back a database's half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
+- [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md)
 - [A leader whose `index/` volume stalls is never replaced](bugs/stalled-index-volume-keeps-leader.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md)
+- [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
 - [A damaged dead value in a sealed segment of an earlier release ends backups and rebuilds](bugs/upgraded-dead-value-blocks-backups.md) (open, in part)
 
@@ -151,6 +154,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Atomikos's recovery rolls back branches of a running transaction, which then commits elsewhere](bugs/atomikos-recovery-rolls-back-live-transaction.md)
 - [Under Atomikos, a write of a rolled-back transaction commits with another one](bugs/atomikos-session-writes-to-other-transaction.md)
 - [An Atomikos JVM cannot restart after another in its directory has registered a further node](bugs/atomikos-shared-directory-blocks-restart.md)
+- [A backup that finds a damaged table does not tell the node](bugs/backup-hides-damaged-table.md)
 - [One failed open on the node deleted a backup's index, or reported a healthy segment as damaged](bugs/backup-misreads-descriptor-exhaustion.md)
 - [21 deadlines that expired during one slow sync closed the connection](bugs/cancelled-calls-close-connection.md)
 - [A checkpoint that outgrows the reserve deadlocks a full volume](bugs/checkpoint-exhausts-reserve-and-decisions-hang.md)
@@ -164,10 +168,12 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A stream stopped reading while its repeated reads waited for the branch that its next request decided](bugs/commit-blocked-by-repeated-reads.md)
 - [On a full volume, commits of prepared deletes use up the reserve](bugs/commits-of-deletes-exhaust-reserve.md)
 - [A committed one-phase transaction is reported as rolled back](bugs/committed-one-phase-reported-rolled-back.md)
+- [After two replacements, a restarted coordinator cannot reach a healthy group](bugs/coordinator-ignores-pin-after-two-replacements.md)
 - [A copy of a member's directory deposed the live leader](bugs/copied-directories-depose-leader.md)
 - [A running node counted a copy of one mirror as the other](bugs/copied-mirror-blocks-restart.md)
 - [A `cp -al` copy changed the original if `log/` or `index/` was a link](bugs/copy-shares-linked-directory.md)
 - [Keys that were crafted to collide slowed the memtable and the lock table](bugs/crafted-keys-slow-the-memtable.md)
+- [A store that once had an accepted loss passes the check of every later fleet restore](bugs/cut-check-skips-store-with-earlier-loss.md)
 - [One damaged bit in the leader's checkpoint deleted the index of both followers](bugs/damaged-checkpoint-deletes-every-index.md)
 - [One damaged header on a follower stopped the whole group once that follower was elected](bugs/damaged-header-blocks-new-leader.md)
 - [Damage at the end of the Java decision log silently drops its decisions](bugs/damaged-log-tail-drops-decisions.md)
@@ -196,6 +202,8 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The 17th waiting increment is refused at once](bugs/increments-ignore-lock-timeout.md)
 - [After an interrupted fleet restore, `serve` advised `accept-data-loss`, which skipped the cut's decisions](bugs/interrupted-fleet-restore-skips-decisions.md)
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
+- [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
+- [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md)
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
@@ -230,11 +238,13 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)
+- [Narayana's old store is not imported, although the user follows the errors' advice](bugs/narayana-import-is-skipped.md)
 - [One failed read of a commit record makes recovery roll back an acknowledged booking](bugs/narayana-read-error-expires-commit-record.md)
 - [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
 - [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
+- [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)
 - [A node on an old disk overwrote a newer backup that had one unreadable block](bugs/old-disk-overwrites-damaged-backup.md)
 - [A mirror whose `log/` alone was rolled back passed for damaged](bugs/old-log-volume-passes-as-damage.md)
@@ -263,8 +273,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
 - [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
 - [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
+- [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
+- [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
 - [`run_with_retries` repeats an attempt that has committed](bugs/retry-after-unknown-commit.md)
 - [Retried Java work repeats a transaction that has committed](bugs/retry-repeats-postgres-commit.md)
 - [`@RetryTransaction` makes no retry in a hook that follows a commit](bugs/retry-skipped-in-after-commit.md)
@@ -273,8 +285,11 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [After its first damaged segment, a mirror's scrub skipped the others](bugs/scrub-skips-segments-after-damage.md)
 - [A log that lacks an epoch releases its outcomes, and so splits a reported commit](bugs/second-resolve-splits-commit.md)
 - [With `index/` on its own volume, a lagging mirror needs space for two indexes](bugs/separate-index-volume-blocks-catch-up.md)
+- [A node never started while its mirror's syncs took 1.6 s](bugs/slow-mirror-blocks-start.md)
+- [With syncs of 0.4 s, a group never elected a leader](bugs/slow-syncs-block-election.md)
 - [A snapshot replaced a follower's last head segment with a shorter one](bugs/snapshot-shortens-follower-log.md)
 - [After a crash, one damaged header makes every value of a large branch unreadable](bugs/staged-seed-lost-in-crash.md)
+- [The leader hint of an earlier search gives a pinned client a final `STALE_STORE` from a healthy group](bugs/stale-leader-hint-ends-search.md)
 - [A follower whose disk stalled during its catch-up filled the leader's volume](bugs/stalled-catch-up-fills-leader.md)
 - [A log collector that stopped reading hung every request](bugs/stalled-log-reader-hangs-requests.md)
 - [A repair that asked a stalled mirror never ended](bugs/stalled-mirror-blocks-every-repair.md)
@@ -283,8 +298,10 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`--store-id` does not protect a follower or a starting node](bugs/store-id-ignored-by-follower.md)
 - [Decisions waited behind large requests that waited for the receive pool](bugs/streams-of-one-connection-deadlock.md)
 - [A successor never told a mirror that had been dropped while it was down](bugs/successor-forgets-dropped-mirror.md)
+- [A suspended import writes a batch again whose outcome has expired](bugs/suspended-import-rewrites-expired-batch.md)
 - [Damage that reached the end of the log silently shortened the history](bugs/tail-damage-after-clean-stop.md)
 - [A certificate that is not valid yet replaces a working one](bugs/tls-reload-accepts-unusable-certificate.md)
+- [A reload accepts a certificate that has lost its peer role or a name](bugs/tls-renewal-loses-role-or-name.md)
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)
@@ -298,6 +315,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A bad sector under a heuristic decision keeps the node from starting](bugs/unreadable-heuristic-blocks-start.md)
 - [Writes in a branch's second request filled the unsynced log without a bound](bugs/unsynced-log-memory.md)
 - [An outcome that expired under 0.1.0 looks like no branch after the upgrade](bugs/upgrade-forgets-expired-outcomes.md)
+- [After an upgrade on a full volume, work is refused for a lack of inodes that does not exist](bugs/upgrade-on-full-volume-claims-no-inode.md)
 - [A new Narayana log claims the processes of a lost one](bugs/upgraded-narayana-lost-log-rolls-back-database.md)
 - [`verify` passed backups that `restore` refuses](bugs/verify-passes-unrestorable-backup.md)
 - [`verify` reported lost records in an intact backup whose last run was killed](bugs/verify-reports-loss-after-interrupted-backup.md)

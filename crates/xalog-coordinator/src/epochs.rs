@@ -21,13 +21,13 @@ fn get_first_id(epoch: u64) -> TransactionId {
 pub(crate) struct EpochHistory(Vec<RangeInclusive<u64>>);
 
 impl EpochHistory {
-    /// For a new coordinator ID, and for a log of an earlier release, which has recorded only its last epoch.
+    /// For a log of an earlier release, which has recorded only its last epoch.
     pub fn with_all_epochs_up_to(epoch: u64) -> Self {
         // No gap may span two format IDs.
         Self(vec![0..=epoch.max(FORMAT_BOUNDARY.epoch)])
     }
 
-    /// For a log that replaces a lost one.
+    /// For a new log, which may replace a lost one.
     pub fn with_only_epoch(epoch: u64) -> Self {
         Self(vec![epoch..=epoch])
     }
@@ -48,6 +48,11 @@ impl EpochHistory {
     /// No lower ID may be released.
     pub fn get_first_id(&self) -> TransactionId {
         get_first_id(self.0.first().map_or(0, |epochs| *epochs.start()))
+    }
+
+    /// Whether `gap` follows the last epoch of an earlier release. That release marks no gap, and may have run again.
+    pub fn follows_unmarked_epochs(&self, gap: &Range<TransactionId>) -> bool {
+        self.0.first().is_some_and(|epochs| *epochs.start() == 0 && epochs.end() + 1 == gap.start.epoch)
     }
 
     /// The IDs between consecutive epochs. Only an epoch that this log lacks can have used them.

@@ -83,8 +83,7 @@ async fn start_epoch(
             epochs.add_epoch(epoch);
             epochs
         }
-        None if options.coordinator_id.is_some() => EpochHistory::with_only_epoch(epoch),
-        None => EpochHistory::with_all_epochs_up_to(epoch),
+        None => EpochHistory::with_only_epoch(epoch),
     };
     let mut pins = state.get_pins();
     pins.start_epoch(&list_endpoints(nodes), &[&state.retired_keys[..], &options.retired_stores].concat());

@@ -168,7 +168,7 @@ impl BranchSet {
         let (shared, client) = (self.coordinator.get_shared(), &store.get_stream(self.id).client);
         send_probe(client).await?;
         // After a failure the waiters try one at a time, so their timeouts would add up.
-        timeout(shared.options.request_timeout, store.get_foreign_ranges(shared)).await.map_err(|_| {
+        timeout(shared.options.request_timeout, store.mark_epoch(shared)).await.map_err(|_| {
             let reason = "it has not recorded the coordinator's start within request_timeout".into();
             ClientError::NotSent { endpoint: client.get_endpoint().into(), reason }
         })??;
@@ -191,7 +191,7 @@ impl BranchSet {
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
                 let store = self.coordinator.wait_for_store(node_index).await?;
-                let voter = match store.create_voter(self.id).filter(|_| store.foreign_ranges.initialized()) {
+                let voter = match store.create_voter(self.id).filter(|_| store.epoch_mark.initialized()) {
                     Some(voter) => voter,
                     // Boxed because it is rare, and would enlarge every transaction's future.
                     None => Box::pin(self.wait_for_voter(store))

@@ -97,7 +97,10 @@ impl<'a> RecoveryWorker<'a> {
 
     async fn run_round(&mut self) -> Result<(), ClientError> {
         if let Some(scan_count) = self.store.get_unserved_scan_count() {
-            self.store.get_foreign_ranges(self.shared).await?;
+            match self.store.mark_epoch(self.shared).await {
+                Err(error) if !epoch_gaps::is_tolerated(&error) => return Err(error),
+                _ => {}
+            }
             self.scan_branches().await?;
             std::mem::take(&mut self.conflicting_ids).into_iter().for_each(|id| self.enqueue_here(id));
             self.store.served_scan_count.store(scan_count, Ordering::SeqCst);

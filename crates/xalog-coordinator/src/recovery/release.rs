@@ -105,7 +105,7 @@ fn list_releasable_ranges(
         excluded_ids.sort_unstable();
         let ranges =
             common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
-        // A scan follows `get_foreign_ranges`, so they are known if `start` is in an earlier epoch.
+        // A scan follows `mark_epoch`, so they are known if `start` is in an earlier epoch.
         let mut ranges = store.foreign_ranges.get().into_iter().flatten().fold(ranges, subtract_range);
         filter_ranges(&mut ranges);
         (store, ranges)

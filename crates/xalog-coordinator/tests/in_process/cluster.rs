@@ -16,7 +16,7 @@ use tokio::{sync::oneshot, task::JoinHandle};
 use xalog_client::{Client, ClientOptions, operation};
 use xalog_coordinator::*;
 use xalog_engine::{EngineOptions, Environment};
-use xalog_log::MANIFEST_FILE_NAME;
+use xalog_log::{LogError, LogOptions, MANIFEST_FILE_NAME, RecordBuffer, RecoveringLog, create_log};
 use xalog_proto::{BranchState, CommitRequest, ErrorCode, GetBranchRequest, RollbackRequest, Xid};
 use xalog_server::{ServerOptions, run_server};
 
@@ -301,6 +301,19 @@ impl Cluster {
 
     pub fn get_coordinator_directory(&self) -> PathBuf {
         self.get_path("coordinator")
+    }
+
+    /// Its only record is the epoch record of format versions 1 and 2, which is variant 0.
+    pub async fn create_log_of_earlier_release(&self, coordinator_id: [u8; 8], epoch: u64) {
+        let (environment, directory) =
+            (Environment::from_os(), self.get_coordinator_directory().join("decisions"));
+        create_log(&environment, &directory).unwrap();
+        let mut log = RecoveringLog::open(&environment, &directory, LogOptions::default()).unwrap();
+        log.replay(None, |_| Ok::<_, LogError>(())).unwrap();
+        let log = log.start().unwrap();
+        log.append(&RecordBuffer::encode(&(0u8, coordinator_id, epoch), 64));
+        log.wait_until_durable(log.get_end_position().sequence).await.unwrap();
+        log.close().await;
     }
 
     pub fn get_endpoints(&self) -> Vec<String> {

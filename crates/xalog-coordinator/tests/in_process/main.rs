@@ -3,6 +3,7 @@
 
 mod cluster;
 mod contention;
+mod epoch_marks;
 mod evidence;
 mod heuristics;
 mod log_faults;

@@ -9,7 +9,10 @@ use crate::{cluster::*, proxy::Flow};
 async fn lose_partly_delivered_decision(cluster: &Cluster) -> Xid {
     cluster.open_coordinator().await.close().await;
     let backup = cluster.back_up(&cluster.get_coordinator_directory());
-    let coordinator = cluster.open_coordinator().await;
+    deliver_partly_and_restore(cluster, cluster.open_coordinator().await, backup).await
+}
+
+async fn deliver_partly_and_restore(cluster: &Cluster, coordinator: Coordinator, backup: Backup) -> Xid {
     let decided = prepare_puts(&coordinator, 0..cluster.nodes.len(), "k").await.log_commit().await.unwrap();
     coordinator.close().await;
     cluster.nodes[0].decide(&decided.get_xid(), Decision::Commit, None).await;
@@ -49,7 +52,12 @@ async fn old_log_waits_for_a_sibling_that_is_down_through_two_recoveries() {
 #[tokio::test(flavor = "multi_thread")]
 async fn old_log_keeps_the_committed_siblings_outcome_while_the_branch_in_doubt_is_down() {
     let mut cluster = Cluster::start(2).await;
-    let xid = lose_partly_delivered_decision(&cluster).await;
+    // A copy from within the run has its epoch, so no mark protects the outcome, and it is released in the end.
+    let first = cluster.open_coordinator().await;
+    // A store is in the log before it takes part in a transaction.
+    commit_puts(&first, 0..2, "earlier").await;
+    let backup = cluster.back_up(&cluster.get_coordinator_directory());
+    let xid = deliver_partly_and_restore(&cluster, first, backup).await;
     cluster.nodes[1].stop().await;
     let coordinator = cluster.open_without_waiting(build_release_options()).await;
     let later_xid = commit_puts(&coordinator, [0], "other").await;

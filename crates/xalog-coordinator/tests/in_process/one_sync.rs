@@ -217,11 +217,10 @@ async fn store_that_may_have_lost_a_vote_is_no_evidence() {
 #[tokio::test(flavor = "multi_thread")]
 async fn branch_with_the_previous_format_id_is_recovered_and_released() {
     let cluster = Cluster::start(1).await;
+    let epoch = 1_700_000_000 * 1_000_000_000;
+    cluster.create_log_of_earlier_release([7; 8], epoch).await;
     let first = cluster.open_coordinator().await;
-    let xid: Xid =
-        format!("2019650663:0x{}{:016x}{:016x}:", first.get_id(), 1_700_000_000u64 * 1_000_000_000, 7)
-            .parse()
-            .unwrap();
+    let xid: Xid = format!("2019650663:0x{}{epoch:016x}{:016x}:", first.get_id(), 7).parse().unwrap();
     first.close().await;
     cluster.nodes[0].prepare_put(&xid).await;
     let second = cluster.open_with(build_release_options()).await;

@@ -299,7 +299,8 @@ impl MemberSet {
         }
         let describe_member = |address: &String| match results.get(address) {
             Some(Ok(_)) => format!(
-                "{address}: it serves, but is outdated or not confirmed by most of the endpoint's addresses"
+                "{address}: it serves, but is outdated or not confirmed by most of the endpoint's addresses \
+                 (if members are gone, update the endpoint or set the store ID)"
             ),
             Some(Err(ClientError::NotSent { reason, .. })) => format!("{address}: {reason}"),
             Some(Err(error)) => format!("{address}: {error}"),

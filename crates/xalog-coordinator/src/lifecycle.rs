@@ -54,6 +54,16 @@ async fn run_blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(move || job(&environment)).await.unwrap_or(Err(LogError::Closed))
 }
 
+/// `None` if `directory` has no decision log.
+async fn read_logged_state(directory: &Path) -> Result<Option<LoggedState>, LogError> {
+    let directory = directory.to_owned();
+    let read_state = move |environment: &_| Ok(replay_log(environment, &directory, LogOptions::default())?.1);
+    match run_blocking(Environment::from_os(), read_state).await {
+        Err(LogError::NoStore(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// Makes the new epoch and the operator's decisions about stores durable, and applies them to `state`.
 async fn start_epoch(
     log: &Log,
@@ -206,19 +216,29 @@ impl Coordinator {
         directory: &Path,
         retired_stores: &[StoreKey],
     ) -> Result<Option<Vec<String>>, OpenError> {
-        let directory = directory.to_owned();
-        let read_state =
-            move |environment: &_| Ok(replay_log(environment, &directory, LogOptions::default())?.1);
-        let mut state = match run_blocking(Environment::from_os(), read_state).await {
-            Err(LogError::NoStore(_)) => return Ok(None),
-            result => result?,
-        };
+        let Some(mut state) = read_logged_state(directory).await? else { return Ok(None) };
         state.stores.retain(|key, _| !retired_stores.contains(key));
         let mut endpoints = state.get_pins().unanswered_endpoints;
         endpoints.extend(state.stores.into_values().map(|store| store.endpoint));
         endpoints.sort();
         endpoints.dedup();
         Ok(Some(endpoints))
+    }
+
+    /// For each of `endpoints`, the ID of the only store that a stopped coordinator accepts there when it is
+    /// opened with `options`, if there is one. Changes nothing.
+    pub async fn list_pinned_store_ids(
+        directory: &Path,
+        endpoints: &[String],
+        options: &CoordinatorOptions,
+    ) -> Result<Vec<Option<[u8; 16]>>, OpenError> {
+        let state = read_logged_state(directory).await?.unwrap_or_default();
+        let pins = state.get_pins();
+        let is_enforced = |key: &StoreKey| !options.repin_endpoints && !options.retired_stores.contains(key);
+        let find_store_id = |endpoint: &String| {
+            Some(state.stores.get(&pins.find_only_store(endpoint).filter(is_enforced)?)?.store_id)
+        };
+        Ok(endpoints.iter().map(find_store_id).collect())
     }
 
     /// Stops the background work and unlocks the directory. Like a crash, this decides nothing:

@@ -217,7 +217,10 @@ class LeaderSearch:
 
         def describe_probe(probe: _Probe) -> str:
             if probe.response:
-                return "it serves, but is outdated or not confirmed by most of the endpoint's addresses"
+                return (
+                    "it serves, but is outdated or not confirmed by most of the endpoint's addresses "
+                    "(if members are gone, update the endpoint or set the store ID)"
+                )
             return probe.error.message if probe.error else "no response"
 
         reasons = "; ".join(f"{probe.address}: {describe_probe(probe)}" for probe in probes)

@@ -194,9 +194,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return run_watcher(&arguments).await;
     };
     let endpoints = choose_endpoints(&arguments, directory).await?;
-    if !arguments.accept_data_loss.is_empty() {
-        check_served_cuts(&endpoints, &arguments.tls.build_client_options()?, arguments.timeout).await?;
-    }
     let options = CoordinatorOptions {
         tls: arguments.tls.read_files()?,
         coordinator_id: arguments.coordinator_id,
@@ -206,6 +203,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         takeover_timeout: None,
         ..CoordinatorOptions::default()
     };
+    if !options.accepted_loss_stores.is_empty() {
+        let store_ids = Coordinator::list_pinned_store_ids(directory, &endpoints, &options).await;
+        let (store_ids, client_options) =
+            (store_ids.map_err(convert_open_error)?, arguments.tls.build_client_options()?);
+        check_served_cuts(&endpoints, store_ids, &client_options, arguments.timeout).await?;
+    }
     let coordinator = Coordinator::open(directory, &endpoints, options).await.map_err(convert_open_error)?;
     let report = coordinator.recover(arguments.timeout).await;
     coordinator.close().await;

@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    net::TcpListener,
     process::{Command, Stdio},
     time::Duration,
 };
@@ -66,4 +67,20 @@ fn watcher_reports_a_node_that_is_down() {
     let line = receiver.recv_timeout(Duration::from_secs(60));
     watcher.kill().and_then(|()| watcher.wait()).unwrap();
     assert!(line.unwrap().unwrap().unwrap().contains(&endpoint));
+}
+
+/// The two listeners stand for members that are gone for good.
+#[tokio::test]
+async fn resolve_accepts_the_data_loss_of_the_last_member_of_a_group() {
+    let setup = Setup::start();
+    setup.start_coordinator(Some("k")).advance_to(Step::Delivered);
+    let mut endpoints = setup.cluster.get_endpoints();
+    let client = Client::new(&endpoints[0], ClientOptions::default()).unwrap();
+    let store_id = client.get_store_info(Default::default()).await.unwrap().point.unwrap().store_id;
+    let store_key = StoreKey::from_store_id(&store_id.try_into().unwrap()).to_string();
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    for listener in &listeners {
+        endpoints[0] += &format!("+{}", listener.local_addr().unwrap());
+    }
+    setup.resolve(0, &["--accept-data-loss", &store_key, "--endpoints", &endpoints.join(",")]);
 }

@@ -85,7 +85,8 @@ final class LeaderSearch implements AutoCloseable {
 
         private String describeResult() {
             if (response != null) {
-                return address + ": it serves, but is outdated or not confirmed by most of the endpoint's addresses";
+                return address + ": it serves, but is outdated or not confirmed by most of the endpoint's addresses"
+                        + " (if members are gone, update the endpoint or set the store ID)";
             }
             return address + ": " + (error == null ? "no response" : error.getMessage());
         }

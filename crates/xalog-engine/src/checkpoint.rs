@@ -225,7 +225,7 @@ impl Checkpointer {
     pub fn is_checkpoint_due(&self, store: StoreView<'_>) -> bool {
         let published = self.get_published();
         let Some(position) = published.position else { return true };
-        let is_storage_full = store.space.is_full();
+        let is_storage_full = store.space.is_space_urgent();
         let interval_bytes = store.options.get_checkpoint_log_bytes().max(1);
         let interval_share = published.compute_interval_share(interval_bytes);
         // Jitter of 25%. Nodes that share a disk and a load would otherwise all flush at one moment.

@@ -16,7 +16,7 @@ import grpc
 from google.protobuf.message import Message
 
 from xalog._connection import CLOSED_ERROR, Connection
-from xalog._errors import XalogError, decode_error
+from xalog._errors import ErrorCode, XalogError, decode_error
 from xalog.v1 import xalog_pb2 as proto
 
 _Response = TypeVar("_Response", bound=Message)
@@ -153,6 +153,8 @@ class Channel:
             try:
                 return self.call(request, response_class)
             except XalogError as error:
-                if not error.retryable or time.monotonic() >= deadline:
+                # Only an unknown XID gets STORAGE_FULL. It holds no locks, unlike its siblings.
+                is_final = not error.retryable or error.code is ErrorCode.STORAGE_FULL
+                if is_final or time.monotonic() >= deadline:
                     raise
             time.sleep(_RETRY_INTERVAL)

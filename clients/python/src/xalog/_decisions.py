@@ -69,10 +69,10 @@ def send_decision(
 def resolve_outcome(channel: Channel, xid: Xid, get_age: Callable[[], float]) -> bool:
     """get_age returns an upper bound of the seconds since the commit was sent."""
     record_commit(xid)
+    # A full node records a conditional rollback of an unknown XID for as long as it serves deletes.
+    request = proto.RollbackRequest(xid=encode_xid(xid), condition=proto.ROLLBACK_CONDITION_UNLESS_FENCED)
     try:
-        response = channel.call_with_retries(
-            proto.RollbackRequest(xid=encode_xid(xid)), proto.RollbackResponse
-        )
+        response = channel.call_with_retries(request, proto.RollbackResponse)
     except XalogError as error:
         if isinstance(error, AlreadyDecidedError) and error.state is BranchState.COMMITTED:
             return True

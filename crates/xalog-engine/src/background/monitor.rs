@@ -36,7 +36,7 @@ async fn run_monitor(node: &Arc<Node>) {
         if previous_time.elapsed() >= MONITOR_IDLE_INTERVAL {
             let log_bytes = node.checkpointer.get_log_bytes(store);
             is_busy = log_bytes - previous_log_bytes > node.options.get_checkpoint_log_bytes() / 16;
-            if log_bytes != previous_log_bytes || node.space.is_full() {
+            if log_bytes != previous_log_bytes || node.space.is_space_urgent() {
                 needs = node.compute_space_needs();
             }
             (previous_time, previous_log_bytes) = (Instant::now(), log_bytes);
@@ -71,7 +71,8 @@ fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
     let needs = needs.with_prepared_bytes(node.admission.get_prepared_bytes());
     node.space.update_state(&node.log, needs, node.cleaner.needs_deletes())?;
     let free_bytes = node.space.get_free_bytes_for_values();
-    if node.space.is_full() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes) {
+    if node.space.is_space_urgent() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes)
+    {
         node.cleaner.trigger.wake_workers();
     }
     Ok(())

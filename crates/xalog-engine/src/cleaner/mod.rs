@@ -113,7 +113,8 @@ impl Cleaner {
                 answer_requests(requests, &result);
                 result.map(|()| true)
             } else if store.options.is_cleaner_enabled {
-                let mode = if store.space.is_full() { CleaningMode::Full } else { CleaningMode::Normal };
+                let mode =
+                    if store.space.is_space_urgent() { CleaningMode::Full } else { CleaningMode::Normal };
                 self.run_step(store, checkpointer, mode).await
             } else {
                 Ok(false)

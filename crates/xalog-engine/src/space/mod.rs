@@ -44,6 +44,8 @@ const FAILED_WORK_TIMEOUT: Duration = Duration::from_secs(2);
 const RESERVE_BYTES_PER_VOTE_BYTE: u64 = 3;
 /// Prepared deletes of up to one byte in this many of a segment rely on the segments in the reserve.
 const SEGMENT_BYTES_PER_UNRESERVED_VOTE_BYTE: u64 = 4;
+/// The outcomes of rolled-back deletes, of up to 200 bytes each, may take a tenth of a segment in the reserve.
+const SEGMENT_BYTES_PER_RESERVE_ROLLBACK: u64 = 2 << 10;
 const SPARE_SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// New segments take at most this fraction of the free space each.
 const SEGMENTS_PER_FREE_SPACE: u64 = 16;
@@ -70,10 +72,14 @@ pub struct DiskSpace {
     required_bytes: AtomicU64,
     /// What the mirror with the most space can take before new values are refused. `u64::MAX` without mirrors.
     mirror_bytes_for_values: AtomicU64,
+    /// No mirror could clean its log after one more head segment.
+    are_mirrors_out_of_space: AtomicBool,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
     write_limits: [AtomicU64; 3],
     /// Since the latest update. Padded, because every branch reads `is_full`.
     admitted_bytes: CachePadded<AtomicU64>,
+    /// The branches that were rolled back since [`WriteKind::FreesNothing`] was last admitted.
+    reserve_rollback_count: AtomicU64,
     /// One more head segment would leave too little to clean it.
     is_at_cleaning_floor: AtomicBool,
     /// When background work last failed for lack of space.
@@ -94,8 +100,10 @@ impl DiskSpace {
             available_bytes: AtomicU64::new(0),
             required_bytes: AtomicU64::new(0),
             mirror_bytes_for_values: AtomicU64::new(u64::MAX),
+            are_mirrors_out_of_space: AtomicBool::new(false),
             write_limits: Default::default(),
             admitted_bytes: CachePadded::default(),
+            reserve_rollback_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
             failed_work_time: Mutex::new(None),
             decision_delay: Mutex::new(None),
@@ -114,6 +122,11 @@ impl DiskSpace {
 
     pub fn are_mirrors_full(&self) -> bool {
         self.mirror_bytes_for_values.load(Relaxed) == 0
+    }
+
+    /// Whether background work must free all that it can, for this volume or for those of the mirrors.
+    pub fn is_space_urgent(&self) -> bool {
+        self.is_full() || self.are_mirrors_out_of_space.load(Relaxed)
     }
 
     /// The part of the free space above the level at which new values are refused, here or on the mirrors.
@@ -135,13 +148,41 @@ impl DiskSpace {
     pub fn check_write(&self, log: &Log, kind: WriteKind) -> Result<(), RequestError> {
         let is_refused = match kind {
             WriteKind::StoresValues => self.is_full() || self.are_mirrors_full(),
-            WriteKind::FreesNothing => self.write_limits[kind as usize].load(Relaxed) == 0,
-            WriteKind::DeletesRows => false,
+            WriteKind::FreesNothing => self.is_limit_reached(kind),
+            WriteKind::DeletesRows => self.are_mirrors_out_of_space.load(Relaxed),
         };
         if is_refused || log.is_out_of_space() {
             return Err(self.refuse_write(0));
         }
         Ok(())
+    }
+
+    fn is_limit_reached(&self, kind: WriteKind) -> bool {
+        self.write_limits[kind as usize].load(Relaxed) == 0
+    }
+
+    /// [`Self::check_write`] for a new branch. Deletes free nothing if their branch is rolled back. After too many
+    /// such branches, the rest of the reserve is kept for deletes that commit in their first request.
+    pub fn check_start(&self, log: &Log, kind: WriteKind, is_one_phase: bool) -> Result<(), RequestError> {
+        self.check_write(log, kind)?;
+        let rollback_count = self.reserve_rollback_count.load(Relaxed);
+        if rollback_count > 0
+            && !is_one_phase
+            && rollback_count > log.get_target_segment_size() / SEGMENT_BYTES_PER_RESERVE_ROLLBACK
+        {
+            let message = format!(
+                "the volume is nearly full, and {rollback_count} rolled-back branches have used its reserve; \
+                 free some space, or delete rows in single requests with COMPLETION_COMMIT"
+            );
+            return Err(RequestError::new(ErrorCode::StorageFull, message));
+        }
+        Ok(())
+    }
+
+    pub fn record_rollback(&self) {
+        if self.is_limit_reached(WriteKind::FreesNothing) {
+            self.reserve_rollback_count.fetch_add(1, Relaxed);
+        }
     }
 
     /// A release may use the first spare segment, because outcomes may be all that can be freed.
@@ -303,11 +344,8 @@ impl DiskSpace {
         let available_bytes = self.reserve.measure_free_bytes()?;
         let missing_inode_count = self.reserve.get_missing_inode_count();
         let lacks_inodes = missing_inode_count >= RESERVED_INODE_COUNT / 2;
-        log.set_free_space_floor(match needs_deletes {
-            false if lacks_inodes => u64::MAX / 2,
-            true => needs.get_cleaning_floor(),
-            false => needs.get_spare_segment_floor(),
-        });
+        let floor = if needs_deletes { needs.get_cleaning_floor() } else { needs.get_spare_segment_floor() };
+        log.set_free_space_floor(if lacks_inodes && !needs_deletes { u64::MAX / 2 } else { floor });
         log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
         let missing_bytes = self.reserve.get_missing_bytes();
         let required_bytes = missing_bytes + required_headroom;
@@ -320,6 +358,8 @@ impl DiskSpace {
         let mirror_bytes_for_values =
             mirror_bytes.map_or(u64::MAX, |bytes| bytes.saturating_sub(reserve_size + headroom / 4));
         self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
+        self.are_mirrors_out_of_space
+            .store(mirror_bytes.is_some_and(|bytes| bytes < floor + segment_size), Relaxed);
         let least_bytes = usable_bytes.min(mirror_bytes.unwrap_or(u64::MAX));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
         let has_inodes = missing_inode_count <= RESERVED_INODE_COUNT / 4;
@@ -334,6 +374,9 @@ impl DiskSpace {
             self.write_limits[kind as usize].store(limit, Relaxed);
         }
         self.admitted_bytes.store(0, Relaxed);
+        if !self.is_limit_reached(WriteKind::FreesNothing) {
+            self.reserve_rollback_count.store(0, Relaxed);
+        }
         self.is_at_cleaning_floor
             .store(lacks_inodes || usable_bytes < needs.get_cleaning_floor() + segment_size, Relaxed);
         let is_full = missing_bytes > 0 || missing_inode_count > 0 || available_bytes < required_bytes;

@@ -167,7 +167,8 @@ impl Node {
             return Err(refusal);
         }
         // Refused before it starts, so that the refusal itself takes no space in the log.
-        self.space.check_write(&self.log, WriteKind::from_operations(&request.operations))?;
+        let is_one_phase = request.completion() == Completion::Commit;
+        self.space.check_start(&self.log, WriteKind::from_operations(&request.operations), is_one_phase)?;
         let timeout_ms = request
             .branch_timeout_ms
             .filter(|timeout_ms| *timeout_ms > 0)

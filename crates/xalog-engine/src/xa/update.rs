@@ -82,6 +82,9 @@ impl Node {
         }
         if let Some(decision) = &decision {
             shard.outcome_counts[decision.outcome as usize] += 1;
+            if decision.outcome == Outcome::RolledBack {
+                self.space.record_rollback();
+            }
             if let Some(branch) = self.state.apply_decision(shard, decision, sequence) {
                 if decision.outcome.is_committed() {
                     branch

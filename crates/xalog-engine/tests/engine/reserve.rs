@@ -8,7 +8,7 @@ use xalog_log::metadata_file;
 use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{
     Completion::{self, Commit, Prepare, Unspecified},
-    ErrorCode, ExecuteRequest, Operation, RollbackRequest,
+    ErrorCode, ExecuteRequest, Operation, RollbackCondition, RollbackRequest,
 };
 
 use crate::support::*;
@@ -134,31 +134,58 @@ async fn rows_can_be_deleted_after_the_commits_of_prepared_deletes_that_free_lit
 }
 
 /// Sends requests that leave only an outcome, until none has been served for 30 s.
-async fn check_deletes_after_outcomes(send_request: impl AsyncFn(&TestNode, &str) -> bool) {
-    let node = create_node(8 << 20);
-    let row_count = fill_with_rows(&node).await;
+async fn send_until_refused(node: &TestNode, send_request: impl AsyncFn(&TestNode, &str) -> bool) {
     let (mut next_number, mut last_success_time) = (0u64, Instant::now());
     while last_success_time.elapsed() < Duration::from_secs(30) {
         let names: Vec<_> =
             (next_number..next_number + 100).map(|number| format!("x{number:-<63}")).collect();
         next_number += 100;
-        let results = futures::future::join_all(names.iter().map(|name| send_request(&node, name))).await;
+        let results = futures::future::join_all(names.iter().map(|name| send_request(node, name))).await;
         if results.contains(&true) {
             last_success_time = Instant::now();
         }
         sleep(Duration::from_millis(50)).await;
     }
+}
+
+async fn check_deletes_after_outcomes(send_request: impl AsyncFn(&TestNode, &str) -> bool) {
+    let node = create_node(8 << 20);
+    let row_count = fill_with_rows(&node).await;
+    send_until_refused(&node, send_request).await;
     let node = node.lose_power().await;
     delete_rows(&node, 0..row_count / 2).await;
     commit_when_admitted(&node, "after", put("after", "value")).await;
 }
 
+async fn try_rollback(node: &TestNode, name: &str) -> bool {
+    node.send_rollback(RollbackRequest { xid: to_xid(name), ..Default::default() }).await.is_ok()
+}
+
 #[tokio::test(start_paused = true)]
 async fn rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
-    check_deletes_after_outcomes(async |node, name| {
-        node.send_rollback(RollbackRequest { xid: to_xid(name), ..Default::default() }).await.is_ok()
-    })
-    .await;
+    check_deletes_after_outcomes(try_rollback).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resolver_can_exclude_a_vote_after_other_rollbacks_of_unknown_xids_are_refused() {
+    let node = create_node(8 << 20);
+    fill_with_rows(&node).await;
+    send_until_refused(&node, try_rollback).await;
+    for condition in [RollbackCondition::UnlessVoted, RollbackCondition::UnlessFenced] {
+        let xid = to_xid(condition.as_str_name());
+        let request = RollbackRequest { xid, condition: condition.into(), ..Default::default() };
+        assert!(node.send_rollback(request).await.unwrap().was_unknown);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_that_are_rolled_back_leave_the_reserve_for_other_deletes() {
+    for completion in [Unspecified, Prepare] {
+        check_deletes_after_outcomes(async |node, name| {
+            node.start(name, vec![delete(name)], completion).await.is_ok() && try_rollback(node, name).await
+        })
+        .await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

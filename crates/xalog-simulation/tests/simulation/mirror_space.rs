@@ -257,6 +257,41 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
     });
 }
 
+#[test]
+fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        let (engine, mut row_count) = (setup.get_engine(), 0u64);
+        while try_commit(engine, format!("fill{row_count}"), build_put(&row_count.to_be_bytes(), &[1; 7000]))
+            .await
+        {
+            row_count += 1;
+            sleep(Duration::from_millis(100)).await;
+        }
+        // These deletes free nothing, so only a refusal can end them.
+        for first_number in (0..).step_by(50) {
+            let deletes = (first_number..first_number + 50u64).map(|number| {
+                try_commit(
+                    engine,
+                    format!("{number:-<64}"),
+                    build_delete(format!("absent{number}").as_bytes()),
+                )
+            });
+            if futures::future::join_all(deletes).await.contains(&true) {
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+            sleep(Duration::from_secs(60)).await;
+            if !try_commit(engine, format!("retry{first_number}"), build_delete(b"absent")).await {
+                break;
+            }
+        }
+        setup.mirror_disks[0].set_capacity(4 * CAPACITY);
+        sleep(Duration::from_secs(60)).await;
+        assert!(try_commit(engine, "after".into(), build_put(b"after", b"value")).await);
+    });
+}
+
 /// An open bug: see `journal/bugs/k34-full-mirror-stops-store.md`.
 #[test]
 #[should_panic(expected = "a commit hangs")]

@@ -461,13 +461,18 @@ final class Branch {
                 if (hadNoEffect) {
                     needsRollback = neededRollback;
                     isCompleting = wasCompleting;
-                } else if (!wasCompleting
-                        && exception.getError().getState() == BranchState.BRANCH_STATE_ROLLED_BACK) {
+                } else if (!wasCompleting && hasEndedBranch(exception)) {
                     needsRollback = false;
                     isCompleting = false;
                 }
             }
             throw exception;
         }
+    }
+
+    /** A full node refuses a new branch without recording an outcome, and may refuse its rollback too. */
+    private static boolean hasEndedBranch(XalogException refusal) {
+        return refusal.getError().getState() == BranchState.BRANCH_STATE_ROLLED_BACK
+                || refusal.getCode() == ErrorCode.ERROR_CODE_STORAGE_FULL;
     }
 }

@@ -21,6 +21,7 @@ import io.xalog.v1.PrepareRequest;
 import io.xalog.v1.ReadRequest;
 import io.xalog.v1.RecoverRequest;
 import io.xalog.v1.RecoverResponse;
+import io.xalog.v1.RollbackCondition;
 import io.xalog.v1.RollbackRequest;
 import io.xalog.v1.RollbackResponse;
 import java.lang.System.Logger.Level;
@@ -115,6 +116,16 @@ final class NodeApi {
         return startDecision(buildRollback(xid), requestTimeout).get().getRollback();
     }
 
+    /**
+     * Rolls back in order to learn an outcome. A full node records such a rollback of an unknown XID for as long as it
+     * serves deletes. The condition has no other effect on a branch without a fence.
+     */
+    RollbackResponse rollBackToResolve(XalogXid xid) {
+        MultiplexRequest.Builder request = buildRollback(xid);
+        request.getRollbackBuilder().setCondition(RollbackCondition.ROLLBACK_CONDITION_UNLESS_FENCED);
+        return startDecision(request, requestTimeout).get().getRollback();
+    }
+
     /** Waits for one attempt only. */
     Runnable startRollbackOnce(XalogXid xid) {
         return startDecision(buildRollback(xid), Duration.ZERO)::get;
@@ -191,9 +202,13 @@ final class NodeApi {
         }
     }
 
-    /** Whether the failure is the right store's answer to a decision, so that a repetition would get the same. */
+    /**
+     * Whether the failure is the right store's answer to a decision, so that a repetition would get the same. Only an
+     * unknown XID gets STORAGE_FULL. It holds no locks, and must not delay the decisions of branches that do.
+     */
     private static boolean isAnswer(XalogException failure) {
-        return failure.wasSent() && !failure.getError().getRetryable()
+        return failure.getCode() == ErrorCode.ERROR_CODE_STORAGE_FULL
+                || failure.wasSent() && !failure.getError().getRetryable()
                 && failure.getCode() != ErrorCode.ERROR_CODE_STALE_STORE;
     }
 

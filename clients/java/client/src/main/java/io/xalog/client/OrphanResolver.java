@@ -106,7 +106,7 @@ final class OrphanResolver {
         }
         if (branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED) {
             // Only a rollback reports the retention, of which the node keeps half as a margin for other clocks.
-            RollbackResponse response = siblingNode.rollback(sibling.xid());
+            RollbackResponse response = siblingNode.rollBackToResolve(sibling.xid());
             long ageMillis = Math.abs(System.currentTimeMillis() - prepareMillis);
             if (response.hasRetainedAgeMs() && Long.compareUnsigned(ageMillis, response.getRetainedAgeMs()) >= 0) {
                 return leaveToOperator(sibling, "its outcome may have expired");

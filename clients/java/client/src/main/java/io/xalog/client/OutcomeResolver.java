@@ -41,7 +41,7 @@ final class OutcomeResolver {
     static boolean resolveOutcome(NodeApi node, XalogXid xid) {
         RollbackResponse response;
         try {
-            response = node.rollback(xid);
+            response = node.rollBackToResolve(xid);
         } catch (XalogException exception) {
             if (exception.isDecidedAs(BranchState.BRANCH_STATE_COMMITTED)) {
                 return true;

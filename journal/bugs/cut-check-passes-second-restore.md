@@ -7,6 +7,6 @@ Scripts: operator2/cut-check-passes-second-restore
 - **Symptom:** A second restore from one cut did not run on one machine. `status --endpoints` exited with 0, although a transaction was split.
 - **Cause:** Nothing distinguished two restores, and the machines restore independently, so they can share no ID.
 - **Fix:** Partial. A restored store saves the time before its first vote, and the check fails if another store of the cut was restored later. One-phase commits split nothing, and do not count. Cost: one manifest write after a fleet restore, and a flag test for each request. The comparison uses the machines' clocks; `accept-data-loss` ends a false alarm.
-- **Still open:** The time is a manifest property, which reaches the other copies with the next background snapshot, about a second after the vote. By reading, a failover within that time loses it until the store's next vote, and the check misses a store that never votes again. Closing that needs a log record. No test shows it: one that transferred the leadership at once raced with the snapshot.
+- **Still open:** The time is a manifest property, which reaches the other copies with the next background snapshot, about a second after the vote. A failover within that time loses it until the store's next vote, and the check misses a store that never votes again. Closing that needs a log record. `successor_has_the_time_of_the_first_vote_after_a_fleet_restore` in `crates/xalog-simulation/src/group/directed_tests.rs` shows the loss of the time in the simulation, and is expected to fail. On real processes, a transfer of the leadership raced with the snapshot.
 - **Lost option:** a flag of `status` that demands no commit since the restore. Operators could forget it, and it needs the same evidence.
 - **Test:** `end_to_end/fleet/cut.rs`, `status_fails_if_a_second_restore_from_one_cut_leaves_out_a_store_that_has_voted` and `every_member_of_a_restored_group_reports_the_first_vote`.

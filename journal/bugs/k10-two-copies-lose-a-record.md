@@ -1,6 +1,6 @@
 # A node with an old disk served although a mirror had lost its copy
 
-Status: fixed
+Status: open, in part
 Scripts: mirrors/known-k10-two-copies-lose-a-record (K10)
 
 - **Found by:** reasoning at the end of the previous round; a model tester then showed it on real processes.
@@ -10,3 +10,5 @@ Scripts: mirrors/known-k10-two-copies-lose-a-record (K10)
 - **Test:** `crates/xalog-simulation/tests/simulation/mirror_evidence.rs`, `a_start_waits_for_a_mirror_that_has_lost_its_copy`.
 
 If that mirror is rolled back too, instead of emptied, every disk is as it was at one earlier time, so no start can tell. Only a client's history point can.
+
+That remainder is `a_start_is_refused_if_every_copy_of_a_record_is_rolled_back` in `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, which is expected to fail.

@@ -10,6 +10,7 @@ mod evicted_reads;
 mod exhaustion;
 mod format;
 mod full_volume;
+mod index_open_bugs;
 mod large_branch_scans;
 mod live_bytes;
 mod lock_waits;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
-use tokio::time::{sleep, timeout};
-use xalog_engine::{Engine, EngineOptions};
+use tokio::time::{Instant, sleep, timeout};
+use xalog_engine::{Engine, EngineOptions, mirroring::FIRST_VOTE_TIME_PROPERTY};
 use xalog_mirror::{
     MirrorError,
     group::{MEMBER_COUNT, MemberRole},
@@ -304,5 +304,73 @@ fn leader_whose_checkpoints_stall_is_replaced() {
         }
         let election = timeout(Duration::from_secs(30), fixture.later_leaderships.select_next_some()).await;
         assert!(election.is_ok(), "a leader without checkpoints stays");
+    });
+}
+
+/// An open bug: `journal/bugs/k33-restart-during-replacement.md`.
+#[test]
+#[should_panic(expected = "the replacement and the restart need the operator")]
+fn group_recovers_from_a_restart_during_a_replacement() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        // The restart must precede the new membership's arrival at the retained follower.
+        fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
+        fixture.start_replacement().await;
+        let (leader_disk, address) = (&fixture.processes[LEADER_INDEX].host.disk, format_address(NEW_INDEX));
+        while !String::from_utf8_lossy(&leader_disk.read_file("/data/log/replica")).contains(&address) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let disk = fixture.processes[RETAINED_INDEX].host.disk.fork(fixture.seed);
+        disk.crash_process();
+        fixture.start_process(RETAINED_INDEX, &disk);
+        let admission = timeout(Duration::from_secs(25), fixture.wait_for_admission(RETAINED_INDEX)).await;
+        assert!(admission.is_ok(), "the replacement and the restart need the operator");
+    });
+}
+
+/// An open bug: `journal/bugs/k93-stalled-allocation-delays-failover.md`.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        let hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("log.before_allocating_head");
+        let mut stall_time = Instant::now();
+        for index in 0.. {
+            let name = format!("{index}");
+            if timeout(Duration::from_millis(500), commit_value(&fixture.leader_engine, &name, 8000))
+                .await
+                .is_err()
+            {
+                break;
+            }
+            stall_time = Instant::now();
+        }
+        assert!(hold.is_reached());
+        fixture.later_leaderships.select_next_some().await;
+        let outage = stall_time.elapsed();
+        assert!(outage <= Duration::from_secs(2), "the failover is late: {outage:?} of simulated time");
+    });
+}
+
+/// An open bug: `journal/bugs/cut-check-passes-second-restore.md`.
+#[test]
+#[should_panic(expected = "the time of the first vote is lost")]
+fn successor_has_the_time_of_the_first_vote_after_a_fleet_restore() {
+    run_schedule(async |mut fixture| {
+        let get_vote_time =
+            |engine: &Engine| engine.get_log().get_manifest().properties[FIRST_VOTE_TIME_PROPERTY].clone();
+        // A fleet restore leaves this empty value. The wait lets a snapshot take it to the followers.
+        fixture.leader_engine.get_log().set_property(FIRST_VOTE_TIME_PROPERTY, Some("")).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let xid = Xid { global_transaction_id: "vote".into(), ..Xid::default() };
+        let request = build_execute(xid, vec![build_put(b"row", b"value")], Completion::Prepare);
+        let response = fixture.leader_engine.handle_durably(request, &"client".into()).await;
+        assert!(matches!(response, Ok(Response::Execute(_))), "{response:?}");
+        assert!(!get_vote_time(&fixture.leader_engine).is_empty());
+
+        fixture.isolate_member(LEADER_INDEX);
+        let successor = fixture.later_leaderships.select_next_some().await;
+        assert!(!get_vote_time(&successor.engine).is_empty(), "the time of the first vote is lost");
     });
 }

@@ -1,12 +1,20 @@
 //! Open bugs of mirrors. Each test states the promise, and is expected to fail. `journal/bugs/` has the reasons.
 
-use std::time::Duration;
+use std::{path::Path, sync::Arc, time::Duration};
 
 use tokio::time::{sleep, timeout};
-use xalog_log::SegmentId;
+use xalog_log::{SegmentId, StoreId, metadata_file};
+use xalog_mirror::protocol::MirrorPhase;
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::build_runtime};
+use xalog_proto::Response;
+use xalog_simulation::requests::{build_get, build_read};
 
-use crate::mirror_setup::{START_TIMEOUT, add_mirror, drop_mirror, start_idle_store, try_start};
+use crate::{
+    mirror_rejoin::{commit_and_stop_mirror, damage_last_batch},
+    mirror_setup::{
+        START_TIMEOUT, Setup, add_mirror, build_options, drop_mirror, start_idle_store, try_start,
+    },
+};
 
 #[test]
 #[should_panic(expected = "a replaced node acknowledges")]
@@ -76,5 +84,104 @@ fn damage_to_a_cleaner_output_that_no_mirror_has_is_repaired() {
         let output = log.list_segments().into_iter().rfind(|segment| !segment.is_head()).unwrap();
         setup.node_disk.flip_bit(log.get_segment_path(output), 1000, 0);
         setup.audit_rows(setup.get_engine()).await;
+    });
+}
+
+/// Starts the node on `disk`. Returns false if it has the row of `key`, or if the start waits or fails.
+async fn serves_without_row(setup: &mut Setup, disk: SimulatedDisk, key: u64) -> bool {
+    disk.crash_process();
+    setup.node_disk = disk;
+    let node = setup.create_node();
+    let Ok(Ok(engine)) = timeout(START_TIMEOUT, node.open_engine(build_options(), Arc::default())).await
+    else {
+        return false;
+    };
+    let request = build_read(vec![build_get(&key.to_be_bytes(), false)]);
+    let response = engine.handle_durably(request, &"client".into()).await;
+    matches!(response, Ok(Response::Read(response)) if response.results[0].value.is_none())
+}
+
+#[test]
+#[should_panic(expected = "a start on rolled-back disks lacks an acknowledged row")]
+fn a_start_is_refused_if_every_copy_of_a_record_is_rolled_back() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.stop_mirror(1);
+        let (node_image, mirror_image) = (setup.node_disk.fork(1), setup.mirror_disks[0].fork(1));
+        setup.write_rows([1], Some(1)).await;
+        setup.crash_node();
+        setup.restart_mirror_on(0, mirror_image);
+        setup.start_mirror(1);
+        let is_row_lost = serves_without_row(&mut setup, node_image, 1).await;
+        assert!(!is_row_lost, "a start on rolled-back disks lacks an acknowledged row");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the newer disk has discarded an acknowledged row")]
+fn a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        let (node_image, mirror_image) = (setup.node_disk.fork(1), setup.mirror_disks[0].fork(1));
+        setup.write_rows([1], Some(1)).await;
+        // No marker follows the commit.
+        setup.crash_node();
+        node_image.crash_process();
+        let newer_disk = std::mem::replace(&mut setup.node_disk, node_image);
+        setup.restart_mirror_on(0, mirror_image);
+        setup.start_node().await;
+        setup.crash_node();
+        let is_row_lost = serves_without_row(&mut setup, newer_disk, 1).await;
+        assert!(!is_row_lost, "the newer disk has discarded an acknowledged row");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the damaged mirror waits for the operator")]
+fn the_only_mirror_is_repaired_after_damage_to_its_last_batch() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(1).await;
+        let tip = commit_and_stop_mirror(&mut setup).await;
+        damage_last_batch(&setup, tip, 0);
+        setup.start_mirror(0);
+        sleep(START_TIMEOUT).await;
+        assert!(!setup.needs_decision(), "the damaged mirror waits for the operator");
+        setup.wait_for_mirror().await;
+    });
+}
+
+/// Rewrites the state files of `disk` with only the fields that 0.2.0 stored.
+fn downgrade_state_files(disk: &SimulatedDisk) {
+    type Members = Vec<(String, u64)>;
+    type Format1Fields = (u32, u64, Option<StoreId>, u64, ((u64, u64), Members), bool, Vec<String>);
+    let path = Path::new("/data/log/replica");
+    let bytes = disk.read_file(path);
+    let (fields, _) =
+        metadata_file::decode_prefix::<(Format1Fields, Members, Vec<u64>)>(&bytes, path).unwrap();
+    disk.write_file(path, &metadata_file::encode(&fields));
+    disk.delete_file("/data/log/replica.copy");
+}
+
+#[test]
+#[should_panic(expected = "the upgraded node waits for the operator")]
+fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(0).await;
+        setup.crash_node();
+        setup.mirror_disks.push(SimulatedDisk::new(3));
+        setup.start_mirror(0);
+        setup.network.state.lock().file_delay = 2 * START_TIMEOUT;
+        let node = setup.create_node();
+        assert!(try_start(&node).await.is_none());
+        assert_eq!(node.list_mirrors()[0].phase, MirrorPhase::CatchingUp);
+        setup.node_disk.crash_process();
+        downgrade_state_files(&setup.node_disk);
+
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        let node = setup.create_node();
+        let result = try_start(&node).await;
+        let phase = node.list_mirrors()[0].phase;
+        assert_ne!(phase, MirrorPhase::Awaited, "the upgraded node waits for the operator");
+        result.unwrap().unwrap();
     });
 }

@@ -13,14 +13,14 @@ use crate::mirror_setup::{
 };
 
 /// Stops the first mirror before a marker follows the commit, and returns its tip.
-async fn commit_and_stop_mirror(setup: &mut Setup) -> LogTip {
+pub async fn commit_and_stop_mirror(setup: &mut Setup) -> LogTip {
     setup.write_rows([0], Some(1)).await;
     let tip = setup.get_mirror_status(0).tip.unwrap();
     setup.stop_mirror(0);
     tip
 }
 
-fn damage_last_batch(setup: &Setup, tip: LogTip, offset_in_batch: usize) {
+pub fn damage_last_batch(setup: &Setup, tip: LogTip, offset_in_batch: usize) {
     let path = setup.get_engine().get_log().get_segment_path(tip.last_batch.segment);
     setup.mirror_disks[0].flip_bit(path, u64::from(tip.last_batch.offset) + offset_in_batch as u64, 0);
 }

@@ -299,7 +299,7 @@ impl LogDirectory {
     }
 
     /// Makes the manifest prove every record that is synced. The log's own proof lies in the next block, where
-    /// the same damage can take it. Does nothing on a full volume.
+    /// the same damage can take it. It may use the caller's reserve, and does nothing if that is exhausted.
     pub fn persist_synced_position(&self) -> Result<(), LogError> {
         if self.synced_sequence.load(Ordering::Acquire) <= self.get_manifest().synced_sequence {
             return Ok(());

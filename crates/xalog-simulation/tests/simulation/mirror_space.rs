@@ -257,6 +257,23 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
     });
 }
 
+/// The model of the random schedules accepts `STORAGE_FULL` once any mirror has been filled.
+#[test]
+fn values_are_accepted_while_one_of_two_mirrors_has_room() {
+    for large_index in 0..2 {
+        build_runtime().block_on(async {
+            let setup = start_idle_store(2).await;
+            setup.mirror_disks[large_index].set_capacity(4 * CAPACITY);
+            sleep(Duration::from_secs(60)).await;
+            for number in 0..count_rows(150) {
+                let put = build_put(&number.to_be_bytes(), &[1; 7000]);
+                assert!(try_commit(setup.get_engine(), format!("put{number}"), put).await, "row {number}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
     build_runtime().block_on(async {

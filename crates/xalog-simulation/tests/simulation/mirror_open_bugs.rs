@@ -185,3 +185,25 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
         result.unwrap().unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "the restart waits for --accept-split-brain-risk")]
+fn a_node_restarts_without_a_decision_while_a_drop_is_pending() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        setup.stop_mirror(1);
+        setup.write_rows(0..3, Some(1)).await;
+        drop_mirror(setup.get_node(), 0, false).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(setup.get_node().list_mirrors()[0].phase, MirrorPhase::Dropping);
+        setup.crash_node();
+        setup.start_mirror(1);
+
+        let node = setup.create_node_with_mirrors(1..2);
+        let result = try_start(&node).await;
+        let mut errors = node.list_mirrors().into_iter().filter_map(|mirror| mirror.last_error);
+        let needs_decision = errors.any(|error| error.contains("--accept-split-brain-risk"));
+        assert!(!needs_decision, "the restart waits for --accept-split-brain-risk");
+        result.unwrap().unwrap();
+    });
+}

@@ -233,6 +233,12 @@ impl Fixture {
         );
         std::mem::replace(&mut self.processes[index], process)
     }
+
+    fn restart_process(&mut self, index: usize) {
+        let disk = self.processes[index].host.disk.fork(self.seed);
+        disk.crash_process();
+        self.start_process(index, &disk);
+    }
 }
 
 /// An open bug: `journal/bugs/k11-memory-snapshot-keeps-admission.md`.
@@ -280,9 +286,7 @@ fn group_recovers_from_an_empty_member_and_a_restart() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;
         fixture.start_process(REMOVED_INDEX, &SimulatedDisk::new(fixture.seed));
-        let disk = fixture.processes[RETAINED_INDEX].host.disk.fork(fixture.seed);
-        disk.crash_process();
-        fixture.start_process(RETAINED_INDEX, &disk);
+        fixture.restart_process(RETAINED_INDEX);
         let admission = timeout(Duration::from_secs(30), fixture.wait_for_admission(RETAINED_INDEX)).await;
         assert!(admission.is_ok(), "the restarted member is not admitted");
     });
@@ -320,9 +324,7 @@ fn group_recovers_from_a_restart_during_a_replacement() {
         while !String::from_utf8_lossy(&leader_disk.read_file("/data/log/replica")).contains(&address) {
             sleep(Duration::from_millis(1)).await;
         }
-        let disk = fixture.processes[RETAINED_INDEX].host.disk.fork(fixture.seed);
-        disk.crash_process();
-        fixture.start_process(RETAINED_INDEX, &disk);
+        fixture.restart_process(RETAINED_INDEX);
         let admission = timeout(Duration::from_secs(25), fixture.wait_for_admission(RETAINED_INDEX)).await;
         assert!(admission.is_ok(), "the replacement and the restart need the operator");
     });

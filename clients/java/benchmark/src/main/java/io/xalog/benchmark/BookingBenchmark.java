@@ -89,6 +89,10 @@ public final class BookingBenchmark {
 
         signalGenerators("start");
         TimeUnit.SECONDS.sleep(settings.warmupSeconds);
+        // Class loading and the first connection can take longer than the warm-up and the measurement together.
+        for (ChildProcess generator : generators) {
+            generator.readUntil("committed");
+        }
         long cpuMicros = -sumCpuMicros(ProcessHandle.current().descendants());
         long jvmCpuMicros = -sumCpuMicros(generators.stream().map(ChildProcess::getHandle));
         long elapsedNanos = -System.nanoTime();

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.commons.rng.UniformRandomProvider;
@@ -26,6 +27,7 @@ import org.apache.commons.rng.simple.RandomSource;
 final class LoadGenerator {
     private static final int MAX_NODES_PER_BOOKING = 4;
     private static final int MAX_AMOUNT = 1000;
+    private static final int FIRST_COMMIT_TIMEOUT_MINUTES = 2;
     /** xalog refuses quickly where the other backends wait, so its bookings are retried for as long. */
     private static final Duration BOOKING_TIMEOUT = Store.LOCK_TIMEOUT.multipliedBy(MAX_NODES_PER_BOOKING);
 
@@ -37,6 +39,7 @@ final class LoadGenerator {
     private final LongAdder abortCount = new LongAdder();
     private final LongAdder slotCount = new LongAdder();
     private final LongAdder attemptCount = new LongAdder();
+    private final CountDownLatch firstCommit = new CountDownLatch(1);
     private volatile boolean isRunning = true;
     private volatile long measurementStartMillis = Long.MAX_VALUE;
 
@@ -91,6 +94,10 @@ final class LoadGenerator {
         System.out.println("ready");
         input.readLine();
         threads.forEach(Thread::start);
+        if (!firstCommit.await(FIRST_COMMIT_TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
+            throw new IllegalStateException("no booking committed within " + FIRST_COMMIT_TIMEOUT_MINUTES + " minutes");
+        }
+        System.out.println("committed");
         measurementStartMillis = Long.parseLong(input.readLine());
         long measuredSlotCount = -slotCount.sum();
         input.readLine();
@@ -115,6 +122,7 @@ final class LoadGenerator {
                 timeline.recordCommit(System.currentTimeMillis() - measurementStartMillis, booking.get(0).nodeMask(),
                         TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos));
                 commitCount.increment();
+                firstCommit.countDown();
                 commitHash.add(BranchWork.hashBookingId(bookingId));
                 slotCount.add(booking.get(booking.size() - 1).takesSlot() ? 1 : 0);
             } catch (RollbackException exception) {

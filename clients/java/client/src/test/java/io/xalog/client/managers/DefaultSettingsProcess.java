@@ -11,10 +11,12 @@ import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
 import io.xalog.client.XalogClient;
+import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.client.atomikos.AtomikosResource;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.HookResource;
+import io.xalog.v1.ErrorCode;
 import jakarta.transaction.TransactionManager;
 import java.time.Duration;
 import java.util.List;
@@ -86,7 +88,7 @@ final class DefaultSettingsProcess {
             case "check-rollback" -> assertTrue(rollbackObserver.hasRollback);
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
-            case "read-first" -> clients.get(0).get(new byte[1]);
+            case "read-first" -> waitUntil("the first node answers a read", this::tryReadFirstNode);
             case "begin" -> manager.begin();
             case "write-first" -> writeKey(clients.get(0));
             case "write-second" -> writeKey(clients.get(1));
@@ -96,6 +98,19 @@ final class DefaultSettingsProcess {
             case "crash-in-commit" -> manager.getTransaction().enlistResource(new HookResource(null, CRASH));
             case "commit" -> manager.commit();
             default -> throw new IllegalArgumentException("unknown command " + command);
+        }
+    }
+
+    /** A new JVM's first connection can take longer than the request timeout. A node's refusal is thrown. */
+    private boolean tryReadFirstNode() {
+        try {
+            clients.get(0).get(new byte[1]);
+            return true;
+        } catch (XalogException exception) {
+            if (exception.getCode() != ErrorCode.ERROR_CODE_UNAVAILABLE) {
+                throw exception;
+            }
+            return false;
         }
     }
 

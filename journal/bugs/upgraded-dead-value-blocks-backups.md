@@ -6,5 +6,5 @@ Scripts: operator2/upgraded-dead-value-blocks-backups, space2/upgraded-damaged-s
 - **Found by:** a model tester, in the fix of another bug.
 - **Symptom:** Without mirrors, one flipped bit in such a value made `clean --segment`, `backup` and a rebuild fail for good, while `verify` reported no loss. 0.2.0 recovered.
 - **Cause:** The fix for misplaced blocks refused every old sealed batch whose checksum fails, because its records could be another segment's.
-- **Fix:** Such a batch is accepted if the mismatches of its values' checksums add up to exactly the mismatch of its own, which proves that no record has changed. Accepting it whenever some value fails lost: a misplaced block damages a value at its edge too. That left out a zeroed sector, which covers both values and checksums. So a batch is also accepted if all damage ends before its record's last value, which misplaced bytes with a record's start would have replaced too. Still refused is wide damage that reaches a last value. Left to try: let `clean --segment` prove by a sweep of the index that nothing live is hidden. The silent loss that this refusal prevents is worse, so it stays.
-- **Test:** `a_damaged_dead_value_of_an_earlier_version_stops_neither_a_rebuild_nor_the_cleaner` in `xalog-engine/tests/engine/format.rs`; `damage_that_ends_within_a_record_of_an_earlier_version_is_cleaned`; `damage_across_the_last_value_of_an_earlier_version_and_its_checksum_is_cleaned` is expected to fail.
+- **Fix:** Such a batch is accepted if the mismatches of its values' checksums add up to exactly the mismatch of its own, which proves that no record has changed. Accepting it whenever some value fails lost: a misplaced block damages a value at its edge too. Still refused is damage that covers both values and their checksums, such as a zeroed sector. Accepting damage that ends before its record's last value was built and undone: it [lost a prepared branch](misplaced-block-loses-prepared-branch.md). Left to try: let `clean --segment` prove by a sweep of the index that nothing live is hidden. The silent loss that this refusal prevents is worse, so it stays.
+- **Test:** `a_damaged_dead_value_of_an_earlier_version_stops_neither_a_rebuild_nor_the_cleaner` in `xalog-engine/tests/engine/format.rs`; `damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cleaned` is expected to fail.

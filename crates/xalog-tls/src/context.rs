@@ -111,7 +111,7 @@ fn convert_identity_error(error: rustls::Error) -> TlsError {
     }
 }
 
-/// The names under which clients accept `certificate`. An arbitrary label stands for a wildcard.
+/// The names that `certificate` lists. An arbitrary label stands for a wildcard.
 fn list_server_names(certificate: &X509Certificate) -> Vec<ServerName<'static>> {
     let extension = certificate.subject_alternative_name().ok().flatten();
     let convert_name = |name: &GeneralName| match *name {
@@ -200,10 +200,11 @@ impl Credentials {
             return create_loss_error(format!("OU={}", Role::Peer.get_organizational_unit()));
         }
         let parsed = ParsedCertificate::try_from(&self.chain[0]).map_err(convert_identity_error)?;
-        match list_server_names(&previous_certificate)
-            .iter()
-            .find(|name| verify_server_name(&parsed, name).is_err())
-        {
+        let previous_parsed =
+            ParsedCertificate::try_from(&previous.chain[0]).map_err(convert_identity_error)?;
+        match list_server_names(&previous_certificate).iter().find(|name| {
+            verify_server_name(&previous_parsed, name).is_ok() && verify_server_name(&parsed, name).is_err()
+        }) {
             Some(name) => create_loss_error(format!("the subjectAltName {}", name.to_str())),
             None => Ok(()),
         }

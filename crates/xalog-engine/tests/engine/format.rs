@@ -116,25 +116,19 @@ async fn a_damaged_dead_value_of_an_earlier_version_stops_neither_a_rebuild_nor_
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn damage_that_ends_within_a_record_of_an_earlier_version_is_cleaned() {
-    for version in [1, 2] {
-        assert!(clean_damaged_dead_value(version, false, &[0, 4]).await, "version {version}");
-    }
-}
-
-/// Their record checksums do not cover a position, so the record after such damage could be another segment's.
+/// Their record checksums do not cover a position, so any record of such a batch could be another segment's.
+/// An intact last value proves nothing, because the other record may end with the same key.
 #[tokio::test(start_paused = true)]
 async fn a_sealed_batch_of_an_earlier_version_with_unexplained_damage_is_not_cleaned() {
-    for version in [1, 2] {
-        assert!(!clean_damaged_dead_value(version, true, &[0, 4]).await, "version {version}");
+    for (version, is_last_value) in [(1, false), (1, true), (2, false), (2, true)] {
+        assert!(!clean_damaged_dead_value(version, is_last_value, &[0, 4]).await, "version {version}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the segment remains")]
-async fn damage_across_the_last_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
-    assert!(clean_damaged_dead_value(2, true, &[0, 4]).await, "the segment remains");
+async fn damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cleaned() {
+    assert!(clean_damaged_dead_value(2, false, &[0, 4]).await, "the segment remains");
 }
 
 /// Known bug: these checksums cover the key and the value, but no position.

@@ -112,3 +112,22 @@ async fn a_renewal_without_the_peer_role_or_an_earlier_name_does_not_replace_a_w
         run_with_tls(&node, &tls, &["status"]).assert_success();
     }
 }
+
+#[tokio::test]
+async fn a_renewal_need_not_cover_a_name_that_no_client_accepted() {
+    let authority = Authority::generate();
+    let issue_certificate = |year| {
+        authority.issue_customized("127.0.0.1", |parameters| {
+            parameters.subject_alt_names.push(rcgen::SanType::DnsName("*.xalog".try_into().unwrap()));
+            parameters.not_after = rcgen::date_time_ymd(year, 1, 1);
+        })
+    };
+    let (directory, flags) = write_files(&issue_certificate(2100));
+    let node =
+        TestNode::start_with(&[&flags.each_ref().map(String::as_str)[..], &METRICS_ARGUMENTS].concat());
+    replace_files(directory.path(), &issue_certificate(2200));
+    wait_until("the node has reloaded", async || {
+        get_http(&node.process, "/metrics").contains("certificate_expiry_timestamp_seconds 7258118400")
+    })
+    .await;
+}

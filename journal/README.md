@@ -112,6 +112,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
+- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
 - [Recovery splits a transaction when a decision log is copied, or rolled back together with a disk](bugs/k13-copies-of-a-decision-log.md) (open, in part)
 - [Restoring one store splits the transactions that committed on it after its backup](bugs/k19-restoring-one-store-splits-transactions.md)
@@ -122,21 +123,30 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [An index repair does not finish on a full volume](bugs/k27-index-repair-needs-free-space.md)
 - [A process that keeps filling the volume can take the reserve](bugs/k28-another-process-takes-the-reserve.md)
 - [A full btrfs volume nearly stops decisions](bugs/k30-copy-on-write-volume-stops-decisions.md)
+- [A group needs the operator after a restart during a replacement](bugs/k33-restart-during-replacement.md)
 - [A mirrored store stays down while its only mirror's volume is full](bugs/k34-full-mirror-stops-store.md)
 - [Damage to a cleaner output that no mirror has yet is not repaired online](bugs/k35-damaged-cleaner-output.md)
+- [A store whose only mirror has a damaged last batch waits for the operator](bugs/k37-damaged-last-batch-needs-operator.md)
+- [A repeated decision is refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md)
 - [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md) (open, in part)
+- [A restart with a damaged checkpoint reads the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
 - [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
+- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (open, in part)
 - [A replaced node serves again if its mirror is rolled back to the moment of the replacement](bugs/k8-mirror-rolled-back-to-replacement.md)
 - [A mirror that has been unreachable since its drop can be promoted](bugs/k9-dropped-mirror-is-promoted.md)
+- [A leader whose disk stalls while it allocates a segment is replaced only after 5 s](bugs/k93-stalled-allocation-delays-failover.md)
 - [The sizing rule is not a hard bound on memory](bugs/memory-has-no-hard-bound.md)
 - [Intact bytes in the wrong place passed as records and values](bugs/misplaced-block-passes-checksums.md) (open for segments of earlier releases)
 - [A node's disk from before its first mirror serves alone, unless `--mirror` is passed](bugs/old-disk-from-before-add-mirror-serves-alone.md)
+- [The backup of a lost decision log splits a commit of the log that replaced it](bugs/old-log-releases-run-of-replacement-log.md)
 - [After a lost or restored decision log, the manager rolls back a database's half of a committed booking](bugs/old-log-rolls-back-database-branch.md)
 - [A block commits in part after it caught a signal's exception](bugs/python-caught-signal-commits-partial-block.md)
+- [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md) (open, in part)
 - [`restore` copies nothing from a backup with a damaged record at the end of its log](bugs/restore-copies-nothing-from-damaged-backup.md)
 - [Retried Java work can repeat a transaction that the client cannot observe](bugs/retry-repeats-unobserved-transaction.md)
 - [A leader whose `index/` volume stalls is never replaced](bugs/stalled-index-volume-keeps-leader.md)
+- [A fleet restore that is killed twice does not resume](bugs/twice-interrupted-fleet-restore-is-refused.md)
 - [An increment whose bounds lie between two outcomes waits instead of failing](bugs/unsatisfiable-increment-waits.md)
 - [An upgrade from 0.2.0 during a mirror's first copy needs the operator](bugs/upgrade-during-first-copy-needs-operator.md)
 - [An upgraded store reports the rollback of an unknown XID as "unknown", although nothing can expire](bugs/upgrade-hides-rollbacks.md)
@@ -207,7 +217,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A Java transaction commits without a write that threw an `Error`](bugs/java-caught-error-commits-partial-work.md)
 - [An OutOfMemoryError on the decision log's thread blocks commits for ever](bugs/java-error-blocks-decision-log.md)
 - [A restarted JVM reports a deposed leader as a stale store](bugs/java-restart-refuses-deposed-leader.md)
-- [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md)
 - [A commit made a counter unreadable for good, although the log had its value](bugs/k12-damaged-counter-loses-increments.md)
 - [`xalog rollback` of one branch splits a one-sync transaction](bugs/k14-resolver-commits-after-operator-rollback.md)
 - [An expired commit is reported as rolled back](bugs/k15-expired-commit-reported-rolled-back.md)
@@ -227,7 +236,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [The caller gets `OutcomeUnknown` for a commit that the coordinator has proved](bugs/k60-proven-commit-reported-unknown.md)
 - [A duplicate of a first `Execute` starts a new branch after a restart](bugs/k65-duplicate-first-execute.md) (no broken promise)
 - [Under Atomikos, a refused vote rolls back the other branch of a duplicate XID, or is reported as heuristic](bugs/k65-java-rollback-after-refused-vote.md)
-- [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md)
 - [Deferred writes allow write skew beside another resource](bugs/k91-deferred-write-skew.md)
 - [A follower that confirmed nothing still reported `following`](bugs/lagging-follower-reports-following.md)
 - [A group's leader leaked 20 waiters a second, and every sync scanned them](bugs/leader-leaks-log-waiters.md)
@@ -238,6 +246,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A decision log of which only the manifest is left opens as a new coordinator](bugs/manifest-only-log-opens-as-new.md)
 - [The loss of `log/replica` made a member a single node, and stopped a mirror](bugs/member-without-replica-file-serves-alone.md)
 - [A mirror or follower exited when it lacked a file descriptor for 10 ms](bugs/mirror-exits-without-descriptors.md)
+- [A misplaced block in an old sealed segment lost a prepared branch again](bugs/misplaced-block-loses-prepared-branch.md)
 - [Under Narayana, a new JVM without a pinned store ID accepts an empty store](bugs/narayana-accepts-empty-store.md)
 - [Narayana's rewrite of a commit record can erase it, and recovery then splits the booking](bugs/narayana-crash-empties-commit-record.md)
 - [A booking that was reported as rolled back commits after a restart](bugs/narayana-failed-sync-commits-rolled-back-booking.md)
@@ -278,7 +287,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [`replace-member` relied on a follower that had failed](bugs/replacement-trusts-silent-follower.md)
 - [After a burst of branches in doubt, the reserve keeps its size for good](bugs/reserve-never-shrinks.md)
 - [Pins are kept by store, so an endpoint loses its pin or has two](bugs/resolve-with-other-address-removes-pin.md)
-- [A restart of a promoted mirror needed the operator while the other mirror caught up](bugs/restart-after-promotion-needs-operator.md)
 - [A `Read` of several keys never ends while one of them is busy](bugs/restarted-read-starves.md)
 - [`xalog restore` cannot follow the manager against a heuristic decision](bugs/restore-refuses-commit-override.md)
 - [A resumed backup blames the source for a damaged file that an earlier run staged](bugs/resumed-backup-blames-source.md)
@@ -307,6 +315,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Damage that reached the end of the log silently shortened the history](bugs/tail-damage-after-clean-stop.md)
 - [A certificate that is not valid yet replaces a working one](bugs/tls-reload-accepts-unusable-certificate.md)
 - [A reload accepts a certificate that has lost its peer role or a name](bugs/tls-renewal-loses-role-or-name.md)
+- [A TLS renewal with unchanged names is refused](bugs/tls-renewal-with-same-names-refused.md)
 - [`xalog transaction` ignores the list of heuristic decisions](bugs/transaction-omits-listed-heuristic.md)
 - [`xalog transaction` proves the rollback of a committed transaction](bugs/transaction-proves-rollback-of-commit.md)
 - [A read whose repair was interrupted got `DATA_CORRUPTED`](bugs/transfer-during-repair-data-corrupted.md)

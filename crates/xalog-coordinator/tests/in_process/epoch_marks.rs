@@ -13,7 +13,7 @@ fn encode_global_id(coordinator_id: &[u8], epoch: u64, sequence: u64) -> Vec<u8>
 async fn assert_commit_is_kept(cluster: &Cluster, xid: &Xid) {
     let coordinator = cluster.open_with(build_release_options()).await;
     cluster.nodes[0].wait_for_release(&commit_puts(&coordinator, [0], "later").await).await;
-    assert_eq!(cluster.nodes[0].get_state(xid).await, Some(Committed));
+    assert_eq!(cluster.nodes[0].get_state(xid).await, Some(Committed), "the commit was released");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -61,5 +61,26 @@ async fn log_of_format_version_2_keeps_the_outcomes_of_a_later_run_of_that_versi
     let xid = Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
     cluster.nodes[0].prepare_put(&xid).await;
     cluster.nodes[0].decide(&xid, Decision::Commit, None).await;
+    assert_commit_is_kept(&cluster, &xid).await;
+}
+
+/// Known bug: a new log has no gap, so its runs leave no mark that the lost log's backup reads.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the commit was released")]
+async fn old_log_keeps_the_outcomes_of_a_run_with_a_replacement_log() {
+    let cluster = Cluster::start(1).await;
+    let first = cluster.open_coordinator().await;
+    first.close().await;
+    let backup = cluster.back_up(&cluster.get_coordinator_directory());
+    std::fs::remove_dir_all(cluster.get_coordinator_directory()).unwrap();
+    let options = CoordinatorOptions {
+        coordinator_id: Some(first.get_id()),
+        release_interval: None,
+        ..build_options()
+    };
+    let replacement = cluster.open_with(options).await;
+    let xid = commit_puts(&replacement, [0], "k").await;
+    replacement.close().await;
+    backup.restore();
     assert_commit_is_kept(&cluster, &xid).await;
 }

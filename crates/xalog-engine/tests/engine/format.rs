@@ -81,7 +81,7 @@ fn open_fixture(version: u32) -> TestNode {
 }
 
 /// Flips a bit at each of `offsets` in the first or last value of a sealed record, counted from its checksum, and
-/// deletes its values, except a counter that a branch holds. Returns whether the cleaner then removes the segment.
+/// deletes that value. Returns whether the cleaner then removes the segment.
 async fn clean_damaged_dead_value(version: u32, is_last_value: bool, offsets: &[u32]) -> bool {
     let node = open_fixture(version);
     let segment =
@@ -97,11 +97,13 @@ async fn clean_damaged_dead_value(version: u32, is_last_value: bool, offsets: &[
     for offset in offsets {
         node.disk.flip_bit(&path, (get_payload_location(&rows).offset + start + offset).into(), 0);
     }
-    let keys = decoded_rows.iter().filter_map(|row| row.key.strip_prefix(&[0]));
-    let deletions =
-        keys.filter(|key| !key.ends_with(b"counter")).map(|key| delete(str::from_utf8(key).unwrap()));
-    node.start("deletion", deletions.collect(), Commit).await.unwrap();
-    node.forget("old/heuristic").await.unwrap();
+    let damaged_row = decoded_rows.iter().filter(|row| row.length.is_some()).nth(preceding_lengths.len());
+    match damaged_row.unwrap().key.strip_prefix(&[0]) {
+        Some(key) => {
+            drop(node.start("deletion", vec![delete(str::from_utf8(key).unwrap())], Commit).await.unwrap())
+        }
+        None => drop(node.forget("old/heuristic").await.unwrap()),
+    }
     let node = if offsets.len() == 1 { node.rebuild().await } else { node };
     node.engine.clean_segments(vec![segment]).await.unwrap().is_empty()
 }

@@ -212,13 +212,13 @@ async fn a_torn_group_of_batches_is_no_damage() {
     assert!(read_backup_files(&disk) == files);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_decisions() {
+/// Returns a disk with a backup that has a branch in doubt, and a function that restores it with a commit.
+async fn create_fleet_backup() -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -> Result<Vec<String>>) {
     let (source_disk, initial_disk) = (create_source(1).await, SimulatedDisk::new(2));
     let xid = execute_branch(&source_disk, "in-doubt", 1, Completion::Prepare).await;
     let summary = back_up_to_disk(&open_source(&source_disk), &initial_disk).await.unwrap().summary;
     let path = Path::new(DATA_DIRECTORY);
-    let restore_to_disk = async |disk: &SimulatedDisk| {
+    let restore_to_disk = async move |disk: &SimulatedDisk| {
         let commit = xalog_proto::CommitRequest { xid: Some(xid.clone()), ..Default::default() };
         let cut = crate::StoreCut {
             name: "cut".into(),
@@ -231,6 +231,29 @@ async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_dec
         let (environment, progress) = (create_environment(disk), TransferProgress::default());
         crate::restore_cut(&environment, Path::new(BACKUP_DIRECTORY), path, cut, &progress).await
     };
+    (initial_disk, restore_to_disk)
+}
+
+/// Known bug: the incarnation of the second attempt is taken for proof that the store has served.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "use another directory")]
+async fn a_fleet_restore_that_is_killed_twice_resumes() {
+    let (initial_disk, restore_to_disk) = create_fleet_backup().await;
+    for skip_counts in (0..4).flat_map(|first| (0..6).map(move |second| [first, second])) {
+        let disk = initial_disk.fork(1);
+        for (path, skip_count) in ["log/replica", "log/manifest"].into_iter().zip(skip_counts) {
+            let fault = Fault::fail_next(IoKind::Rename, path);
+            disk.schedule_fault(Fault { skip_count, ..fault });
+            drop(restore_to_disk(&disk).await);
+            disk.crash_process();
+        }
+        restore_to_disk(&disk).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fleet_restore_that_is_killed_at_any_step_cannot_serve_without_its_decisions() {
+    let ((initial_disk, restore_to_disk), path) = (create_fleet_backup().await, Path::new(DATA_DIRECTORY));
     for skip_count in 0.. {
         let disk = initial_disk.fork(skip_count);
         disk.schedule_fault(Fault::crash_after(skip_count));

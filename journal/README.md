@@ -255,6 +255,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [One node that is down delays Narayana's recovery of all others](bugs/narayana-recovery-blocked-by-down-node.md)
 - [Two JVMs in one log directory erase or replay each other's decisions](bugs/narayana-shared-journal-loses-commit.md)
 - [Object stores that lose decisions or never roll back pass the startup check](bugs/narayana-volatile-store-accepted.md)
+- [A nearly full mirror keeps a dead coordinator's branches locked on healthy nodes](bugs/nearly-full-mirror-blocks-resolution.md)
 - [On a volume without a free inode, commits hang and a restart fails](bugs/no-free-inode-hangs-decisions.md)
 - [`drop-mirror --data-directory` ignores `--store-id`](bugs/offline-drop-mirror-ignores-store-id.md)
 - [The decision log never learns of one-phase commits, so an old disk takes transactions](bugs/old-disk-after-one-phase-commits.md)

@@ -55,5 +55,5 @@ No other booking failed. The throughput ranges of the two commits overlap in eve
 - Commits after 3d62c6f.
 - A request that only writes and does not prepare, which [now waits for a follower](bugs/replaced-leader-answers-writes.md). The interactive mode sends its writes with the prepare, which always waited.
 - Java work whose writes are [no longer deferred](bugs/k91-deferred-write-skew.md), and PostgreSQL under the new decision log.
-- Failover and transfer times, although a mirror now takes four syncs instead of two to write its state.
+- Failover and transfer times, although a mirror now takes three syncs instead of two to write its state.
 - Cold stores, restarts, backups and forty nodes.

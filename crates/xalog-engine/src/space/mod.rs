@@ -151,10 +151,12 @@ impl DiskSpace {
             WriteKind::FreesNothing => self.is_limit_reached(kind),
             WriteKind::DeletesRows => self.are_mirrors_out_of_space.load(Relaxed),
         };
-        if is_refused || log.is_out_of_space() {
-            return Err(self.refuse_write(0));
-        }
-        Ok(())
+        if is_refused { Err(self.refuse_write(0)) } else { self.check_spare_segments(log) }
+    }
+
+    /// The only limit on a resolver's fences and rollbacks, without which branches stay locked on other stores.
+    pub fn check_spare_segments(&self, log: &Log) -> Result<(), RequestError> {
+        if log.is_out_of_space() { Err(self.refuse_write(0)) } else { Ok(()) }
     }
 
     fn is_limit_reached(&self, kind: WriteKind) -> bool {

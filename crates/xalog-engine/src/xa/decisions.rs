@@ -127,8 +127,7 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let conditional = ConditionalRollback::from_request(&request)?;
-        // Branches on other stores stay in doubt until a conditional rollback is recorded here.
-        let write_kind = if conditional.is_some() { WriteKind::DeletesRows } else { WriteKind::FreesNothing };
+        let is_conditional = conditional.is_some();
         let roll_back_branch = |shard: &mut BranchShard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
@@ -138,7 +137,11 @@ impl Node {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
             }
             BranchLookup::Unknown => {
-                self.space.check_write(&self.log, write_kind)?;
+                if is_conditional {
+                    self.space.check_spare_segments(&self.log)?;
+                } else {
+                    self.space.check_write(&self.log, WriteKind::FreesNothing)?;
+                }
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
                 Ok(((self.log_decision(shard, decision), false), true))
             }

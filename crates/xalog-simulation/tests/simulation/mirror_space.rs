@@ -9,7 +9,9 @@ use xalog_platform::{
     simulated_disk::{Fault, SimulatedDisk},
     simulated_scheduler::build_runtime,
 };
-use xalog_proto::{Completion, ErrorCode, Operation, Response, Xid};
+use xalog_proto::{
+    BranchState, Completion, ErrorCode, Operation, Request, Response, RollbackCondition, RollbackRequest, Xid,
+};
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
 use crate::mirror_setup::{
@@ -279,6 +281,10 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         let (engine, mut row_count) = (setup.get_engine(), 0u64);
+        let build_xid = |name: &str| Xid { global_transaction_id: name.into(), ..Xid::default() };
+        let (voted_xid, client) = (build_xid("voted"), "client".into());
+        let prepare = build_execute(voted_xid.clone(), vec![build_put(b"voted", b"")], Completion::Prepare);
+        engine.handle_durably(prepare, &client).await.unwrap();
         while try_commit(engine, format!("fill{row_count}"), build_put(&row_count.to_be_bytes(), &[1; 7000]))
             .await
         {
@@ -302,6 +308,20 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
             if !try_commit(engine, format!("retry{first_number}"), build_delete(b"absent")).await {
                 break;
             }
+        }
+        // A resolver needs the fence of the first branch and the rollback of the second.
+        for (xid, expected_state) in
+            [(voted_xid, BranchState::Prepared), (build_xid("unknown"), BranchState::RolledBack)]
+        {
+            let condition = RollbackCondition::UnlessVoted.into();
+            let request =
+                Request::Rollback(RollbackRequest { xid: Some(xid), condition, ..Default::default() });
+            let state = match engine.handle_durably(request, &client).await.unwrap() {
+                Response::Rollback(response) => response.state(),
+                Response::Error(error) if error.code() != ErrorCode::StorageFull => error.state(),
+                response => panic!("{response:?}"),
+            };
+            assert_eq!(state, expected_state);
         }
         setup.mirror_disks[0].set_capacity(4 * CAPACITY);
         sleep(Duration::from_secs(60)).await;

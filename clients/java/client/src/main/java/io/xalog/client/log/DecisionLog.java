@@ -43,6 +43,7 @@ import java.util.stream.Collectors;
 public final class DecisionLog implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger(DecisionLog.class.getName());
     private static final long REPAIR_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long ALLOCATION_RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long SOURCE_INTERVAL_MILLIS = 100;
 
     /** A null value removes its key. */
@@ -61,8 +62,8 @@ public final class DecisionLog implements AutoCloseable {
         thread.setDaemon(true);
         return thread;
     });
-    /** Whether the current batch may be on the disk without being in records. Only the writer uses it. */
-    private boolean isBatchUnsettled;
+    /** The updates that are being written. Only the writer uses it. */
+    private final List<Update> batch = new ArrayList<>();
 
     DecisionLog(LogFile file) throws IOException {
         this.file = file;
@@ -131,11 +132,18 @@ public final class DecisionLog implements AutoCloseable {
 
     /** Writes all of the records durably, or throws and never writes any. Ignores interruption. */
     public void writeRecords(Map<String, byte[]> newRecords) throws IOException {
-        try {
-            submitUpdate(newRecords).join();
-        } catch (CompletionException exception) {
-            throw new IOException("cannot write to the decision log " + getPath() + ": " + exception.getCause(),
-                    exception.getCause());
+        CompletableFuture<Void> completion = submitUpdate(newRecords);
+        while (true) {
+            try {
+                completion.join();
+                return;
+            } catch (CompletionException exception) {
+                throw new IOException("cannot write to the decision log " + getPath() + ": " + exception.getCause(),
+                        exception.getCause());
+            } catch (OutOfMemoryError error) {
+                // The wait allocates, and the records may still be written.
+                LockSupport.parkNanos(ALLOCATION_RETRY_INTERVAL_NANOS);
+            }
         }
     }
 
@@ -168,47 +176,71 @@ public final class DecisionLog implements AutoCloseable {
             return CompletableFuture.failedFuture(new IOException("it is closed"));
         }
         Update update = new Update(changes, new CompletableFuture<>());
-        updates.add(update);
+        // In this order, so that an OutOfMemoryError leaves no update queued. The task waits for this monitor.
         writer.execute(this::writeQueuedUpdates);
+        updates.add(update);
         return update.completion();
     }
 
     /** All updates that arrived during the previous sync share the next. */
     private void writeQueuedUpdates() {
-        List<Update> batch = new ArrayList<>();
-        updates.drainTo(batch);
-        isBatchUnsettled = false;
+        Map<String, byte[]> changes = null;
+        boolean isAppendStarted = false;
         try {
-            Map<String, byte[]> changes = new HashMap<>();
-            batch.forEach(update -> changes.putAll(update.changes()));
-            changeSources.forEach(source -> source.accept(changes));
+            synchronized (this) {
+                updates.drainTo(batch);
+            }
+            changes = new HashMap<>();
+            for (Update update : batch) {
+                changes.putAll(update.changes());
+            }
+            for (Consumer<Map<String, byte[]>> source : changeSources) {
+                source.accept(changes);
+            }
             if (!changes.isEmpty()) {
-                writeChanges(changes);
+                if (file.needsRewrite()) {
+                    file.rewriteFile(encodeChanges(records));
+                }
+                isAppendStarted = true;
+                file.appendBatch(encodeChanges(changes));
             }
-            batch.forEach(update -> update.completion().complete(null));
         } catch (IOException | RuntimeException | Error failure) {
-            // A JVM may survive an OutOfMemoryError on this thread.
-            if (!isBatchUnsettled) {
-                batch.forEach(update -> update.completion().completeExceptionally(failure));
+            if (isAppendStarted) {
+                discardFailedBatch();
             }
-            LOGGER.log(batch.isEmpty() ? Level.DEBUG : Level.WARNING,
-                    "cannot write to the decision log " + getPath() + ": " + failure);
+            logFailure(batch.isEmpty() ? Level.DEBUG : Level.WARNING, false, failure);
+            completeBatch(null, failure);
+            return;
         }
+        completeBatch(changes, null);
     }
 
-    private void writeChanges(Map<String, byte[]> changes) throws IOException {
-        if (file.needsRewrite()) {
-            file.rewriteFile(encodeChanges(records));
+    /**
+     * Requires either the durable changes or the failure. A JVM may survive an OutOfMemoryError on this thread, and
+     * nothing else would end the callers' waits.
+     */
+    private void completeBatch(Map<String, byte[]> changes, Throwable failure) {
+        for (boolean isApplied = failure != null;; LockSupport.parkNanos(ALLOCATION_RETRY_INTERVAL_NANOS)) {
+            try {
+                if (!isApplied) {
+                    for (Map.Entry<String, byte[]> change : changes.entrySet()) {
+                        applyChange(change.getKey(), change.getValue());
+                    }
+                    isApplied = true;
+                }
+                for (Update update : batch) {
+                    if (failure == null) {
+                        update.completion().complete(null);
+                    } else {
+                        update.completion().completeExceptionally(failure);
+                    }
+                }
+                batch.clear();
+                return;
+            } catch (OutOfMemoryError error) {
+                // Both steps are idempotent.
+            }
         }
-        isBatchUnsettled = true;
-        try {
-            file.appendBatch(encodeChanges(changes));
-        } catch (IOException | RuntimeException | Error failure) {
-            discardFailedBatch();
-            isBatchUnsettled = false;
-            throw failure;
-        }
-        changes.forEach(this::applyChange);
     }
 
     /** The batch may be on the disk, so its callers must not roll back until this returns. */
@@ -221,16 +253,29 @@ public final class DecisionLog implements AutoCloseable {
                     file.rewriteFile(encodeChanges(records));
                 }
                 return;
-            } catch (IOException | OutOfMemoryError exception) {
-                LOGGER.log(Level.ERROR, "commits wait until the decision log " + getPath()
-                        + " can discard a failed write: " + exception);
+            } catch (IOException | RuntimeException | Error failure) {
+                logFailure(Level.ERROR, true, failure);
                 LockSupport.parkNanos(REPAIR_INTERVAL_NANOS);
             }
         }
     }
 
+    private void logFailure(Level level, boolean isDiscardFailure, Throwable failure) {
+        try {
+            LOGGER.log(level, isDiscardFailure
+                    ? "commits wait until the decision log " + getPath() + " can discard a failed write: " + failure
+                    : "cannot write to the decision log " + getPath() + ": " + failure);
+        } catch (RuntimeException | Error loggingFailure) {
+            // The batch must still be completed, also while the heap is full.
+        }
+    }
+
     private void applyChange(String key, byte[] value) {
-        records.compute(key, (sameKey, oldValue) -> value);
+        if (value == null) {
+            records.remove(key);
+        } else {
+            records.put(key, value);
+        }
     }
 
     private static byte[] encodeChanges(Map<String, byte[]> changes) throws IOException {

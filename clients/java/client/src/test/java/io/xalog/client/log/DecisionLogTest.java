@@ -74,6 +74,41 @@ class DecisionLogTest {
         }
     }
 
+    /** The write and its truncation fail, and the heap is full while the writer formats the second failure. */
+    @Test
+    void writerAnswersItsCallersAfterAnOutOfMemoryErrorInItsFailureHandling() throws Exception {
+        AtomicInteger allocationFailureCount = new AtomicInteger(1);
+        IOException failure = new IOException() {
+            private static final long serialVersionUID = 1L;
+
+            @Override
+            public String toString() {
+                if (allocationFailureCount.getAndDecrement() > 0) {
+                    throw new OutOfMemoryError("injected failure");
+                }
+                return "injected failure";
+            }
+        };
+        try (DecisionLog log = new DecisionLog(new LogFile(path) {
+            @Override
+            void syncChannel(FileChannel target) throws IOException {
+                if (syncFailureCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
+                    throw failure;
+                }
+                super.syncChannel(target);
+            }
+        })) {
+            syncFailureCount.set(2);
+            FutureTask<IOException> write = new FutureTask<>(
+                    () -> assertThrows(IOException.class, () -> log.writeRecords(Map.of("failed", VALUE))));
+            Thread thread = new Thread(write);
+            thread.setDaemon(true);
+            thread.start();
+            assertEquals(failure, write.get(1, TimeUnit.MINUTES).getCause());
+            assertEquals(Set.of(), readKeysFromCopy());
+        }
+    }
+
     @Test
     void recordsAndRemovalsSurviveRewritesAndRestarts() throws IOException {
         writeKeys("kept", "removed");

@@ -35,7 +35,7 @@ public abstract class ManagerAdapter {
     /** Whether the XID has this manager's name, and the log has no record of its transaction. */
     protected abstract boolean lacksRecord(Xid xid);
 
-    /** Whether recovery may see a branch that names no log. */
+    /** Whether recovery may see a branch that names no log, or an earlier run. */
     protected abstract boolean acceptsUnmarkedBranch(Xid xid);
 
     /** This thread's transaction, compared by identity. Null if it has none. */
@@ -116,8 +116,11 @@ public abstract class ManagerAdapter {
                 resolver.startResolution();
                 return false;
             }
-            return encodedContext.isEmpty() ? acceptsUnmarkedBranch(xid)
-                    : context.runId().equals(runs.getCurrentRunId()) || runs.isEarlierRun(context.runId());
+            if (!encodedContext.isEmpty() && context.runId().equals(runs.getCurrentRunId())) {
+                return true;
+            }
+            // An imported log ID may be a copy of another manager's, so it does not replace the check of the name.
+            return (encodedContext.isEmpty() || runs.isEarlierRun(context.runId())) && acceptsUnmarkedBranch(xid);
         });
     }
 

@@ -86,18 +86,14 @@ final class AtomikosSettings {
     static void checkResourceNames(List<String> names) {
         Path file = Path.of(AtomikosLog.resolveLogFile() + ".resources");
         // Release 0.2 had one file for each log_base_name, which JVMs can now share.
-        Path sourceFile = Files.notExists(file) ? resolveFile(".resources") : file;
+        Path previousFile = resolveFile(".resources");
         try {
-            List<String> recordedNames = Files.notExists(sourceFile) ? List.of() : Files.readAllLines(sourceFile);
-            List<String> missingNames =
-                    recordedNames.stream().filter(name -> !name.isBlank() && !names.contains(name)).toList();
-            if (!missingNames.isEmpty()) {
-                throw new IllegalStateException("Atomikos's log may have decisions for the resources " + missingNames
-                        + "; pass them to Configuration.addResource before init(), or, if their nodes have no branch"
-                        + " in doubt, delete their lines from " + sourceFile);
+            // The ID file exists from a run of release 0.2 until the next import, so also after a downgrade.
+            if (Files.notExists(file) || !Files.notExists(resolveFile(".id"))) {
+                checkRecordedNames(previousFile, names);
             }
-            List<String> newNames =
-                    names.stream().filter(name -> !sourceFile.equals(file) || !recordedNames.contains(name)).toList();
+            List<String> recordedNames = checkRecordedNames(file, names);
+            List<String> newNames = names.stream().filter(name -> !recordedNames.contains(name)).toList();
             if (!newNames.isEmpty()) {
                 file.getParent().toFile().mkdirs();
                 Files.write(file, newNames, CREATE, APPEND, SYNC);
@@ -105,5 +101,18 @@ final class AtomikosSettings {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot update " + file + ": " + exception, exception);
         }
+    }
+
+    /** Returns the lines of file, and throws if names lacks one. */
+    private static List<String> checkRecordedNames(Path file, List<String> names) throws IOException {
+        List<String> recordedNames = Files.notExists(file) ? List.of() : Files.readAllLines(file);
+        List<String> missingNames =
+                recordedNames.stream().filter(name -> !name.isBlank() && !names.contains(name)).toList();
+        if (!missingNames.isEmpty()) {
+            throw new IllegalStateException("Atomikos's log may have decisions for the resources " + missingNames
+                    + "; pass them to Configuration.addResource before init(), or, if their nodes have no branch"
+                    + " in doubt, delete their lines from " + file);
+        }
+        return recordedNames;
     }
 }

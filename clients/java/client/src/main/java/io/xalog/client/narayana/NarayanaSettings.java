@@ -112,8 +112,9 @@ final class NarayanaSettings {
         String type = arjPropertyManager.getObjectStoreEnvironmentBean().getObjectStoreType();
         if (!List.of(DEFAULT_STORE_TYPE, JOURNAL_STORE_TYPE, XALOG_STORE_TYPE).contains(type)) {
             problems.add("ObjectStoreEnvironmentBean.objectStoreType is " + type + ", which can lose decisions; remove"
-                    + " it, and set objectStoreDir to a durable directory. To import its records, also set the system"
-                    + " property " + PreviousObjectStore.TYPE_PROPERTY + " to that class for the first start");
+                    + " it, and set objectStoreDir to a durable directory. To import its records, keep them in that"
+                    + " directory, and set the system property " + PreviousObjectStore.TYPE_PROPERTY + " to that class"
+                    + " for the first start");
         }
     }
 

@@ -11,13 +11,16 @@ import com.arjuna.ats.arjuna.state.InputObjectState;
 import com.arjuna.ats.internal.arjuna.common.UidHelper;
 import com.arjuna.ats.internal.arjuna.objectstore.FileSystemStore;
 import com.arjuna.ats.internal.arjuna.objectstore.ShadowNoFileLockStore;
+import com.arjuna.ats.internal.arjuna.objectstore.ShadowingStore;
 import com.arjuna.common.internal.util.ClassloadingUtility;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +30,8 @@ import java.util.stream.Stream;
 final class PreviousObjectStore {
     /** The class of that store, unless it is Narayana's default. */
     static final String TYPE_PROPERTY = "xalog.previousObjectStoreType";
+    /** Marks a log that may replace a lost one, for the imports of its later runs. */
+    private static final String LOST_LOG_KEY = "replaces-lost-log";
 
     private PreviousObjectStore() {
     }
@@ -37,11 +42,7 @@ final class PreviousObjectStore {
         String type = System.getProperty(TYPE_PROPERTY);
         if (type == null) {
             Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
-            Path idFile = directory.resolve(idFileName);
-            Path root = directory.resolve(settings.getLocalOSRoot());
-            // Narayana's other stores create root, so only this directory shows that it has held decisions.
-            boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
-            importStore(log, null, idFile, wasUsed, () -> readFiles(root));
+            importFiles(log, null, directory.resolve(idFileName), directory.resolve(settings.getLocalOSRoot()));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -51,9 +52,19 @@ final class PreviousObjectStore {
         // Release 0.2 kept the ID of a journal in the journal's directory, which is now that of the log.
         Path idDirectory =
                 store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
-        // The journal is imported without the user's request, also from a new directory.
-        boolean wasUsed = !type.equals(NarayanaSettings.JOURNAL_STORE_TYPE);
-        importStore(log, type, idDirectory.resolve(idFileName), wasUsed, () -> readStore(store));
+        Path idFile = idDirectory.resolve(idFileName);
+        if (store instanceof ShadowingStore files) {
+            importFiles(log, type, idFile, idDirectory.resolve(files.storeRoot()));
+        } else {
+            importStore(log, type, idFile, false, () -> readStore(store));
+        }
+    }
+
+    /** For the stores that keep each record in a file below root. */
+    private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
+        // Opening a store creates root, so only this directory shows that it has held decisions.
+        boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
+        importStore(log, type, idFile, wasUsed, () -> readFiles(root));
     }
 
     /**
@@ -66,7 +77,9 @@ final class PreviousObjectStore {
         RunHistory.importPreviousLog(log, idFile, type != null && log.findRecord(typeKey) == null, () -> {
             Map<String, byte[]> records = store.readRecords();
             boolean hasDecision = records.keySet().stream().anyMatch(XalogObjectStore::isTransactionKey);
-            if ((wasUsed || hasDecision || Files.exists(idFile)) && !RunHistory.mayReplaceLostLog(log)) {
+            if (RunHistory.mayReplaceLostLog(log) || log.findRecord(LOST_LOG_KEY) != null) {
+                records.put(LOST_LOG_KEY, new byte[0]);
+            } else if (wasUsed || hasDecision || Files.exists(idFile)) {
                 ProcessHistory.addImportRecord(records);
             }
             records.put(typeKey, new byte[0]);
@@ -80,19 +93,35 @@ final class PreviousObjectStore {
      */
     private static Map<String, byte[]> readFiles(Path root) throws IOException {
         Map<String, byte[]> records = new HashMap<>();
-        if (Files.notExists(root)) {
-            return records;
-        }
-        try (Stream<Path> files = Files.find(root, Integer.MAX_VALUE, (file, status) -> !status.isDirectory())) {
-            for (Path file : files.filter(candidate -> !candidate.getParent().equals(root)).toList()) {
-                Uid uid = new Uid(file.getFileName().toString(), true);
-                String type = "/" + root.relativize(file.getParent()).toString().replace('\\', '/');
-                if (uid.valid()) {
-                    addRecord(records, uid, type, Files.readAllBytes(file));
+        // A JVM that shares root may move a record to the expired type during one pass. The other pass then reads it.
+        readPath(root, root, records);
+        readPath(root, root, records);
+        return records;
+    }
+
+    private static void readPath(Path root, Path path, Map<String, byte[]> records) throws IOException {
+        try {
+            if (Files.readAttributes(path, BasicFileAttributes.class).isDirectory()) {
+                try (Stream<Path> children = Files.list(path)) {
+                    for (Path child : children.toList()) {
+                        readPath(root, child, records);
+                    }
                 }
+                return;
+            }
+            Uid uid = new Uid(path.getFileName().toString(), true);
+            // HashedStore divides each type into directories with names such as #17#.
+            String type = "/" + root.relativize(path.getParent()).toString().replace('\\', '/')
+                    .replaceFirst("/#\\d+#$", "");
+            if (uid.valid() && !path.getParent().equals(root)) {
+                addRecord(records, uid, type, Files.readAllBytes(path));
+            }
+        } catch (NoSuchFileException exception) {
+            // A JVM that shares root deletes each record when its transaction finishes. A dangling link is no deletion.
+            if (Files.isSymbolicLink(path)) {
+                throw exception;
             }
         }
-        return records;
     }
 
     private static Map<String, byte[]> readStore(ObjectStoreAPI store) throws IOException {

@@ -116,18 +116,23 @@ abstract class ApplicationFixture extends NodeFixture {
      * XalogClient would send the context of a manager that another test runs here.
      */
     Xid prepareOrphan(Manager manager, String name, String context) throws Exception {
+        return prepareOrphan(manager, name, context, OTHER_KEY);
+    }
+
+    Xid prepareOrphan(Manager manager, String name, String context, byte[] key) throws Exception {
         Xid template = recoverXids(resource).get(0);
         // Narayana's ID is a Uid of 28 bytes and the manager's name.
         byte[] globalId = ByteBuffer.allocate(28 + name.length())
                 .put(++orphanCount).put(27, (byte) 1).put(28, encode(name)).array();
         XalogXid orphanXid = manager == Manager.NARAYANA
                 ? new XalogXid(template.getFormatId(), globalId, template.getBranchQualifier())
-                : new XalogXid(template.getFormatId(), encode(name + "1".repeat(18)), encode(name + "99"));
+                : new XalogXid(template.getFormatId(), encode(name + "1".repeat(17) + orphanCount % 10),
+                        encode(name + "99"));
         ManagedChannel channel = ManagedChannelBuilder.forTarget(nodes.get(1).getEndpoint()).usePlaintext().build();
         closeAfterTest(channel::shutdownNow);
         ResourceManagerGrpc.newBlockingStub(channel).execute(ExecuteRequest.newBuilder()
                 .setXid(orphanXid.message())
-                .addOperations(Operations.put(OTHER_KEY, VALUE))
+                .addOperations(Operations.put(key, VALUE))
                 .setCompletion(Completion.COMPLETION_PREPARE)
                 .setCoordinatorContext(ByteString.copyFromUtf8(context))
                 .build());

@@ -1,18 +1,22 @@
 package io.xalog.client.managers;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.atomikos.recovery.PendingTransactionRecord;
 import com.atomikos.recovery.TxState;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.client.narayana.XalogObjectStore;
 import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.transaction.xa.Xid;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The first start on a directory in which a manager's own log has an undelivered commit, as after an upgrade. */
 class LogImportTest extends ApplicationFixture {
     private static final String LOG_ID = "0123456789abcdef";
+    private static final String TRANSACTION_DIRECTORY = "StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction";
     private static final String STORE_TYPE_PROPERTY = "ObjectStoreEnvironmentBean.objectStoreType";
 
     /** Without the adapter, a manager writes the log that it wrote under releases 0.1 and 0.2. */
@@ -135,6 +140,88 @@ class LogImportTest extends ApplicationFixture {
         runRecoveryScan(Manager.NARAYANA, "jvm", "booking").close();
         runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
         assertEquals(1, recoverXids(resource).size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"HashedStore", "ShadowingStore"})
+    void emptyRecordOfANamedStoreLeavesTheBranchInDoubt(String className) throws Exception {
+        Map<String, String> properties = crashWithStore(STORE_PACKAGE + className);
+        Files.write(findFile(".*/AtomicAction/(#\\d+#/)?0_.*"), new byte[0]);
+        properties.put("xalog.previousObjectStoreType", STORE_PACKAGE + className);
+        importNarayanaStore(properties);
+        runRecoveryScan(Manager.NARAYANA, "jvm", "booking");
+        assertEquals(1, recoverXids(resource).size());
+    }
+
+    /** Returns whether the log then claims every process that started before the import. */
+    private boolean importNarayanaStore(Map<String, String> properties) throws Exception {
+        try (ChildProcess jvm = startJvm(Manager.NARAYANA, "jvm", properties)) {
+            assertEquals("ok", runCommands(jvm, "register"));
+        }
+        try (DecisionLog log = DecisionLog.openLog(findFile(".*\\.decisions"))) {
+            return log.findRecord("import-time") != null;
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,false,true", "false,false,false", "true,true,false"})
+    void namedStoreClaimsEarlierProcessesOnlyIfItWasUsedAndNoLogWasLost(
+            boolean wasUsed, boolean isLogLost, boolean expectedClaim) throws Exception {
+        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
+        if (wasUsed) {
+            Files.createDirectories(directory.resolve("jvm/PutObjectStoreDirHere/HashedStore/defaultStore")
+                    .resolve(TRANSACTION_DIRECTORY));
+        }
+        if (isLogLost) {
+            importNarayanaStore(properties);
+            Files.delete(findFile(".*\\.decisions"));
+            importNarayanaStore(properties);
+        }
+        properties.put("xalog.previousObjectStoreType", STORE_PACKAGE + "HashedStore");
+        assertEquals(expectedClaim, importNarayanaStore(properties));
+    }
+
+    /** The import lists two FIFOs as records, and both are deleted while it reads the first. */
+    @Test
+    void recordThatAnotherJvmDeletesDuringTheImportIsSkipped() throws Exception {
+        crashWithOwnLog(Manager.NARAYANA);
+        Path recordDirectory = findFile(".*/AtomicAction");
+        List<Path> fifos = List.of(recordDirectory.resolve("0_1_1_1_1"), recordDirectory.resolve("0_1_1_1_2"));
+        ChildProcess.runCommand(List.of("mkfifo", fifos.get(0).toString(), fifos.get(1).toString()),
+                directory.resolve("mkfifo.log"));
+        for (Path fifo : fifos) {
+            // The shell's open returns when the import opens the FIFO, whose read ends after both are deleted.
+            List<String> command = List.of("sh", "-c", "exec 3>\"$0\"; rm \"$1\" \"$2\"",
+                    fifo.toString(), fifos.get(0).toString(), fifos.get(1).toString());
+            closeAfterTest(new ChildProcess(command, directory.resolve(fifo.getFileName() + ".log")));
+        }
+        startApplication(Manager.NARAYANA, "jvm", "booking");
+        waitForOutcome(VALUE);
+    }
+
+    @Test
+    void importedLogIdDoesNotClaimTheBranchOfALongerName() throws Exception {
+        crashWithOwnLog(Manager.ATOMIKOS);
+        Files.writeString(Files.createDirectory(directory.resolve("copy")).resolve("xalog-tmlog.id"), LOG_ID + "\n");
+        Xid foreignXid = prepareOrphan(Manager.ATOMIKOS, "alpha-10", LOG_ID + "/fedcba9876543210", encode("foreign"));
+        runRecoveryScan(Manager.ATOMIKOS, "copy", "alpha-1");
+        // The rollback of a later orphan shows that the scan which listed foreignXid has ended.
+        Xid laterXid = prepareOrphan(Manager.ATOMIKOS, "alpha-1", "");
+        waitUntil("the JVM rolls back the later orphan", () -> !recoverXids(resource).contains(laterXid));
+        assertTrue(recoverXids(resource).contains(foreignXid));
+    }
+
+    @Test
+    void resourceThatWasAddedDuringADowngradeIsRequired() throws Exception {
+        startApplication(Manager.ATOMIKOS, "jvm", "booking").close();
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.id"), LOG_ID + "\n");
+        Files.writeString(directory.resolve("jvm/xalog-tmlog.resources"), "node0\nnode1\n");
+        for (int startIndex = 0; startIndex < 2; startIndex++) {
+            try (ChildProcess jvm =
+                    startJvm(Manager.ATOMIKOS, "jvm", Manager.ATOMIKOS.getRequiredProperties("booking"))) {
+                assertContains("decisions for the resources [node1]", runCommands(jvm, "register init"));
+            }
+        }
     }
 
     @Test

@@ -100,11 +100,11 @@ An option marked † was rejected by argument, and not built.
 
 ## Records
 
-[Prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
+[What the fixes since 0.2.0 cost](correctness-costs.md), [verdicts on the bugs known at 0.2.0](known-bug-verdicts.md), [prior art](prior-art.md), [the untuned baseline](baseline.md), [bugs up to 0.2.0 and what found them](bugs.md), and the runs and goals of [0.1.0](measurements-0.1.0.md) and [0.2.0](measurements-0.2.0.md), with those on [forty machines](forty-machines.md) and of [failovers on separate machines](failover-on-machines.md).
 
 ## Bugs
 
-Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, and K numbers are entries of their list of known bugs; neither is part of this repository.
+Those found since 0.2.0, one file each. The testers were models. `Scripts` names their reproductions, which are not part of this repository, and K numbers are [entries of their list](known-bug-verdicts.md).
 
 ### Open
 
@@ -130,6 +130,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [A repeated decision is refused during an index repair](bugs/k39-repeated-decision-is-refused-during-repair.md)
 - [A lost or old decision log rolls back a commit that was reported as pending](bugs/k4-lost-log-rolls-back-pending-commit.md) (open, in part)
 - [A restart with a damaged checkpoint reads the whole log](bugs/k40-damaged-checkpoint-replays-whole-log.md)
+- [Beyond a node's capacity, the writers of keys that many branches read starve](bugs/k44-hot-key-writers-starve.md)
 - [A node stops if it has no space to copy a hard-linked head segment](bugs/k48-no-space-to-copy-linked-head.md)
 - [Narayana keeps a finished transaction's record for ever](bugs/k66-narayana-keeps-finished-record.md)
 - [A damaged node discarded intact, acknowledged batches as an unconfirmed tail](bugs/k7-short-tail-is-discarded.md) (open, in part)

@@ -3,7 +3,7 @@
 Status: open
 Scripts: java2/atomikos-failed-decision-keeps-locks
 
-- **Found by:** a model tester, in this round's new decision log.
+- **Found by:** a model tester, in the new decision log.
 - **Symptom:** after a failed write of the log, `commit()` threw `RollbackException`, but the branches stayed prepared for `max_timeout`. Branches in resources other than xalog still do. No data is affected.
 - **Cause:** Atomikos sends no rollback then, and leaves the branches to its recovery.
 - **Fix:** partial. The log's refusal rolls back xalog's branches at once. Rolling back the whole coordinator was rejected after reading Atomikos's source: the log is called in the middle of a state transition, and afterwards a pool may have lent the database's connection to another transaction.

@@ -3,7 +3,7 @@
 Status: fixed
 Scripts: core1/detached-copy-stops-original
 
-- **Found by:** a model tester of this round, on real processes.
+- **Found by:** a model tester, on real processes.
 - **Symptom:** the copy told a former mirror of its drop, with a later epoch, although the original had added it again. The original exited, and refused to restart.
 - **Cause:** a mirror was told if its membership was older than the sender's, and a copy's new epoch outranks everything.
 - **Fix:** each former member has the version that removed it, and is told only while its own is older than that. A detached copy tells nobody.

@@ -3,10 +3,10 @@
 Status: open
 Scripts: none, because it needs a hypervisor (K11)
 
-- **Found by:** reasoning in the previous round.
+- **Found by:** reasoning before 0.2.0.
 - **Symptom:** without a readable `/dev/vmclock0` that has a generation counter, the restored member votes or confirms with an old log and promise.
 - **Cause:** its admission is in memory, which the snapshot restores.
-- **Tried:** nothing new in this round. The member already exits if that counter changes.
+- **Tried:** nothing since 0.2.0. The member already exits if that counter changes.
 - **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `member_that_is_restored_from_a_memory_snapshot_does_not_vote`, which is expected to fail. A paused process stands for the snapshot.
 
 ## Proof

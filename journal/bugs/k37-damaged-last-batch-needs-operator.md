@@ -3,7 +3,7 @@
 Status: open
 Scripts: none (K37)
 
-- **Found by:** the simulation, in the previous round.
+- **Found by:** the simulation before 0.2.0.
 - **Symptom:** the only mirror stops, and its last confirmed batch is damaged. When it returns, requests wait until the operator drops it with `--accept-split-brain-risk` and adds it again, although 0.2.0 promised that a damaged mirror is repaired. Nothing is lost.
 - **Cause:** it looks like a rolled-back mirror, which may have forgotten its promise to a successor.
 - **Tried:** 0.2.0 took remains of the batch for evidence, and needed the operator only if none were left. That [let a replaced node serve old rows](k6-image-with-torn-batch.md), so now any damage to that batch needs the operator. A second mirror that counts avoids it.

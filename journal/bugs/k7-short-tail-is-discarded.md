@@ -3,7 +3,7 @@
 Status: open, in part
 Scripts: mirrors/known-k7-short-tail-is-discarded (K7), core1/damaged-identity-hides-confirmed-records
 
-- **Found by:** reasoning at the end of the previous round; a model tester then showed it on real processes.
+- **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** the node's manifest was damaged, and its only mirror rolled back by a few batches. The node replaced its own copy, which had them intact.
 - **Cause:** fewer than 33 batches without a marker were taken for unconfirmed.
 - **Fix:** after the promises, the node appends its intact batches that continue the latest log to that mirror, and only then fetches the snapshot. Keeping them is right whether or not they were acknowledged. If damage lies between them and the mirror's tip, the start fails. A node that has lost its identity takes the salt from a mirror; before, it saw none of its batches and overwrote any number. Always refusing would have made every damaged start after a crash under load manual.

@@ -3,7 +3,7 @@
 Status: open
 Scripts: mirrors/known-k8-mirror-rolled-back-to-replacement (K8)
 
-- **Found by:** reasoning at the end of the previous round; a model tester then showed it on real processes.
+- **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** a paused or cut-off node is replaced, and its only mirror is then rolled back to an image that has everything that it confirmed to that node. The old node serves old rows and acknowledges writes. Neither history overwrites the other.
 - **Cause:** the mirror's promise was the only record of the successor that the old node can reach.
 - **Tried:** [the rule of evidence](old-mirror-is-witness-after-restart.md) refuses every earlier image. No rule can refuse this one, short of refusing ordinary restarts.

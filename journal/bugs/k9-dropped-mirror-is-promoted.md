@@ -3,7 +3,7 @@
 Status: open
 Scripts: mirrors/known-k9-dropped-mirror-is-promoted (K9)
 
-- **Found by:** reasoning at the end of the previous round; a model tester then showed it on real processes.
+- **Found by:** reasoning before 0.2.0; a model tester then showed it on real processes.
 - **Symptom:** the only mirror is stopped, dropped with `--accept-split-brain-risk`, and not emptied. The store goes on. `promote` accepts that directory, which serves old rows until a client's history point marks it stale.
 - **Cause:** nothing has reached the directory since before the drop.
 - **Tried:** the cases in which something can reach it are fixed: [a full volume](full-mirror-is-not-told-of-drop.md) and [a successor](successor-forgets-dropped-mirror.md). One of two mirrors must hear from the other before it serves.

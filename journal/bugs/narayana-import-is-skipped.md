@@ -3,7 +3,7 @@
 Status: fixed
 Scripts: none
 
-- **Found by:** a model tester, by reading this round's new decision log.
+- **Found by:** a model tester, by reading the new decision log.
 - **Symptom:** logged commits stayed undelivered if `xalog.previousObjectStoreType` was set only after the first start, or if a user of the journal selected `XalogObjectStore` as advised.
 - **Cause:** only a new log imported a store without an ID file, and the advice omitted the journal's directory and class.
 - **Fix:** the log records which stores it has imported, and the error names all three settings.

@@ -3,7 +3,7 @@
 Status: open, in part
 Scripts: mirrors2/restart-after-promotion-needs-operator
 
-- **Found by:** a model tester who attacked the fixes of this round, on real processes.
+- **Found by:** a model tester who tested the fixes, on real processes.
 - **Symptom:** the second start called the intact, lagging mirror rolled back, and asked for `--accept-split-brain-risk`.
 - **Cause:** [the rule of evidence](old-mirror-is-witness-after-restart.md) demanded every confirmed batch, also of earlier epochs, which only the promoted directory had.
 - **Fix:** a witness has promised the node's last epoch, which is later than all of those. So only the confirmed batches of that epoch can show that it is old.

@@ -3,7 +3,7 @@
 Status: fixed
 Scripts: mirrors2/slow-mirror-blocks-start
 
-- **Found by:** a model tester who attacked the fixes of this round, on real processes.
+- **Found by:** a model tester who tested the fixes, on real processes.
 - **Symptom:** each promise arrived after the timeout, and the next attempt asked for a new one.
 - **Cause:** [the new timeout](start-hides-failing-mirror.md) was fixed.
 - **Fix:** it doubles each time, and a drop ends the wait. The check of a catch-up's writes had the same flaw, and doubles too.

@@ -3,7 +3,7 @@
 Status: fixed
 Scripts: core1/successor-forgets-dropped-mirror, operator1/successor-never-tells-dropped-mirror
 
-- **Found by:** two model testers of this round, on real processes.
+- **Found by:** two model testers, on real processes.
 - **Symptom:** after a promotion or a lost disk, the dropped mirror ran beside the store and could still be promoted, without the later commits.
 - **Cause:** only the node's own state listed the former members.
 - **Fix:** they are part of the membership, which every mirror stores and reports.

@@ -3,7 +3,7 @@
 Status: open
 Scripts: mirrors2/upgrade-during-first-copy-needs-operator
 
-- **Found by:** a model tester who attacked the fixes of this round, on real processes.
+- **Found by:** a model tester who tested the fixes, on real processes.
 - **Symptom:** the first start with the new binary waits until the mirror is dropped and added again. Nothing is lost.
 - **Cause:** 0.2.0 did not record which members it had never admitted, so the mirror looks like [an old image](unadmitted-mirror-image-hides-successor.md).
 - **Tried:** taking every member of an old state file for new would start without the operator, but a replaced node that is started with the new binary could then serve old rows. I kept the refusal, and the upgrade's first step now waits for the copy.

@@ -154,6 +154,20 @@ class DecisionLogTest {
         assertTrue(message.contains(path.toString()) && message.contains("damaged at offset"), message);
     }
 
+    /** The synced length is only a lower bound, because its write may fail. The valid batch then shows the damage. */
+    @Test
+    void damageBeyondTheSyncedLengthIsRefusedIfAValidBatchFollows() throws IOException {
+        writeKeys();
+        byte[] initialContent = Files.readAllBytes(path);
+        writeKeys("first", "second");
+        byte[] content = Files.readAllBytes(path);
+        System.arraycopy(initialContent, 0, content, 0, LogFile.BLOCK_SIZE);
+        content[initialContent.length] ^= 1;
+        Files.write(path, content);
+        String message = assertThrows(IOException.class, this::openLog).getMessage();
+        assertTrue(message.contains("damaged at offset " + initialContent.length), message);
+    }
+
     /** The log stays open, so nothing depends on a clean stop. */
     @ParameterizedTest
     @CsvSource({"1,false", "2,false", "1,true", "2,true"})

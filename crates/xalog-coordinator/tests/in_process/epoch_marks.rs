@@ -84,3 +84,29 @@ async fn old_log_keeps_the_outcomes_of_a_run_with_a_replacement_log() {
     backup.restore();
     assert_commit_is_kept(&cluster, &xid).await;
 }
+
+/// Known bug: a run with a slow clock divides the gap, and the lost run has not marked its second part.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the commit was released")]
+async fn old_log_keeps_the_outcomes_of_a_lost_run_after_a_run_with_a_slow_clock() {
+    let cluster = Cluster::start(1).await;
+    let run_epoch = async || {
+        let coordinator = cluster.open_coordinator().await;
+        let global_id = coordinator.begin().get_xid().global_transaction_id;
+        coordinator.close().await;
+        (global_id[..8].to_vec(), u64::from_be_bytes(global_id[8..16].try_into().unwrap()))
+    };
+    let (id, logged_epoch) = run_epoch().await;
+    let start_mark = ReleaseOutcomesRequest {
+        format_id: FORMAT_ID,
+        start_id: encode_global_id(&id, logged_epoch + 1, 0),
+        end_id: encode_global_id(&id, logged_epoch + 1, 1),
+    };
+    cluster.nodes[0].create_client().release_outcomes(start_mark).await.unwrap();
+    // The test cannot set the clock, so it gives the lost run an epoch after this one.
+    let global_transaction_id = encode_global_id(&id, run_epoch().await.1 + 100, 0);
+    let xid = Xid { format_id: FORMAT_ID, global_transaction_id, branch_qualifier: Vec::new() };
+    cluster.nodes[0].prepare_put(&xid).await;
+    cluster.nodes[0].decide(&xid, Decision::Commit, None).await;
+    assert_commit_is_kept(&cluster, &xid).await;
+}

@@ -166,6 +166,19 @@ async fn rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
     check_deletes_after_outcomes(try_rollback).await;
 }
 
+/// An open bug: see `journal/bugs/refused-bookings-consume-the-reserve.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
+    check_deletes_after_outcomes(async |node, name| {
+        let condition = RollbackCondition::UnlessFenced.into();
+        node.send_rollback(RollbackRequest { xid: to_xid(name), condition, ..Default::default() })
+            .await
+            .is_ok()
+    })
+    .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_resolver_can_exclude_a_vote_after_other_rollbacks_of_unknown_xids_are_refused() {
     let node = create_node(8 << 20);

@@ -276,39 +276,40 @@ fn values_are_accepted_while_one_of_two_mirrors_has_room() {
     }
 }
 
+async fn fill_until_deletes_are_refused(engine: &Engine) {
+    let mut row_count = 0u64;
+    while try_commit(engine, format!("fill{row_count}"), build_put(&row_count.to_be_bytes(), &[1; 7000]))
+        .await
+    {
+        row_count += 1;
+        sleep(Duration::from_millis(100)).await;
+    }
+    // These deletes free nothing, so only a refusal can end them.
+    for first_number in (0..).step_by(50) {
+        let deletes = (first_number..first_number + 50u64).map(|number| {
+            try_commit(engine, format!("{number:-<64}"), build_delete(format!("absent{number}").as_bytes()))
+        });
+        if futures::future::join_all(deletes).await.contains(&true) {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        }
+        sleep(Duration::from_secs(60)).await;
+        if !try_commit(engine, format!("retry{first_number}"), build_delete(b"absent")).await {
+            break;
+        }
+    }
+}
+
 #[test]
 fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
-        let (engine, mut row_count) = (setup.get_engine(), 0u64);
+        let engine = setup.get_engine();
         let build_xid = |name: &str| Xid { global_transaction_id: name.into(), ..Xid::default() };
         let (voted_xid, client) = (build_xid("voted"), "client".into());
         let prepare = build_execute(voted_xid.clone(), vec![build_put(b"voted", b"")], Completion::Prepare);
         engine.handle_durably(prepare, &client).await.unwrap();
-        while try_commit(engine, format!("fill{row_count}"), build_put(&row_count.to_be_bytes(), &[1; 7000]))
-            .await
-        {
-            row_count += 1;
-            sleep(Duration::from_millis(100)).await;
-        }
-        // These deletes free nothing, so only a refusal can end them.
-        for first_number in (0..).step_by(50) {
-            let deletes = (first_number..first_number + 50u64).map(|number| {
-                try_commit(
-                    engine,
-                    format!("{number:-<64}"),
-                    build_delete(format!("absent{number}").as_bytes()),
-                )
-            });
-            if futures::future::join_all(deletes).await.contains(&true) {
-                sleep(Duration::from_millis(100)).await;
-                continue;
-            }
-            sleep(Duration::from_secs(60)).await;
-            if !try_commit(engine, format!("retry{first_number}"), build_delete(b"absent")).await {
-                break;
-            }
-        }
+        fill_until_deletes_are_refused(engine).await;
         // A resolver needs the fence of the first branch and the rollback of the second.
         for (xid, expected_state) in
             [(voted_xid, BranchState::Prepared), (build_xid("unknown"), BranchState::RolledBack)]
@@ -341,5 +342,18 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
         for key in 0..count_rows(50) {
             try_commit(setup.get_engine(), format!("delete{key}"), build_delete(&key.to_be_bytes())).await;
         }
+    });
+}
+
+/// An open bug: see `journal/bugs/rows-fill-the-mirror-past-the-delete-limit.md`.
+#[test]
+#[should_panic(expected = "no row can be deleted")]
+fn rows_can_be_deleted_while_the_only_mirror_has_a_few_free_segments() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        fill_until_deletes_are_refused(setup.get_engine()).await;
+        let is_deleted =
+            try_commit(setup.get_engine(), "delete".into(), build_delete(&0u64.to_be_bytes())).await;
+        assert!(is_deleted, "no row can be deleted");
     });
 }

@@ -111,6 +111,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
+- [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
 - [A node with an old disk served although a mirror had lost its copy](bugs/k10-two-copies-lose-a-record.md) (open, in part)
 - [A member that is restored from a memory snapshot stays admitted](bugs/k11-memory-snapshot-keeps-admission.md)
@@ -158,6 +159,7 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 
 ### Closed
 
+- [No record is imported if Narayana's `localOSRoot` starts with a separator](bugs/absolute-local-root-imports-no-record.md)
 - [After a failed `add-mirror`, `clean --segment` no longer removed a damaged value](bugs/add-mirror-blocks-damaged-value-procedure.md)
 - [The advised `xalog rollback` asks another node](bugs/advised-rollback-asks-other-node.md)
 - [An Atomikos JVM on a copied directory rolls back another JVM's decided branches](bugs/atomikos-copied-directory.md)

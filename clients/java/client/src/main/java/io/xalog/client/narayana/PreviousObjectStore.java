@@ -42,7 +42,7 @@ final class PreviousObjectStore {
         String type = System.getProperty(TYPE_PROPERTY);
         if (type == null) {
             Path directory = Path.of(settings.getObjectStoreDir(), ShadowNoFileLockStore.class.getSimpleName());
-            importFiles(log, null, directory.resolve(idFileName), directory.resolve(settings.getLocalOSRoot()));
+            importFiles(log, null, directory.resolve(idFileName), appendRoot(directory, settings.getLocalOSRoot()));
             return;
         }
         ObjectStoreAPI store = ClassloadingUtility.loadAndInstantiateClass(ObjectStoreAPI.class, type, null);
@@ -54,10 +54,15 @@ final class PreviousObjectStore {
                 store instanceof FileSystemStore files ? Path.of(files.storeDir()) : log.getPath().getParent();
         Path idFile = idDirectory.resolve(idFileName);
         if (store instanceof ShadowingStore files) {
-            importFiles(log, type, idFile, idDirectory.resolve(files.storeRoot()));
+            importFiles(log, type, idFile, appendRoot(idDirectory, files.storeRoot()));
         } else {
             importStore(log, type, idFile, false, () -> readStore(store));
         }
+    }
+
+    /** Narayana appends root to directory even if it starts with a separator, unlike Path.resolve. */
+    private static Path appendRoot(Path directory, String root) {
+        return Path.of(directory.toString(), root);
     }
 
     /** For the stores that keep each record in a file below root. */

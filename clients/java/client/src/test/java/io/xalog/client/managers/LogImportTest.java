@@ -85,6 +85,19 @@ class LogImportTest extends ApplicationFixture {
     }
 
     @Test
+    void storeWhoseLocalRootStartsWithASeparatorIsImported() throws Exception {
+        String type = STORE_PACKAGE + "HashedStore";
+        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
+        properties.put("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
+        properties.put("ObjectStoreEnvironmentBean.localOSRoot", "/records");
+        properties.put(STORE_TYPE_PROPERTY, type);
+        crashWithOwnLog(Manager.NARAYANA, properties);
+        properties.remove(STORE_TYPE_PROPERTY);
+        properties.put("xalog.previousObjectStoreType", type);
+        assertRestartCommits(properties, "register init");
+    }
+
+    @Test
     void storeThatIsNamedAfterTheFirstStartIsImported() throws Exception {
         String type = STORE_PACKAGE + "HashedStore";
         Map<String, String> properties = crashWithStore(type);

@@ -109,7 +109,9 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 ### Open
 
 - [Under Atomikos, a booking whose decision was not written keeps its locks for 5 minutes](bugs/atomikos-failed-decision-keeps-locks.md)
+- [Conditional rollbacks fill a nearly full only mirror, and the store stops](bugs/conditional-rollbacks-fill-the-mirror.md)
 - [The check of a fleet restore passes a store that was restored from the same cut earlier and has served since](bugs/cut-check-passes-second-restore.md)
+- [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md) (open, in part)
 - [A group needs the operator after one lost disk and one restart](bugs/empty-member-blocks-election.md)
 - [After a lost log, a repeated import of a JDBC store rolls back a database's half of a booking](bugs/external-store-claims-processes-of-lost-log.md)
 - [A disk image from just before a vote rolls back a reported one-sync commit](bugs/k1-old-disk-rolls-back-one-sync-commit.md)
@@ -199,7 +201,6 @@ Those found since 0.2.0, one file each. The testers were models. `Scripts` names
 - [Rows that an in-doubt branch replaced after a rebuild counted as live for ever](bugs/dead-data-counted-live-after-rebuild.md)
 - [One flipped bit in a dead value made a backup unrestorable, and no run noticed it](bugs/dead-value-blocks-restore.md)
 - [A burst of decisions closed the connection](bugs/decision-burst-closes-connection.md)
-- [Deletes fill the smaller volume of the only mirror, and the store stops](bugs/deletes-fill-the-mirror.md)
 - [Starting a detached copy of a node stopped the original](bugs/detached-copy-stops-original.md)
 - [On a full volume, `drop-mirror` fails although the reserve is unused](bugs/drop-mirror-ignores-reserve.md)
 - [`dump --key` omitted a rollback, so a rolled-back value looked like the latest one](bugs/dump-key-omits-decision.md)

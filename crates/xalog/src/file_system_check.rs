@@ -1,7 +1,7 @@
 //! Says at startup which guarantees the file systems of a data directory do not provide, and refuses those that
 //! are known to lose acknowledged commits.
 
-use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::Path};
+use std::{collections::BTreeSet, fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::Result;
 use clap::Args;
@@ -16,12 +16,10 @@ const VOLATILE: &str = "a reboot or a power loss destroys the store, acknowledge
 const UNJOURNALLED: &str = "a power loss can damage the file system, and so lose acknowledged commits";
 const REMOTE: &str = "the server reports a failed write late, when the node may take it for a full volume";
 const UNTESTED: &str = "neither durability after a power loss nor service on a full volume is tested";
-/// Some virtual machines have only ext4 without a journal, which is therefore not among them.
-const REFUSED_LIMITATIONS: [&str; 2] = [VOLATILE, REMOTE];
 
 #[derive(Args)]
 pub struct FileSystemArguments {
-    /// Start on tmpfs, ramfs or NFS, which can lose acknowledged commits
+    /// Start on tmpfs, ramfs, NFS or ext4 without a journal, which can lose acknowledged commits
     #[arg(long, env = "XALOG_ALLOW_UNSAFE_FILE_SYSTEM", value_parser = clap::builder::BoolishValueParser::new())]
     allow_unsafe_file_system: bool,
 }
@@ -53,8 +51,19 @@ fn lacks_ext4_journal(device: u64) -> bool {
     read_journal_task().is_some_and(|task| task.trim() == "<none>")
 }
 
+/// Some development machines have only ext4 without a journal, so a server that no other machine can reach
+/// may use it.
+fn is_refused(limitation: &str, listen_address: SocketAddr) -> bool {
+    [VOLATILE, REMOTE].contains(&limitation)
+        || limitation == UNJOURNALLED && !listen_address.ip().to_canonical().is_loopback()
+}
+
 /// Refuses each unsupported volume of the store, or logs one warning for it.
-pub fn check_file_systems(data_directory: &Path, arguments: &FileSystemArguments) -> Result<()> {
+pub fn check_file_systems(
+    data_directory: &Path,
+    listen_address: SocketAddr,
+    arguments: &FileSystemArguments,
+) -> Result<()> {
     let data_directory = std::path::absolute(data_directory)?;
     let mut devices = BTreeSet::new();
     for directory in [LOG_DIRECTORY_NAME, INDEX_DIRECTORY_NAME].map(|name| data_directory.join(name)) {
@@ -67,7 +76,7 @@ pub fn check_file_systems(data_directory: &Path, arguments: &FileSystemArguments
         {
             // The index is derived from the log.
             let holds_log = directory.ends_with(LOG_DIRECTORY_NAME);
-            if holds_log && REFUSED_LIMITATIONS.contains(&limitation) && !arguments.allow_unsafe_file_system {
+            if holds_log && is_refused(limitation, listen_address) && !arguments.allow_unsafe_file_system {
                 return Err(ExitStatus::InvalidArgument.with_message(format!(
                     "{directory:?} is on {name}: {limitation}; use XFS or ext4 with a journal, or pass \
                      --allow-unsafe-file-system"

@@ -60,7 +60,7 @@ pub struct Arguments {
 pub fn run(Arguments { data_directory, listen, file_system, daemon }: Arguments) -> Result<()> {
     daemon.run(async |announce, shutdown| {
         let ListenOptions { listen_address, metrics_address, tls } = daemon.build_listen_options(&listen)?;
-        check_file_systems(&data_directory, &file_system)?;
+        check_file_systems(&data_directory, listen_address, &file_system)?;
         claim_linked_directories(&data_directory)?;
         let options = MirrorOptions { data_directory, listen_address, metrics_address, tls };
         Ok(run_mirror(options, announce, shutdown).await?)

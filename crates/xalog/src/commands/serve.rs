@@ -185,7 +185,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.daemon.run(async |announce, shutdown| {
         let mut options = options?;
         configure_heap(&mut options.engine);
-        check_file_systems(&options.data_directory, &arguments.file_system)?;
+        check_file_systems(&options.data_directory, options.listen_address, &arguments.file_system)?;
         claim_linked_directories(&options.data_directory)?;
         Ok(run_server(options, announce, shutdown).await?)
     })

@@ -144,7 +144,8 @@ fn listening_beyond_loopback_needs_tls_or_consent() {
     let serve = ["serve", "--data-directory", directory.path().to_str().unwrap(), "--listen", "0.0.0.0:0"];
     run_xalog(&serve).assert_failure(2, "--allow-insecure");
     run_serve(directory.path(), &["--metrics-listen", "0.0.0.0:0"]).assert_failure(2, "--allow-insecure");
-    run_xalog(&[&serve[..], &["--allow-insecure"]].concat()).assert_failure(1, "holds no store");
+    run_xalog(&[&serve[..], &["--allow-insecure", "--allow-unsafe-file-system"]].concat())
+        .assert_failure(1, "holds no store");
 }
 
 #[tokio::test]

@@ -36,11 +36,7 @@ async fn a_server_starts_on_tmpfs_only_with_permission() {
     try_put(&node.crash_and_restart(), "key", "value").await.unwrap();
 }
 
-/// An open bug: see `journal/bugs/k21-unsafe-file-system-only-warns.md`.
-#[test]
-#[ignore = "needs root"]
-#[should_panic(expected = "the node serves on ext4 without a journal")]
-fn a_node_refuses_ext4_without_a_journal() {
+fn assert_refusal_of_ext4_without_a_journal(subcommand: &str, listen_address: &str) {
     let directory = create_directory();
     let path = directory.path().join("volume");
     let _volume =
@@ -48,15 +44,29 @@ fn a_node_refuses_ext4_without_a_journal() {
     let path = path.to_str().unwrap();
     run_xalog(&["init", "--data-directory", path]).assert_success();
     let mut command = Command::new(EXECUTABLE);
-    command.args(["serve", "--data-directory", path, "--listen=127.0.0.1:0", "--log-format=json"]);
-    let mut child =
-        command.env_remove("XALOG_ALLOW_UNSAFE_FILE_SYSTEM").stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map_while(Result::ok);
-    let is_serving = lines.any(|line| line.contains(r#""message":"serving""#));
-    if is_serving {
+    command.args([subcommand, "--data-directory", path, "--listen", listen_address, "--allow-insecure"]);
+    command.env_remove("XALOG_ALLOW_UNSAFE_FILE_SYSTEM").stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let is_listening = BufReader::new(child.stdout.take().unwrap()).lines().next().is_some();
+    if is_listening {
         child.kill().unwrap();
     }
-    let status = child.wait().unwrap();
-    assert!(!is_serving, "the node serves on ext4 without a journal");
-    assert_eq!(status.code(), Some(2));
+    let result = CommandResult::from(child.wait_with_output().unwrap());
+    assert!(!is_listening, "the server starts on ext4 without a journal");
+    result.assert_failure(2, "is on ext4 without a journal");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_server_beyond_loopback_refuses_ext4_without_a_journal() {
+    assert_refusal_of_ext4_without_a_journal("serve", "0.0.0.0:0");
+    assert_refusal_of_ext4_without_a_journal("mirror", "0.0.0.0:0");
+}
+
+/// An open bug: see `journal/bugs/k21-unsafe-file-system-only-warns.md`.
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "the server starts on ext4 without a journal")]
+fn a_node_on_loopback_refuses_ext4_without_a_journal() {
+    assert_refusal_of_ext4_without_a_journal("serve", "127.0.0.1:0");
 }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	blockedLinks       [3][3]atomic.Bool
+	blockedConnections [3][3]atomic.Bool
+	linkDelays         [3][3]atomic.Int64
+	peerConnections    sync.Map
+)
+
+// findSourceMember returns the member that owns the other end of connection, or -1.
+func findSourceMember(connection net.Conn) int {
+	output, _ := runCommand("ss", "-Htnp", "src", connection.RemoteAddr().String(), "dst", connection.LocalAddr().String())
+	for _, member := range members {
+		if strings.Contains(output, fmt.Sprintf("pid=%d,", member.processID.Load())) {
+			return member.index
+		}
+	}
+	return -1
+}
+
+func (member *Member) runProxy(listener net.Listener) {
+	for {
+		downstream, err := listener.Accept()
+		requireSuccess(err)
+		go func() {
+			defer downstream.Close()
+			upstream, err := net.Dial("tcp", member.address)
+			if err != nil {
+				return
+			}
+			defer upstream.Close()
+			source := findSourceMember(downstream)
+			if source < 0 {
+				source = member.index
+			}
+			peerConnections.Store(downstream, true)
+			defer peerConnections.Delete(downstream)
+			forwardBytes := func(from, to net.Conn, sender, receiver int) {
+				defer from.Close()
+				defer to.Close()
+				for buffer := make([]byte, 256<<10); ; {
+					length, err := from.Read(buffer)
+					for blockedLinks[sender][receiver].Load() || blockedConnections[source][member.index].Load() {
+						time.Sleep(5 * time.Millisecond)
+					}
+					time.Sleep(time.Duration(linkDelays[sender][receiver].Load()))
+					if _, writeError := to.Write(buffer[:length]); err != nil || writeError != nil {
+						return
+					}
+				}
+			}
+			go forwardBytes(downstream, upstream, source, member.index)
+			forwardBytes(upstream, downstream, member.index, source)
+		}()
+	}
+}
+
+func setPartition(probability float64) {
+	for sender := range members {
+		for receiver := range members {
+			blockedLinks[sender][receiver].Store(sender != receiver && sampleChance(probability))
+			blockedConnections[sender][receiver].Store(false)
+			linkDelays[sender][receiver].Store(0)
+		}
+	}
+}
+
+func isolateMember(member *Member) {
+	for _, peer := range members {
+		blockedLinks[member.index][peer.index].Store(peer != member)
+		blockedLinks[peer.index][member.index].Store(peer != member)
+	}
+}

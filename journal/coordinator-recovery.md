@@ -116,7 +116,7 @@ A commit that is not marked, and that no participant has received, is lost if th
 
 ## Releasing outcomes
 
-Every `release_interval`, each node is sent the ranges between its unfinished transactions, up to the IDs of one interval ago. In steady state that is one range, from the coordinator's first epoch on. A stalled transaction splits the range only on its own participants. A node that is down holds back the commits that it has not acknowledged and, after a coordinator restart, the previous epoch's last two intervals; neither grows with traffic. `OUTCOME_RELEASED` counts as an acknowledgement. At low rates up to four intervals are skipped. When there are more than eight ranges, those of fewer than 500 IDs wait for 100 intervals, so that an overload does not become a storm of releases.
+Every `release_interval`, each node is sent the ranges between its unfinished transactions, up to the IDs of one interval ago. In steady state that is one range, from the start of the current epoch; each earlier epoch in the log is released once, as a range of its own (`bugs/slow-clock-hides-lost-run.md`). A stalled transaction splits the range only on its own participants. A node that is down holds back the commits that it has not acknowledged and, after a coordinator restart, the previous epoch's last two intervals; neither grows with traffic. `OUTCOME_RELEASED` counts as an acknowledgement. At low rates up to four intervals are skipped. When there are more than eight ranges, those of fewer than 500 IDs wait for 100 intervals, so that an overload does not become a storm of releases.
 
 ## Old, empty and exchanged node disks
 

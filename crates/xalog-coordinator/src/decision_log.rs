@@ -92,7 +92,7 @@ impl LoggedState {
     pub fn apply_record(&mut self, record: Record) {
         match record {
             Record::Epoch { coordinator_id, epoch } => {
-                self.owner = Some((coordinator_id, EpochHistory::with_all_epochs_up_to(epoch)))
+                self.owner.get_or_insert((coordinator_id, EpochHistory::default())).1.add_epoch(epoch)
             }
             Record::Epochs { coordinator_id, epochs } => self.owner = Some((coordinator_id, epochs)),
             Record::Pins(pins) => self.pins = Some(pins),
@@ -167,16 +167,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_of_format_version_2_keep_their_pins_and_their_earlier_epochs() {
+    fn records_of_format_version_2_keep_their_pins_and_their_epochs() {
         let epoch_record = [&[0][..], &[7; 8], &[0xff; 9], &[1]].concat();
         let store_record = [&[1][..], &[3; 16], &[3], b"a:1"].concat();
         let mut state = LoggedState::default();
-        for bytes in [epoch_record, store_record] {
+        for bytes in [[&epoch_record[..9], &[1]].concat(), epoch_record, store_record] {
             state.apply_record(postcard::from_bytes(&bytes).unwrap());
         }
         let (coordinator_id, epochs) = state.owner.as_ref().unwrap();
         assert_eq!((*coordinator_id, epochs.get_last_epoch()), (CoordinatorId([7; 8]), u64::MAX));
-        assert!(epochs.contains_epoch(u64::MAX - 1) && epochs.contains_epoch(1));
+        assert!(!epochs.contains_epoch(u64::MAX - 1) && epochs.contains_epoch(1));
         let check_store = |byte| state.get_pins().check_store("a:1", StoreKey([byte; 8]), &[]);
         assert!(check_store(3).is_ok() && check_store(4).is_err());
     }

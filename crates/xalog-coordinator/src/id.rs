@@ -11,7 +11,7 @@ pub const FORMAT_ID: i32 = xalog_proto::COORDINATOR_FORMAT_ID;
 /// That of release 0.1.0, whose recovery would roll back marked transactions and release their outcomes.
 pub(crate) const LEGACY_FORMAT_ID: i32 = i32::from_be_bytes(*b"xalg");
 /// Lower IDs have `LEGACY_FORMAT_ID`. No transaction has this one.
-pub(crate) const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
+const FORMAT_BOUNDARY: TransactionId = TransactionId { epoch: 1 << 63, sequence: 0 };
 
 const CONTEXT_VERSION: u8 = 1;
 pub(crate) const MARKED_CONTEXT_VERSION: u8 = 2;

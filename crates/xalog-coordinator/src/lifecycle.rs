@@ -86,15 +86,8 @@ async fn start_epoch(
     }
     let unix_time_ns =
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_nanos() as u64);
-    let previous_epoch = logged_epochs.as_ref().map_or(0, EpochHistory::get_last_epoch);
-    let epoch = choose_epoch(previous_epoch, unix_time_ns, rand::random());
-    let epochs = match logged_epochs {
-        Some(mut epochs) => {
-            epochs.add_epoch(epoch);
-            epochs
-        }
-        None => EpochHistory::with_only_epoch(epoch),
-    };
+    let mut epochs = logged_epochs.unwrap_or_default();
+    epochs.add_epoch(choose_epoch(epochs.get_last_epoch(), unix_time_ns, rand::random()));
     let mut pins = state.get_pins();
     pins.start_epoch(&list_endpoints(nodes), &[&state.retired_keys[..], &options.retired_stores].concat());
     let start = Record::Epochs { coordinator_id, epochs: epochs.clone() };

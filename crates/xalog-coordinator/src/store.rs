@@ -12,7 +12,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, OnceCell};
+use tokio::sync::Notify;
 use xalog_client::{Client, ClientError, ClientOptions, HandshakeHook};
 use xalog_proto::{GetStoreInfoRequest, HistoryPoint, Session};
 
@@ -40,10 +40,6 @@ pub(crate) struct Store {
     streams: OnceLock<Box<[Stream]>>,
     /// Transactions that need a request to this store. Their table entries say which.
     queue: Mutex<Vec<TransactionId>>,
-    /// The IDs that epochs unknown to the log may have used here; see [`Self::mark_epoch`].
-    pub foreign_ranges: OnceCell<Vec<Range<TransactionId>>>,
-    /// Set once an older copy of the log can tell that this epoch has used the store.
-    pub epoch_mark: OnceCell<()>,
     pub releasable_ranges: Mutex<Option<Vec<Range<TransactionId>>>>,
     scan_request_count: AtomicU64,
     /// The value of `scan_request_count` at the start of the latest complete scan.
@@ -65,8 +61,6 @@ impl Store {
             logged_point,
             streams: OnceLock::new(),
             queue: Mutex::default(),
-            foreign_ranges: OnceCell::new(),
-            epoch_mark: OnceCell::new(),
             releasable_ranges: Mutex::default(),
             scan_request_count: AtomicU64::new(1),
             served_scan_count: AtomicU64::new(0),

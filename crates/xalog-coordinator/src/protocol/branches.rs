@@ -3,7 +3,6 @@
 use std::{future::poll_fn, task::Poll, time::Duration};
 
 use smallvec::SmallVec;
-use tokio::time::timeout;
 use xalog_client::{Attempt, ClientError, CommitRecord, ResponseSet};
 use xalog_platform::prefetch::prefetch_for_write;
 use xalog_proto::{
@@ -165,13 +164,7 @@ impl BranchSet {
 
     /// For the first transactions of an epoch on `store`.
     async fn wait_for_voter(&self, store: &Store) -> Result<Voter, ClientError> {
-        let (shared, client) = (self.coordinator.get_shared(), &store.get_stream(self.id).client);
-        send_probe(client).await?;
-        // After a failure the waiters try one at a time, so their timeouts would add up.
-        timeout(shared.options.request_timeout, store.mark_epoch(shared)).await.map_err(|_| {
-            let reason = "it has not recorded the coordinator's start within request_timeout".into();
-            ClientError::NotSent { endpoint: client.get_endpoint().into(), reason }
-        })??;
+        send_probe(&store.get_stream(self.id).client).await?;
         Ok(store.create_voter(self.id).expect("the stream has had a handshake"))
     }
 
@@ -191,7 +184,7 @@ impl BranchSet {
             handle_indexes.push(existing_index.unwrap_or(self.handles.len()));
             if existing_index.is_none() {
                 let store = self.coordinator.wait_for_store(node_index).await?;
-                let voter = match store.create_voter(self.id).filter(|_| store.epoch_mark.initialized()) {
+                let voter = match store.create_voter(self.id) {
                     Some(voter) => voter,
                     // Boxed because it is rare, and would enlarge every transaction's future.
                     None => Box::pin(self.wait_for_voter(store))

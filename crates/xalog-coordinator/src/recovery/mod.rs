@@ -4,7 +4,6 @@
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
 pub mod assessment;
-mod epoch_gaps;
 pub(crate) mod release;
 pub(crate) mod report;
 pub(crate) mod resolution;
@@ -97,10 +96,6 @@ impl<'a> RecoveryWorker<'a> {
 
     async fn run_round(&mut self) -> Result<(), ClientError> {
         if let Some(scan_count) = self.store.get_unserved_scan_count() {
-            match self.store.mark_epoch(self.shared).await {
-                Err(error) if !epoch_gaps::is_tolerated(&error) => return Err(error),
-                _ => {}
-            }
             self.scan_branches().await?;
             std::mem::take(&mut self.conflicting_ids).into_iter().for_each(|id| self.enqueue_here(id));
             self.store.served_scan_count.store(scan_count, Ordering::SeqCst);

@@ -19,7 +19,7 @@ use xalog_proto::{ErrorCode, ReleaseOutcomesRequest, ReleaseOutcomesResponse};
 
 use crate::{
     CoordinatorId, StoreKey,
-    id::{FORMAT_BOUNDARY, TransactionId},
+    id::TransactionId,
     shared::Shared,
     store::Store,
     table::Phase,
@@ -40,19 +40,8 @@ fn split_range(range: Range<TransactionId>, excluded_ids: &[TransactionId]) -> V
     ranges
 }
 
-/// The parts of `ranges` outside `excluded`.
-fn subtract_range(
-    ranges: Vec<Range<TransactionId>>,
-    excluded: &Range<TransactionId>,
-) -> Vec<Range<TransactionId>> {
-    let split = |range: Range<TransactionId>| {
-        [range.start..range.end.min(excluded.start), range.start.max(excluded.end)..range.end]
-    };
-    ranges.into_iter().flat_map(split).filter(|range| !range.is_empty()).collect()
-}
-
 impl Store {
-    pub fn send_release(
+    fn send_release(
         &self,
         owner: CoordinatorId,
         range: &Range<TransactionId>,
@@ -77,19 +66,16 @@ fn are_earlier_epochs_known(shared: &Shared) -> bool {
             .all(|store| store.served_scan_count.load(Ordering::SeqCst) > 0)
 }
 
-/// For each store, the ranges below `end` that contain none of its unfinished transactions.
+/// For each store, the ranges of recorded epochs below `end` that contain none of its unfinished transactions.
 /// `filter_ranges` may remove some.
 fn list_releasable_ranges(
     shared: &Shared,
     end: TransactionId,
     filter_ranges: impl Fn(&mut Vec<Range<TransactionId>>),
 ) -> Vec<(Arc<Store>, Vec<Range<TransactionId>>)> {
-    let start = match are_earlier_epochs_known(shared) {
-        true => shared.epochs.get_first_id(),
-        false => TransactionId { epoch: shared.table.epoch, sequence: 0 },
-    };
-    // A range has one format ID, so none may span the boundary.
-    let mut running_ids = vec![FORMAT_BOUNDARY];
+    let first_epoch = if are_earlier_epochs_known(shared) { 0 } else { shared.table.epoch };
+    let start = TransactionId { epoch: first_epoch, sequence: 0 };
+    let mut running_ids = Vec::new();
     let mut ids_by_store: HashMap<StoreKey, Vec<TransactionId>> = HashMap::default();
     shared.table.visit_entries(|id, entry| match entry.phase {
         _ if id >= end => {}
@@ -103,12 +89,10 @@ fn list_releasable_ranges(
     let add_ranges = |store: Arc<Store>| {
         let mut excluded_ids = ids_by_store.remove(&store.key).unwrap_or_default();
         excluded_ids.sort_unstable();
-        let ranges =
+        let mut ranges =
             common_ranges.iter().flat_map(|range| split_range(range.clone(), &excluded_ids)).collect();
-        // A scan follows `mark_epoch`, so they are known if `start` is in an earlier epoch.
-        let mut ranges = store.foreign_ranges.get().into_iter().flatten().fold(ranges, subtract_range);
         filter_ranges(&mut ranges);
-        (store, ranges)
+        (store, ranges.into_iter().flat_map(|range| shared.epochs.list_recorded_ranges(range)).collect())
     };
     shared.stores.list_stores().into_iter().filter(|store| store.is_connected()).map(add_ranges).collect()
 }

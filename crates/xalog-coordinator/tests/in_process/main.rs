@@ -3,10 +3,10 @@
 
 mod cluster;
 mod contention;
-mod epoch_marks;
 mod evidence;
 mod heuristics;
 mod log_faults;
+mod lost_epochs;
 mod old_disks;
 mod one_sync;
 mod open_bugs;

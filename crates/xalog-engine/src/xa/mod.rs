@@ -22,6 +22,7 @@
 
 pub mod commit_hold;
 mod decisions;
+mod epoch_gaps;
 mod execute;
 pub mod first_vote;
 mod large_record;
@@ -83,7 +84,9 @@ impl Node {
             Request::Rollback(request) => self.roll_back(request).await,
             Request::Recover(request) => self.recover(request),
             Request::Read(request) => self.read(request, client).await,
-            Request::ReleaseOutcomes(request) => self.release_outcomes(request),
+            Request::ReleaseOutcomes(request) => {
+                self.release_outcomes(Box::pin(self.include_unused_gap(request)).await)
+            }
             Request::GetStoreInfo(request) => self.get_store_info(request).await,
             Request::GetBranch(request) => self.get_branch(request).await,
             Request::Forget(request) => self.forget(request),

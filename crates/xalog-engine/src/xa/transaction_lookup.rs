@@ -112,6 +112,13 @@ pub(crate) fn precedes_accepted_loss(manifest: &Manifest, sequence: u64) -> bool
     loss_bound > 0 && first_incarnation.is_none_or(|incarnation| sequence < incarnation.first_sequence)
 }
 
+/// A time after the last accepted loss of data, or 0.
+pub(super) fn get_loss_time_unix_s(manifest: &Manifest) -> i64 {
+    let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
+    // The counter is rounded down to a second.
+    if loss_counter > 0 { ACCEPTED_LOSS_ORIGIN_UNIX_S + loss_counter + 1 } else { 0 }
+}
+
 /// `first_id` has an empty qualifier. Blocks.
 ///
 /// A branch moves from the branch table to the index, and from there into a released range. They are read
@@ -141,14 +148,12 @@ pub(crate) fn find_transaction(
     }
     let is_complete = collect_outcomes(state, transaction_key, &mut branches)?;
     collect_heuristic_decisions(state, transaction_key, &mut branches)?;
-    let loss_counter = get_epoch_counter(manifest.get_accepted_loss_bound()) as i64;
     Ok(GetTransactionResponse {
         store_id: manifest.store_id.0.into(),
         branches: branches.into_values().collect(),
         is_released: state.read_released().find_range(transaction_key).is_some(),
         outcome_horizon_unix_s: if is_complete { read_outcome_horizon(manifest).into() } else { i64::MAX },
-        // The counter is rounded down to a second.
-        loss_time_unix_s: if loss_counter > 0 { ACCEPTED_LOSS_ORIGIN_UNIX_S + loss_counter + 1 } else { 0 },
+        loss_time_unix_s: get_loss_time_unix_s(manifest),
         intact_history: list_intact_history(manifest, last_sequence),
     })
 }

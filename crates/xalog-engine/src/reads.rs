@@ -25,8 +25,10 @@ use crate::{
 pub enum ReadPriority {
     /// New work, which is refused if the disk is overloaded.
     Unadmitted(AdmissionTicket),
-    /// A decision, or work that has already started.
+    /// Work that has already started.
     Admitted,
+    /// `Commit` or `Rollback`, which also waits for the repair of a table that may have its outcome.
+    Decision,
 }
 
 impl ReadPriority {
@@ -67,14 +69,16 @@ impl Node {
         mut failure: ReadFailure,
     ) -> Result<T, RequestError> {
         let (mut load_count, mut _permit, mut buffer_permit) = (0, None, None);
+        let mut waiter_permit = None;
         loop {
             // Taken before any await, because it belongs to this thread's latest read.
             let load =
                 self.environment.file_system.take_missed_read().filter(|_| load_count < MAX_LOAD_COUNT);
             let start_time = Instant::now();
             if !matches!(failure, ReadFailure::Store(_))
-                && let ReadPriority::Unadmitted(ticket) = std::mem::replace(priority, ReadPriority::Admitted)
+                && let ReadPriority::Unadmitted(ticket) = *priority
             {
+                *priority = ReadPriority::Admitted;
                 _permit = Some(self.admission_queue.admit_disk_read(ticket).await?);
             }
             let result = match failure {
@@ -112,7 +116,14 @@ impl Node {
                     return Err(RequestError::new(ErrorCode::Overloaded, error.to_string()));
                 }
                 ReadFailure::Store(error @ StoreError::TableDamaged(_)) => {
-                    return Err(self.index_repair.refuse_read(&error));
+                    if !matches!(priority, ReadPriority::Decision) {
+                        return Err(self.index_repair.refuse_read(&error));
+                    }
+                    self.index_repair.wait_for_retry(&error, &mut waiter_permit).await?;
+                    if self.lifetime.is_stopped() {
+                        return Err(self.lifetime.refuse_stopped());
+                    }
+                    read(self, ReadMode::CachedOnly)
                 }
                 ReadFailure::Store(error) => {
                     self.stop_with(error.into());

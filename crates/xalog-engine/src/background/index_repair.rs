@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, SemaphorePermit, watch},
     time::{Instant, sleep, timeout},
 };
 use xalog_index::{Index, IndexOptions, RepairPlan, TableSummary, is_table_file_name};
@@ -26,13 +26,15 @@ use crate::{
     recovery::log_sort::{LogSort, LogSortOptions, PAIRING_DIRECTORY_NAME},
     request_error::RequestError,
     store_view::StoreView,
-    tuning::{DAMAGED_READ_RETRY_DELAY, MAX_REPAIR_THREAD_COUNT, MIN_REPAIR_RETRY_DELAY, TABLE_COPY_TIMEOUT},
+    tuning::{
+        DAMAGED_READ_RETRY_DELAY, MAX_REPAIR_THREAD_COUNT, MAX_REPAIR_WAITER_COUNT, MIN_REPAIR_RETRY_DELAY,
+        REPAIR_WAIT_PERIOD, TABLE_COPY_TIMEOUT,
+    },
 };
 
 /// In the index directory. It holds the entries of the lost keys until they are in new tables.
 const SORT_DIRECTORY_NAME: &str = "repair";
 
-#[derive(Default)]
 pub struct IndexRepair {
     pub trigger: Trigger,
     /// True from a request for the mirrors' copies until all of them have been tried.
@@ -40,9 +42,43 @@ pub struct IndexRepair {
     repair_count: AtomicU64,
     /// Why the last repair from the log failed, until one succeeds.
     failure: Mutex<Option<String>>,
+    /// When a decision first waited for the current repair.
+    wait_start_time: Mutex<Option<Instant>>,
+    /// For the decisions that wait beyond [`REPAIR_WAIT_PERIOD`].
+    waiter_permits: Semaphore,
+}
+
+impl Default for IndexRepair {
+    fn default() -> Self {
+        Self {
+            trigger: Trigger::default(),
+            needs_copies: watch::Sender::default(),
+            repair_count: AtomicU64::new(0),
+            failure: Mutex::default(),
+            wait_start_time: Mutex::default(),
+            waiter_permits: Semaphore::new(MAX_REPAIR_WAITER_COUNT),
+        }
+    }
 }
 
 impl IndexRepair {
+    /// Returns when a decision that has met `error` should look up its outcome again. It keeps `permit` until it ends.
+    /// Fails if the repair has failed, because the wait might never end, or if too many decisions wait.
+    pub async fn wait_for_retry<'a>(
+        &'a self,
+        error: &StoreError,
+        permit: &mut Option<SemaphorePermit<'a>>,
+    ) -> Result<(), RequestError> {
+        let refusal = self.refuse_read(error);
+        *permit = permit.take().or_else(|| self.waiter_permits.try_acquire().ok());
+        let wait_time = self.wait_start_time.lock().get_or_insert_with(Instant::now).elapsed();
+        if self.failure.lock().is_some() || (permit.is_none() && wait_time >= REPAIR_WAIT_PERIOD) {
+            return Err(refusal);
+        }
+        sleep(DAMAGED_READ_RETRY_DELAY).await;
+        Ok(())
+    }
+
     /// `UNAVAILABLE` would make clients leave a node that serves its other keys.
     pub fn refuse_read(&self, error: &StoreError) -> RequestError {
         self.trigger.wake_workers();
@@ -68,6 +104,7 @@ impl IndexRepair {
     pub fn record_repair(&self, checkpointer: &Checkpointer) {
         self.repair_count.fetch_add(1, Ordering::Relaxed);
         self.failure.lock().take();
+        self.wait_start_time.lock().take();
         checkpointer.compaction_trigger.wake_workers();
     }
 

@@ -103,7 +103,7 @@ impl Node {
     pub async fn commit(self: &Arc<Self>, request: CommitRequest) -> Result<Reply, RequestError> {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
-        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, lookup| match lookup {
+        let decided = self.with_branch(&id, ReadPriority::Decision, |shard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::Committed, Some(sequence));
                 Ok(self.decide_prepared(shard, decision, request.heuristic_reason))
@@ -152,7 +152,7 @@ impl Node {
             }
             lookup => Err(RequestError::from_state("roll back", &id, &lookup)),
         };
-        let decided = self.with_branch(&id, ReadPriority::Admitted, |shard, mut lookup| {
+        let decided = self.with_branch(&id, ReadPriority::Decision, |shard, mut lookup| {
             if let Some(conditional) = conditional {
                 self.check_rollback_condition(shard, &id, &mut lookup, conditional)?;
             }

@@ -11,23 +11,6 @@ async fn create_node_with_prepared_branch() -> TestNode {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a repeated commit is refused: Overloaded")]
-async fn a_repeated_commit_returns_its_outcome_during_an_index_repair() {
-    let node = create_node_with_prepared_branch().await;
-    node.commit("branch").await.unwrap();
-    node.engine.write_checkpoint().await.unwrap();
-    let paths = node.disk.list_files("/data/index");
-    paths.iter().filter(|path| !path.ends_with("checkpoint")).for_each(|path| node.disk.delete_file(path));
-    let node = node.lose_power().await;
-    // Stands for the time that a pass over a long log takes.
-    let mut hold = node.scheduler.hold_point("repair.before_scan");
-    hold.wait_until_reached().await;
-    if let Err(error) = node.commit("branch").await {
-        panic!("a repeated commit is refused: {:?}", error.code());
-    }
-}
-
-#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the restart has read the whole log")]
 async fn a_restart_with_a_damaged_checkpoint_finds_prepared_branches_without_a_rebuild() {
     let node = create_node_with_prepared_branch().await;

@@ -6,6 +6,7 @@ mod cold_cleaning;
 mod cold_reads;
 mod contention;
 mod counters;
+mod decisions_during_repair;
 mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;

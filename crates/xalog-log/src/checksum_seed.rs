@@ -15,6 +15,7 @@ use crate::{
     directory::{LogDirectory, ReadError},
     error::LogError,
     manifest::Manifest,
+    reader::ValueDamageCheck,
     record::{CHECKSUM_SIZE, Record, read_u32},
     segment::{Location, SegmentId},
 };
@@ -71,7 +72,7 @@ impl Manifest {
 }
 
 impl LogDirectory {
-    fn get_tag(&self, segment: SegmentId) -> SegmentTag {
+    pub(crate) fn get_tag(&self, segment: SegmentId) -> SegmentTag {
         SegmentTag::new(self.identity.salt, segment)
     }
 
@@ -102,11 +103,26 @@ impl LogDirectory {
         Ok(recorded_seed.and_then(|text| text.parse().ok()).map_or(ChecksumSeed::UNBOUND, ChecksumSeed))
     }
 
-    /// Whether the checksum at `location` was written there, given its XOR with the CRC of its content.
+    /// Whether the checksum at the start of `stored` was written at `location`, given its XOR with the CRC of its
+    /// content.
     #[inline]
-    pub fn verify_mask(&self, location: Location, mask: u32, mode: ReadMode) -> Result<bool, ReadError> {
-        Ok(mask == self.get_tag(location.segment).get_seed().compute_mask(location.offset)
-            || mask == self.read_first_seed(location.segment, mode)?.compute_mask(location.offset))
+    pub fn verify_mask(
+        &self,
+        location: Location,
+        stored: &[u8],
+        mask: u32,
+        mode: ReadMode,
+        has_only_value_damage: ValueDamageCheck,
+    ) -> Result<bool, ReadError> {
+        if mask == self.get_tag(location.segment).get_seed().compute_mask(location.offset) {
+            return Ok(true);
+        }
+        match self.read_first_seed(location.segment, mode)? {
+            ChecksumSeed::UNBOUND if mask == 0 => {
+                self.verify_unbound_checksum(location, &stored[..CHECKSUM_SIZE], mode, has_only_value_damage)
+            }
+            seed => Ok(mask == seed.compute_mask(location.offset)),
+        }
     }
 
     /// [`Record::parse`] for `bytes` that were read without their batch, from a segment that stays listed. Blocks.

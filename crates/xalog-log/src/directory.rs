@@ -7,7 +7,7 @@ use std::{
     any::Any,
     collections::{BTreeMap, BTreeSet},
     io,
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -35,6 +35,7 @@ use crate::{
     reader::SegmentReader,
     recycling::RecyclableFiles,
     segment::{Location, SegmentId},
+    unbound_values::VerifiedBlocks,
 };
 
 #[derive(Debug)]
@@ -111,6 +112,7 @@ pub struct LogDirectory {
     open_segments: Cache<SegmentId, Arc<dyn File>>,
     /// Of the segments in which a checksum has not matched the usual seed.
     pub(crate) first_seeds: RwLock<BTreeMap<SegmentId, ChecksumSeed>>,
+    pub(crate) verified_blocks: VerifiedBlocks,
     /// Grows after a segment leaves `open_segments`, and before its file can be recycled.
     removal_count: AtomicU64,
     /// Grows when a listed segment gets another file, while `manifest` is write-locked.
@@ -195,6 +197,7 @@ impl LogDirectory {
             is_manifest_dirty: Mutex::new(false),
             open_segments: Cache::new(environment.file_system.get_max_cached_file_count()),
             first_seeds: RwLock::default(),
+            verified_blocks: VerifiedBlocks::default(),
             removal_count: AtomicU64::new(0),
             replacement_count: AtomicU64::new(0),
             recyclable_files: Mutex::default(),
@@ -452,6 +455,13 @@ impl LogDirectory {
             self.open_segments.insert(segment, file.clone());
         }
         Ok(file)
+    }
+
+    /// Starts reading `range` into the page cache, if `segment` is open.
+    pub(crate) fn prefetch_range(&self, segment: SegmentId, range: Range<u32>) {
+        if let Some(file) = self.open_segments.get(&segment) {
+            file.prefetch_range(range.start.into(), range.len() as u64);
+        }
     }
 
     /// [`Self::read_at`] for a segment that must stay listed during the read. Blocks.

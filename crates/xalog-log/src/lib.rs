@@ -26,6 +26,7 @@ mod segment;
 mod segment_scan;
 mod statistics;
 mod tuning;
+mod unbound_values;
 mod watermark;
 mod writer;
 

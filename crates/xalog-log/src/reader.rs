@@ -15,6 +15,7 @@ use crate::{
     replication::LogTip,
     segment::{Location, SegmentId},
     tuning::{BACKGROUND_READ_SIZE, MIN_EXACT_READ_SIZE, PREFETCH_DISTANCE, PREFETCH_SIZE, READ_SIZE},
+    unbound_values::UNVERIFIABLE_BATCH_REASON,
 };
 
 pub struct Batch<'a> {
@@ -59,10 +60,22 @@ impl<'a> Batch<'a> {
         LogError::from_corruption(self.path, self.location.offset, "batch is damaged")
     }
 
+    /// Whether each record and value that passes its own checksum is the one that was written there.
+    pub(crate) fn has_proven_positions(&self, has_only_value_damage: ValueDamageCheck) -> bool {
+        self.header.seed != ChecksumSeed::UNBOUND || self.is_intact() || has_only_value_damage(self)
+    }
+
+    /// Fails if a value that passes its own checksum could be another value of its key.
+    pub fn check_value_positions(&self, has_only_value_damage: ValueDamageCheck) -> Result<(), LogError> {
+        let to_error =
+            || LogError::from_corruption(self.path, self.location.offset, UNVERIFIABLE_BATCH_REASON);
+        self.has_proven_positions(has_only_value_damage).then_some(()).ok_or_else(to_error)
+    }
+
     /// Fails if a record that parses could belong elsewhere, and hide the one that was written here. Without a
     /// seed only the batch's checksum excludes that, or in a head segment the sequence numbers.
     pub fn check_record_positions(&self, has_only_value_damage: ValueDamageCheck) -> Result<(), LogError> {
-        if self.header.seed != ChecksumSeed::UNBOUND || self.is_intact() || has_only_value_damage(self) {
+        if self.has_proven_positions(has_only_value_damage) {
             Ok(())
         } else if self.location.segment.is_head() {
             self.visit_records_in_sequence(self.header.first_sequence, |_| Ok(())).map(drop)

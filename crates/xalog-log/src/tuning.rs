@@ -89,3 +89,8 @@ pub const REPLAY_STEP_BYTES: u32 = 4 << 20;
 pub const BACKGROUND_READ_SIZE: usize = 128 << 10;
 /// A longer batch holds one large record.
 pub const MAX_SMALL_BATCH_LENGTH: usize = 5 << 20;
+
+// Values from before format version 3.
+
+/// Groups of 64 blocks whose CRCs are cached. They take about 10 MiB, and cover 8 GiB of the log.
+pub const MAX_VERIFIED_GROUP_COUNT: usize = 32 << 10;

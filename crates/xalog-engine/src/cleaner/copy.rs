@@ -83,6 +83,8 @@ pub struct Copier<'a> {
     seed: ChecksumSeed,
     /// The checksum of the current batch does not match, so each value that survives is verified.
     is_batch_damaged: bool,
+    /// Why no value of the current batch may survive: a copy would bind a misplaced one to its new position.
+    position_error: Option<LogError>,
     /// Decided prepare records with deletes, by sequence number, with their metadata lengths. The decision
     /// usually follows in the same victim, and spares the deletes their lookups.
     undecided_deletes: BTreeMap<u64, (Arc<PrepareRecord>, usize)>,
@@ -103,6 +105,7 @@ impl<'a> Copier<'a> {
             liveness: LivenessCursor::default(),
             seed: ChecksumSeed::UNBOUND,
             is_batch_damaged: false,
+            position_error: None,
             undecided_deletes: BTreeMap::new(),
             undecided_delete_bytes: 0,
             released_ranges: BTreeSet::new(),
@@ -130,12 +133,14 @@ impl<'a> Copier<'a> {
                 return self.copy_undecided_deletes().await;
             };
             (self.seed, self.is_batch_damaged) = (batch.header.seed, !batch.is_intact());
+            self.position_error = None;
             if self.is_batch_damaged {
                 // A mirror may have the intact batch.
                 if self.store.may_have_mirrors() {
                     return Err(damaged(batch.to_damage_error()));
                 }
                 batch.check_record_positions(has_only_value_damage).map_err(damaged)?;
+                self.position_error = batch.check_value_positions(has_only_value_damage).err();
             }
             self.copy_batch(&batch).await?;
             self.due_time += Duration::from_secs_f64(batch.bytes.len() as f64 / self.plan.read_rate);
@@ -176,6 +181,9 @@ impl<'a> Copier<'a> {
                                     .find(|write| !is_value_intact(&record, write.key, write.value))
                             {
                                 return Err(self.report_damaged_value(write.key, record.location));
+                            }
+                            if !record.payload.is_empty() {
+                                self.position_error.clone().map_or(Ok(()), Err).map_err(damaged)?;
                             }
                             self.output.add_prepare(vote, &record)?
                         }
@@ -249,6 +257,9 @@ impl<'a> Copier<'a> {
         if self.is_batch_damaged && split_stored_value(key, stored).1 != self.seed.compute_mask(source.offset)
         {
             return Err(self.report_damaged_value(key, source));
+        }
+        if let Some(error) = self.position_error.clone() {
+            return Err(CopyError::DamagedVictim(source.segment, error));
         }
         Ok(self.output.add_value(key, version, stored, source, self.seed)?)
     }

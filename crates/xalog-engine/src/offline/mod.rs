@@ -27,6 +27,7 @@ use self::salvage::SalvagedFile;
 use crate::{
     error::StoreError,
     format::records::{LogRecord, decode_record},
+    format::value_damage::has_only_value_damage,
     options::EngineOptions,
     recovery::{INDEX_DIRECTORY_NAME, LOG_DIRECTORY_NAME, read_checkpoint, replay::replay_tail},
     state::{State, branches::BranchTable},
@@ -199,6 +200,9 @@ impl OfflineStore {
                     Ok((content, record)) => visit(Item::Record(&record, content))?,
                     Err(error) => visit(Item::Damage(error))?,
                 }
+            }
+            if let Err(error) = batch.check_value_positions(has_only_value_damage) {
+                visit(Item::Damage(error))?;
             }
             let to_error = || LogError::from_corruption(&path, location.offset, "batch checksum mismatch");
             visit(Item::BatchEnd((!batch.is_intact()).then(to_error)))?;

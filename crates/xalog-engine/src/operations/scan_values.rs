@@ -11,11 +11,8 @@ use xalog_platform::file_system::ReadMode;
 use xalog_proto::{Bytes, KeyValue};
 
 use crate::{
-    format::{
-        keys::to_user_key,
-        records::{VALUE_CHECKSUM_SIZE, split_stored_value},
-    },
-    state::values::{ReadFailure, ValueReader},
+    format::{keys::to_user_key, records::VALUE_CHECKSUM_SIZE},
+    state::values::{ReadFailure, ValueReader, verify_stored_value},
     tuning::{MAX_ADJACENT_READ_BYTES, MAX_VALUE_GAP_BYTES, MIN_ADJACENT_COUNT},
 };
 
@@ -133,13 +130,14 @@ impl ValueReader<'_> {
                 Err(ReadError::SegmentRemoved | ReadError::Failed(_)) => continue,
             }
             for StoredValue { offsets, row_index, .. } in group {
-                let key = &rows[*row_index].0;
-                let (value, mask) =
-                    split_stored_value(key, &buffer[offsets.start - start..offsets.end - start]);
-                if let Ok(true) =
-                    self.log.verify_mask(Location { offset: offsets.start as u32, ..location }, mask, mode)
-                {
-                    output.copy_row(*row_index, key, value);
+                let (key, stored) =
+                    (&rows[*row_index].0, &buffer[offsets.start - start..offsets.end - start]);
+                let location = Location { offset: offsets.start as u32, ..location };
+                match verify_stored_value(self.log, key, stored, location, mode) {
+                    Ok(true) => output.copy_row(*row_index, key, &stored[VALUE_CHECKSUM_SIZE as usize..]),
+                    Ok(false) => {}
+                    // Each further value could repeat the check of a whole batch.
+                    Err(_) => break,
                 }
             }
         }

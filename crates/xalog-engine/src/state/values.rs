@@ -9,6 +9,7 @@ use crate::{
     format::{
         keys::describe_key,
         records::{VALUE_CHECKSUM_SIZE, split_stored_value},
+        value_damage::has_only_value_damage,
     },
 };
 
@@ -46,6 +47,18 @@ pub fn get_value_length(entry: Entry) -> usize {
     if let Value::Location { length, .. } = entry.value { length as usize } else { 0 }
 }
 
+/// Whether `stored`, a checksum and a value, is what was written for `key` at `location`.
+#[inline]
+pub fn verify_stored_value(
+    directory: &LogDirectory,
+    key: &[u8],
+    stored: &[u8],
+    location: Location,
+    mode: ReadMode,
+) -> Result<bool, ReadError> {
+    directory.verify_mask(location, stored, split_stored_value(key, stored).1, mode, has_only_value_damage)
+}
+
 /// Reads and verifies the value at a synced location.
 pub fn read_stored_value(
     directory: &LogDirectory,
@@ -62,7 +75,7 @@ pub fn read_stored_value(
     let location = Location { segment: SegmentId(segment), offset };
     let mut stored = vec![0; length as usize + VALUE_CHECKSUM_SIZE as usize];
     directory.read_at(location, &mut stored, mode)?;
-    if !directory.verify_mask(location, split_stored_value(key, &stored).1, mode)? {
+    if !verify_stored_value(directory, key, &stored, location, mode)? {
         let reason = format!("checksum mismatch in the value of key {}", describe_key(key));
         let path = directory.get_segment_path(location.segment);
         return Err(ReadFailure::DamagedValue(LogError::from_corruption(&path, offset, reason)));

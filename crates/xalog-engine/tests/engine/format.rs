@@ -7,7 +7,7 @@ use std::{fs, path::PathBuf};
 use xalog_engine::{
     EngineOptions,
     offline::OfflineStore,
-    records::{LogRecord, VALUE_CHECKSUM_SIZE, get_payload_location, split_stored_value},
+    records::{LogRecord, VALUE_CHECKSUM_SIZE, compute_value_checksum, get_payload_location},
 };
 use xalog_log::{MIN_SEGMENT_SIZE, metadata_file::FORMAT_VERSION};
 use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
@@ -133,16 +133,16 @@ async fn damage_across_a_dead_value_of_an_earlier_version_and_its_checksum_is_cl
     assert!(clean_damaged_dead_value(2, false, &[0, 4]).await, "the segment remains");
 }
 
-/// Known bug: these checksums cover the key and the value, but no position.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a misplaced value was returned")]
-async fn another_value_of_the_same_key_fails_its_checksum_in_a_segment_of_an_earlier_version() {
-    let node = open_fixture(2);
-    let encode_value = |value: &[u8]| {
-        let checksum = split_stored_value(b"\0old/kept", &[&[0; 4], value].concat()).1;
-        [&checksum.to_le_bytes(), value].concat()
-    };
-    let (current, misplaced) = (encode_value(b"old"), encode_value(b"bad"));
+/// A value of `PREFIX/kept` after its checksum, which covers no position.
+fn encode_unbound_value(prefix: &str, value: &[u8]) -> Vec<u8> {
+    let checksum = compute_value_checksum(format!("\0{prefix}/kept").as_bytes(), value);
+    [&checksum.to_le_bytes(), value].concat()
+}
+
+/// Replaces the value of `PREFIX/kept` with another one that passes its own checksum.
+fn misplace_value(node: &TestNode, prefix: &str) {
+    let (current, misplaced) =
+        (encode_unbound_value(prefix, prefix.as_bytes()), encode_unbound_value(prefix, b"bad"));
     for path in node.disk.list_files("/data/log") {
         let mut bytes = node.disk.read_file(&path);
         if let Some(offset) = bytes.windows(current.len()).position(|window| window == current) {
@@ -150,10 +150,43 @@ async fn another_value_of_the_same_key_fails_its_checksum_in_a_segment_of_an_ear
             node.disk.write_file(&path, &bytes);
         }
     }
-    let result = node.read(get("old/kept")).await;
-    let is_misplaced = result.is_ok() && node.read_value("old/kept").await.unwrap() == b"bad";
-    assert!(!is_misplaced, "a misplaced value was returned");
-    assert_eq!(get_code(result), ErrorCode::DataCorrupted);
+}
+
+/// The value of `old/kept` is in a sealed segment, and that of `new/kept` in a head segment.
+#[tokio::test(start_paused = true)]
+async fn another_value_of_the_same_key_is_neither_returned_nor_copied_in_a_segment_of_an_earlier_version() {
+    for (version, prefix) in [(1, "old"), (1, "new"), (2, "old"), (2, "new")] {
+        let (node, key) = (open_fixture(version), format!("{prefix}/kept"));
+        misplace_value(&node, prefix);
+        assert_eq!(get_code(node.read(get(&key)).await), ErrorCode::DataCorrupted);
+        assert_eq!(get_code(node.read(scan(&key, &format!("{key}0"), 0)).await), ErrorCode::DataCorrupted);
+        let segments = node.engine.get_log().list_segments();
+        node.overwrite_other_keys(2, 100_000).await;
+        assert_eq!(node.engine.clean_segments(segments).await.unwrap().len(), 1);
+        assert_eq!(get_code(node.read(get(&key)).await), ErrorCode::DataCorrupted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_of_an_earlier_version_that_is_misplaced_after_its_batch_was_verified_is_not_returned() {
+    let node = open_fixture(2);
+    // Its start has read the details of a heuristic decision in the same batch.
+    assert_eq!(node.recover(0, Vec::new()).await.heuristic_branches.len(), 2);
+    misplace_value(&node, "old");
+    assert_eq!(get_code(node.read(get("old/kept")).await), ErrorCode::DataCorrupted);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_in_a_value_of_an_earlier_version_leaves_the_rest_of_its_batch_readable() {
+    let node = open_fixture(2);
+    let path = "/data/log/sealed-000000000000.segment";
+    let stored = encode_unbound_value("old", b"old");
+    let offset = node.disk.read_file(path).windows(stored.len()).position(|bytes| bytes == stored).unwrap();
+    node.disk.flip_bit(path, offset as u64 + 5, 0);
+    let node = node.lose_power().await;
+    assert_eq!(get_code(node.read(get("old/kept")).await), ErrorCode::DataCorrupted);
+    let heuristic_branches = node.recover(0, Vec::new()).await.heuristic_branches;
+    assert!(heuristic_branches.iter().all(|branch| branch.reason == "reason"), "{heuristic_branches:?}");
 }
 
 /// Replaces every segment of the fixture.

@@ -20,7 +20,8 @@ Scripts: storage/misdirected-block-returns-old-value, storage/foreign-block-pars
   its position, and verifies it; see `unbound_values.rs`. It caches a CRC for each block, because a flag for each batch
   would miss later damage. The cleaner and `verify` apply the same rule. A rewrite alone lost: it takes hours for 2 TB,
   and reads would be unchecked meanwhile. It is an upgrade step instead, which ends both costs:
-  - A cold read of an old value reads its whole batch, about 1 MiB.
+  - A cold read of an old value reads its whole batch, about 1 MiB. On a busy virtual disk, the first 50 reads of an
+    evicted store of 160 MB took 4.9 ms each from a Python client, against 1.3 ms under 0.2.0 and 2.2 ms after the rewrite.
   - Without a mirror, unexplained damage to an old batch makes all of its values unreadable. Exempting a zeroed sector
     lost: a misplaced block can hold zeros too, as padding or in a value.
 - **Test:** `xalog-engine/tests/engine/misplaced_blocks.rs`: `an_older_value_of_the_same_key_fails_its_checksum`,

@@ -16,7 +16,7 @@ use xalog_engine::{
 use xalog_log::{IDENTITY_FILE_NAME, StoreId};
 use xalog_platform::Environment;
 
-pub(crate) use self::checked_copy::find_damaged_files;
+pub(crate) use self::checked_copy::{FileOrigin, find_damaged_files};
 use self::checked_copy::{discard_staged_files, mark_damaged_files, remove_index, stage_files};
 use crate::{
     error::{MirrorError, Result, fail},

@@ -14,7 +14,7 @@ use xalog_platform::Environment;
 use xalog_proto::{RecoverRequest, Request, Response, RestoredCut};
 
 use crate::{
-    backup::{find_damaged_files, open_backup, restore_snapshot},
+    backup::{FileOrigin, find_damaged_files, open_backup, restore_snapshot},
     error::{MirrorError, Result, fail},
     operator::accept_data_loss,
     protocol::run_blocking,
@@ -90,7 +90,7 @@ pub fn detach_from_cut(environment: &Environment, data_directory: &Path) -> Resu
 
 async fn list_damaged_segments(environment: &Environment, data_directory: &Path) -> Result<Vec<String>> {
     let replica = Replica::open(environment, data_directory)?;
-    let files = find_damaged_files(&replica, &replica.describe_store()?, false, &[]).await?;
+    let files = find_damaged_files(&replica, &replica.describe_store()?, FileOrigin::Installed, &[]).await?;
     replica.close();
     Ok(files.into_iter().filter(|file| file.get_segment().is_some()).map(|file| file.name).collect())
 }
@@ -120,6 +120,30 @@ async fn apply_decisions(engine: &Engine, decisions: Vec<Request>) -> Result<()>
             return Ok(());
         }
     }
+}
+
+async fn decide_branches(
+    environment: &Environment,
+    data_directory: &Path,
+    manifest: &Manifest,
+    decisions: Vec<Request>,
+) -> Result<()> {
+    let random = environment.scheduler.generate_random();
+    let incarnation = Some(Incarnation::generate_id(manifest.get_incarnation_floor(), random));
+    let options = EngineOptions { incarnation, ..EngineOptions::default() };
+    let (job_environment, path) = (environment.clone(), data_directory.to_owned());
+    let open_engine =
+        move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
+    let engine = run_blocking(environment, open_engine).await?;
+    let result = async {
+        apply_decisions(&engine, decisions).await?;
+        // With a record of its own, this history has left the one that mirrors and members may still have. No
+        // startup then mistakes the cut for an old disk, and catches up with the commits that it discards.
+        Ok::<_, MirrorError>(engine.get_log().wait_until_durable(engine.request_batch()).await?)
+    }
+    .await;
+    engine.close().await;
+    result
 }
 
 /// Returns the manifest and the role of a directory into which `cut_name` has been copied, unless it has served since.
@@ -185,22 +209,10 @@ pub async fn restore_cut(
             )
         }
     };
-    let random = environment.scheduler.generate_random();
-    let incarnation = Some(Incarnation::generate_id(manifest.get_incarnation_floor(), random));
-    let options = EngineOptions { incarnation, ..EngineOptions::default() };
-    let (job_environment, path) = (environment.clone(), data_directory.to_owned());
-    let open_engine =
-        move || Ok(Engine::open(job_environment, &path, options, &RecoveryProgress::default())?);
-    let engine = run_blocking(environment, open_engine).await?;
-    let result = async {
-        apply_decisions(&engine, decisions).await?;
-        // With a record of its own, this history has left the one that mirrors and members may still have. No
-        // startup then mistakes the cut for an old disk, and catches up with the commits that it discards.
-        Ok::<_, MirrorError>(engine.get_log().wait_until_durable(engine.request_batch()).await?)
+    // After an interrupted `accept_data_loss`, another incarnation would look as if the store had served.
+    if manifest.properties.get(RESOLVED_CUT_PROPERTY) != Some(&resolution_name) {
+        decide_branches(environment, data_directory, &manifest, decisions).await?;
     }
-    .await;
-    engine.close().await;
-    result?;
     let (job_environment, path) = (environment.clone(), data_directory.to_owned());
     let finish_restore = move || {
         record_restore(&job_environment, &path, &fields)?;

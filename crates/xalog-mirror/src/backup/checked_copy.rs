@@ -23,12 +23,19 @@ use crate::{
 /// For each store. A fleet backup checks all of its stores at once.
 const MAX_CHECK_THREAD_COUNT: usize = 4;
 
-/// Reads each of `entries` from the device, under its staged name if `are_staged`. Blocks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FileOrigin {
+    Installed,
+    StagedEarlier,
+    StagedNow,
+}
+
+/// Reads each of `entries` from the device. Blocks.
 fn check_files(
     replica: &Replica,
     snapshot: &Snapshot,
     entries: Vec<FileEntry>,
-    are_staged: bool,
+    origin: FileOrigin,
 ) -> Result<Vec<FileEntry>> {
     let files = StoreFiles::new(&create_overlay(&replica.files.environment), &replica.files.data_directory);
     let file_system = &*files.environment.file_system;
@@ -41,7 +48,7 @@ fn check_files(
     let table_numbers: BTreeMap<String, u64> = tables.iter().flat_map(TableChecker::list_tables).collect();
     let is_intact = |entry: &FileEntry| -> Result<bool> {
         let path = files.get_path(&entry.name)?;
-        if are_staged {
+        if origin != FileOrigin::Installed {
             let staged_path = replica.staging.get_staged_path(entry)?;
             file_system.rename_file(&staged_path, &path).with_path(IoAction::Open, &staged_path)?;
         }
@@ -57,7 +64,9 @@ fn check_files(
                     if segment == end.segment { end.offset } else { u32::MAX },
                 ) {
                     // A file that was just written says nothing about its source if it cannot be read.
-                    Err(error @ LogError::Io { .. }) if !are_staged && !error.is_resource_exhausted() => {
+                    Err(error @ LogError::Io { .. })
+                        if origin != FileOrigin::StagedNow && !error.is_resource_exhausted() =>
+                    {
                         Ok(false)
                     }
                     result => Ok(result?),
@@ -74,11 +83,11 @@ fn check_files(
     Ok(results.into_iter().flatten().collect())
 }
 
-/// Returns those of the snapshot's files that are damaged, among the staged ones or among the others.
+/// Returns those of the snapshot's files that are damaged, among the ones of `origin`.
 pub async fn find_damaged_files(
     replica: &Arc<Replica>,
     snapshot: &Snapshot,
-    are_staged: bool,
+    origin: FileOrigin,
     excluded_files: &[FileEntry],
 ) -> Result<Vec<FileEntry>> {
     let excluded_names: BTreeSet<&str> = excluded_files.iter().map(|file| &*file.name).collect();
@@ -86,8 +95,8 @@ pub async fn find_damaged_files(
     entries.retain(|file| !excluded_names.contains(&*file.name));
     let (job_replica, snapshot) = (replica.clone(), snapshot.clone());
     let job = move || {
-        entries.retain(|file| job_replica.staging.is_staged(file) == are_staged);
-        check_files(&job_replica, &snapshot, entries, are_staged)
+        entries.retain(|file| job_replica.staging.is_staged(file) == (origin != FileOrigin::Installed));
+        check_files(&job_replica, &snapshot, entries, origin)
     };
     run_blocking(&replica.files.environment, job).await
 }
@@ -96,11 +105,12 @@ pub async fn find_damaged_files(
 /// names of the former.
 pub async fn mark_damaged_files(replica: &Arc<Replica>, snapshot: &Snapshot) -> Result<Vec<String>> {
     let missing_files = replica.connect().list_missing_files(snapshot).await?;
-    let damaged_files = find_damaged_files(replica, snapshot, false, &missing_files).await?;
+    let damaged_files = find_damaged_files(replica, snapshot, FileOrigin::Installed, &missing_files).await?;
     let names: Vec<String> = damaged_files.into_iter().map(|file| file.name).collect();
     replica.damaged_names.lock().extend(names.iter().cloned());
     // What an interrupted run has staged says nothing about the source's present copy.
-    discard_staged_files(replica, snapshot, &find_damaged_files(replica, snapshot, true, &[]).await?)?;
+    let staged_files = find_damaged_files(replica, snapshot, FileOrigin::StagedEarlier, &[]).await?;
+    discard_staged_files(replica, snapshot, &staged_files)?;
     Ok(names)
 }
 
@@ -123,7 +133,7 @@ pub async fn stage_files(
 ) -> Result<Vec<FileEntry>> {
     replica.staging.accepts_damaged_segments.store(true, Ordering::Relaxed);
     transfer.copy_files(snapshot, progress).await?;
-    find_damaged_files(replica, snapshot, true, &[]).await
+    find_damaged_files(replica, snapshot, FileOrigin::StagedNow, &[]).await
 }
 
 /// Leaves the index out of `snapshot`, and deletes its staged tables. Whoever serves the copy rebuilds it.

@@ -234,9 +234,7 @@ async fn create_fleet_backup() -> (SimulatedDisk, impl AsyncFn(&SimulatedDisk) -
     (initial_disk, restore_to_disk)
 }
 
-/// Known bug: the incarnation of the second attempt is taken for proof that the store has served.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "use another directory")]
 async fn a_fleet_restore_that_is_killed_twice_resumes() {
     let (initial_disk, restore_to_disk) = create_fleet_backup().await;
     for skip_counts in (0..4).flat_map(|first| (0..6).map(move |second| [first, second])) {
@@ -290,5 +288,17 @@ async fn a_damaged_file_that_an_interrupted_run_has_staged_is_copied_again() {
         disk.write_file(path, &vec![0; bytes.len()]);
     }
     assert!(back_up_to_disk(&source, &disk).await.unwrap().summary.has_checkpoint);
+    assert_eq!(verify_backup(&disk), Some(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_segment_that_an_interrupted_run_has_staged_is_copied_again() {
+    let (source, disk) = (open_source(&create_source(10).await), SimulatedDisk::new(2));
+    disk.schedule_fault(Fault::fail_next(IoKind::Rename, "log/install"));
+    back_up_to_disk(&source, &disk).await.unwrap_err();
+    disk.crash_process();
+    // A failed read is repeated once.
+    (0..2).for_each(|_| disk.schedule_fault(Fault::fail_next(IoKind::Read, ".segment")));
+    back_up_to_disk(&source, &disk).await.unwrap();
     assert_eq!(verify_backup(&disk), Some(10));
 }

@@ -1,10 +1,10 @@
-# A leader whose `index/` volume stalls is never replaced
+# A leader whose `index/` volume stalled was never replaced
 
-Status: open
+Status: fixed
 Scripts: groups/stalled-index-volume-keeps-leader
 
 - **Found by:** a model tester, on real processes.
-- **Symptom:** `index/` is on its own volume, which stalls under load. Once the checkpoint is overdue, every new branch gets `OVERLOADED` until the stall ends or an operator runs `transfer-leadership`. Nothing is lost.
-- **Cause:** only the log's progress can depose a leader.
-- **Tried:** no code. The obvious rule, to step down after some seconds at the full backlog, is worse than the bug: the successor inherits the backlog, so if one checkpoint takes longer than that on every member, the group never serves again. It needs evidence that the followers' index volumes work, as the rule for a stalled sync has.
-- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `leader_whose_checkpoints_stall_is_replaced`, which is expected to fail.
+- **Symptom:** `index/` is on its own volume, which stalls under load. Once the checkpoint was overdue, every new branch got `OVERLOADED` until the stall ended or an operator ran `transfer-leadership`. Nothing was lost.
+- **Cause:** only the log's progress could depose a leader.
+- **Fix:** a leader steps down after 10 s in which an overdue checkpoint admits no branch, if the followers are a quorum and its volume is not full. The timeout doubles each time, for the life of the process. With a fixed one, a checkpoint that takes longer on every member would never finish. A probe of the followers' volumes would say little, since their writes to `index/` are small. The cost: a group whose disks are all that slow has a few elections, which roll back active branches.
+- **Test:** `crates/xalog-simulation/src/group/directed_tests.rs`, `leader_whose_checkpoints_stall_is_replaced`, and `the_timeout_of_an_overdue_checkpoint_doubles` in `election.rs`.

@@ -164,6 +164,16 @@ impl Engine {
         collect_status(self.get_node())
     }
 
+    /// Whether new branches stop until a checkpoint is published, although the volume has space. Uses no disk.
+    pub fn is_checkpoint_overdue(&self) -> bool {
+        let node = self.get_node();
+        let (checkpointer, store) = (&node.checkpointer, node.get_store_view());
+        let pressure = checkpointer
+            .compute_checkpoint_pressure(store)
+            .max(checkpointer.compute_memtable_pressure(store));
+        pressure >= 1.0 && !node.space.is_full()
+    }
+
     /// Lists up to `limit` active, in-doubt and heuristically decided branches, oldest first, each
     /// with up to `lock_limit` of its locks.
     pub fn list_branches(&self, limit: usize, lock_limit: usize) -> Vec<BranchSummary> {

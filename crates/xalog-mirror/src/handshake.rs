@@ -63,16 +63,14 @@ impl MirrorSet {
         {
             self.update_mirror(address, |mirror| mirror.is_admitted = false);
             let witness = self.ask_other_members(address, link.epoch).await?;
-            if expectation.has_kept_promises(&status) {
-                // If the reply to the promise is lost, a delayed snapshot may give a damaged copy an earlier tip.
-                self.update_mirror(address, |mirror| mirror.highest_tip = status.tip);
-            } else if witness == Witness::CatchingUp {
-                fail!(
+            match witness {
+                _ if expectation.has_kept_promises(&status) => {}
+                Witness::Counting => {}
+                Witness::CatchingUp => fail!(
                     Unreachable,
                     "it has lost data, and counts again only after another mirror has caught up"
-                );
-            } else if witness == Witness::Absent {
-                fail!(Refused, "{NO_WITNESS_REASON}");
+                ),
+                Witness::Absent => fail!(Refused, "{NO_WITNESS_REASON}"),
             }
         }
         self.check_address(address, &status)?;
@@ -85,7 +83,10 @@ impl MirrorSet {
             let is_listed = state.membership.contains_id(status.id);
             (mirror.id, mirror.is_ready, mirror.has_joined) =
                 (status.id, is_listed, is_listed && status.has_joined());
-            Some(status.is_admitted)
+            // Only a member that was restored from a memory snapshot is admitted without all that it has confirmed.
+            let keeps_admission = status.is_admitted && status.tip >= mirror.highest_tip;
+            mirror.is_admitted &= keeps_admission;
+            Some(keeps_admission)
         });
         let (request, version) =
             self.create_promise_request(address, status.promised_epoch, keeps_admission == Some(true)).await;
@@ -95,10 +96,12 @@ impl MirrorSet {
         }
         // Another node could append until the promise.
         self.check_history(&promised)?;
+        // A damaged copy must still show that tip during its repair, or any earlier image would pass for it.
+        let reached_tip = status.reached_tip.filter(|_| !promised.is_discarded);
         self.update_mirror(address, |mirror| {
             (mirror.id, mirror.stored_version, mirror.is_admitted) =
                 (promised.id, version, promised.is_admitted);
-            (mirror.highest_tip, mirror.session_error) = (promised.tip, None);
+            (mirror.highest_tip, mirror.session_error) = (promised.tip.or(reached_tip), None);
             (mirror.process_id, mirror.has_joined) = (promised.process_id, promised.has_joined());
         });
         Ok(promised)

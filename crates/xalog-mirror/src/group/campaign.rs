@@ -6,7 +6,10 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tokio::time::timeout;
 use xalog_log::Incarnation;
 
-use super::{election::has_quorum, member::GroupMember};
+use super::{
+    election::{Election, has_quorum},
+    member::GroupMember,
+};
 use crate::{
     adoption::adopt_latest_log,
     error::{Result, fail},
@@ -14,7 +17,6 @@ use crate::{
     protocol::{Link, LocalPeer, ReplicaStatus, Request},
     startup::Statuses,
     state::Member,
-    tuning::{VOTE_TIMEOUT, extend_timeout},
 };
 
 impl GroupMember {
@@ -31,8 +33,9 @@ impl GroupMember {
         tracing::info!(epoch, "starting an election");
         let mirror = follower.clone();
         let own_link = Link::new(LocalPeer::create(environment, move |call| mirror.handle_call(call)), epoch);
-        let vote_timeout = extend_timeout(VOTE_TIMEOUT, self.election.lock().get_failed_election_count());
+        let vote_timeout = self.election.lock().get_vote_timeout();
         let Ok(votes) = timeout(vote_timeout, self.collect_votes(&own_link, status)).await else {
+            self.election.modify(Election::record_vote_timeout);
             fail!(Unreachable, "no quorum has voted within {vote_timeout:?}")
         };
         let (own_vote, votes) = votes?;

@@ -3,7 +3,7 @@
 //! It has no I/O, clock or random source. Time is counted in ticks of the member's own thread, so a
 //! member that was paused or starved does not take its own delay for the silence of another.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use xalog_log::{LogTip, StoreId, get_epoch_counter};
@@ -13,9 +13,9 @@ use crate::{
     protocol::{MirrorPhase, MirrorSummary, ReplicaStatus},
     state::{Member, Membership},
     tuning::{
-        CANDIDATE_DELAY_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT, MAX_LAG_TICKS,
-        PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS, STALLED_FOLLOWER_TICKS,
-        SYNC_TIMEOUT_TICKS,
+        CANDIDATE_DELAY_TICKS, CHECKPOINT_TIMEOUT_TICKS, ELECTION_TIMEOUT_TICKS, MAX_FAILED_ELECTION_COUNT,
+        MAX_LAG_TICKS, PREPARATION_TIMEOUT_TICKS, QUORUM_TIMEOUT_TICKS, RECOVERY_TIMEOUT_TICKS,
+        STALLED_FOLLOWER_TICKS, SYNC_TIMEOUT_TICKS, VOTE_TIMEOUT, extend_timeout,
     },
 };
 
@@ -26,8 +26,10 @@ pub enum LogPhase {
     Recovering,
     /// The log is idle, or waits for a follower.
     Waiting,
-    /// It has records but has sent no batch of them, as while it allocates a segment.
+    /// It has records but has sent no batch of them.
     Preparing,
+    /// The same, while the segment of the next batch does not exist.
+    Allocating,
     /// A follower has confirmed a batch that it has not synced.
     Syncing,
 }
@@ -52,6 +54,8 @@ pub struct Heartbeat {
     pub grants_pre_vote: bool,
     /// See [`MemberReport::has_caught_up`].
     pub has_caught_up: bool,
+    /// Of a follower: it has allocated the segment of the batch after its tip.
+    pub has_next_segment: bool,
     /// The leader whose step-down the sender would notice without a timeout.
     pub leader_id: Option<u64>,
     /// The sender was chosen in a leadership transfer.
@@ -141,9 +145,16 @@ pub struct Election {
     /// A tip of the leader that this follower has not reached since it heard of it.
     awaited_tip: Option<RecentTip>,
     has_caught_up: bool,
+    has_next_segment: bool,
+    /// Of a leader: for how long its checkpoint has been overdue, if it is.
+    overdue_tick_count: Option<u32>,
+    /// If a checkpoint takes longer than this on every member, one must eventually be allowed to finish.
+    checkpoint_timeout_tick_count: u32,
     slow_recovery_tick_count: u32,
     /// Since a leader last recovered.
     failed_election_count: u32,
+    /// Of those, the ones whose votes took too long.
+    vote_timeout_count: u32,
     step_down_reason: &'static str,
     serial_number: u64,
     election_count: u64,
@@ -164,8 +175,12 @@ impl Election {
             recent_tip: None,
             awaited_tip: None,
             has_caught_up: false,
+            has_next_segment: false,
+            overdue_tick_count: None,
+            checkpoint_timeout_tick_count: CHECKPOINT_TIMEOUT_TICKS,
             slow_recovery_tick_count: 0,
             failed_election_count: 0,
+            vote_timeout_count: 0,
             step_down_reason: "",
             serial_number: 0,
             election_count: 0,
@@ -176,8 +191,18 @@ impl Election {
         self.role == MemberRole::Leader
     }
 
-    pub fn get_failed_election_count(&self) -> u32 {
-        self.failed_election_count
+    /// The others wait this long for a candidate whose disk has stalled. So only a timeout extends it, and it never
+    /// exceeds the time without a leader by more than [`VOTE_TIMEOUT`].
+    pub fn get_vote_timeout(&self) -> Duration {
+        extend_timeout(VOTE_TIMEOUT, self.vote_timeout_count)
+    }
+
+    pub fn record_vote_timeout(&mut self) {
+        self.vote_timeout_count = self.vote_timeout_count.saturating_add(1);
+    }
+
+    fn reset_failure_counts(&mut self) {
+        (self.slow_recovery_tick_count, self.failed_election_count, self.vote_timeout_count) = (0, 0, 0);
     }
 
     pub fn get_status(&self) -> &ReplicaStatus {
@@ -211,6 +236,7 @@ impl Election {
             role: self.role,
             grants_pre_vote: self.grants_pre_vote(),
             has_caught_up: self.has_caught_up,
+            has_next_segment: self.has_next_segment,
             leader_id: self.leader_id,
             is_successor: self.successor_id == Some(self.status.id),
             successor_id: self.successor_id,
@@ -273,7 +299,7 @@ impl Election {
                 *known_tip = heartbeat.status.tip.map(|tip| RecentTip { tip, age_tick_count: 0 });
             }
             if heartbeat.status.tip.is_some_and(|tip| tip.incarnation == heartbeat.status.promised_epoch) {
-                (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
+                self.reset_failure_counts();
             }
         }
     }
@@ -296,8 +322,8 @@ impl Election {
 
     pub fn advance_tick(&mut self) {
         let peer_counts = self.peers.values_mut().map(|peer| &mut peer.unresponsive_tick_count);
-        for tick_count in peer_counts.chain([&mut self.unresponsive_tick_count, &mut self.stalled_tick_count])
-        {
+        let own_counts = [&mut self.unresponsive_tick_count, &mut self.stalled_tick_count];
+        for tick_count in peer_counts.chain(own_counts).chain(&mut self.overdue_tick_count) {
             *tick_count = tick_count.saturating_add(1);
         }
         self.recent_tip.take_if(|recent| {
@@ -328,7 +354,20 @@ impl Election {
                     self.step_down("its recovery takes too long");
                 }
                 (LogPhase::Syncing, SYNC_TIMEOUT_TICKS..) => self.step_down("a sync of its log has stalled"),
-                (LogPhase::Preparing, PREPARATION_TIMEOUT_TICKS..) => self.step_down("its log cannot grow"),
+                (LogPhase::Allocating, SYNC_TIMEOUT_TICKS..)
+                    if self
+                        .list_followers()
+                        .any(|peer| peer.has_next_segment && peer.status.tip == self.status.tip) =>
+                {
+                    self.step_down("the allocation of a segment has stalled");
+                }
+                (LogPhase::Preparing | LogPhase::Allocating, PREPARATION_TIMEOUT_TICKS..) => {
+                    self.step_down("its log cannot grow");
+                }
+                _ if self.overdue_tick_count >= Some(self.checkpoint_timeout_tick_count) => {
+                    self.checkpoint_timeout_tick_count = self.checkpoint_timeout_tick_count.saturating_mul(2);
+                    self.step_down("its checkpoint has stalled");
+                }
                 _ => {}
             }
         }
@@ -414,9 +453,17 @@ impl Election {
         self.set_status(status);
     }
 
+    pub fn observe_allocation(&mut self, has_next_segment: bool) {
+        self.has_next_segment = has_next_segment;
+    }
+
+    pub fn observe_checkpoint(&mut self, is_overdue: bool) {
+        self.overdue_tick_count = is_overdue.then(|| self.overdue_tick_count.unwrap_or(0));
+    }
+
     pub fn become_leader(&mut self, status: ReplicaStatus) {
         (self.role, self.leader_id, self.log_phase) = (MemberRole::Leader, None, LogPhase::Recovering);
-        (self.unresponsive_tick_count, self.stalled_tick_count) = (0, 0);
+        (self.unresponsive_tick_count, self.stalled_tick_count, self.overdue_tick_count) = (0, 0, None);
         self.set_status(status);
     }
 
@@ -426,7 +473,7 @@ impl Election {
             (self.log_phase, self.stalled_tick_count) = (log_phase, 0);
         }
         if self.is_leader() {
-            (self.slow_recovery_tick_count, self.failed_election_count) = (0, 0);
+            self.reset_failure_counts();
         }
         self.set_status(status);
     }
@@ -645,6 +692,45 @@ mod tests {
         assert!(group.run_ticks(1000, |sender, recipient| sender != 2 && recipient != 2).is_empty());
         assert!(group.0[0].is_leader());
         assert_eq!(group.run_ticks(2, |_, _| true), [2]);
+    }
+
+    #[test]
+    fn a_leader_with_a_stalled_allocation_steps_down_early_only_if_a_follower_has_the_segment() {
+        for (has_next_segment, timeout_tick_count) in
+            [(true, SYNC_TIMEOUT_TICKS), (false, PREPARATION_TIMEOUT_TICKS)]
+        {
+            let mut group = Group::new();
+            group.0[1].observe_allocation(has_next_segment);
+            group.set_log_phase(0, LogPhase::Allocating);
+            assert!(group.run_ticks(timeout_tick_count - 1, |_, _| true).is_empty());
+            assert_eq!(group.run_ticks(2, |_, _| true), [2]);
+        }
+    }
+
+    #[test]
+    fn the_timeout_of_an_overdue_checkpoint_doubles() {
+        let mut group = Group::new();
+        for factor in [1, 2, 4] {
+            group.0[0].become_leader(group.0[0].status.clone());
+            group.set_log_phase(0, LogPhase::Waiting);
+            // A checkpoint that is published in time starts the count again.
+            for is_overdue in [true, false, true] {
+                group.0[0].observe_checkpoint(is_overdue);
+                assert!(group.run_ticks(factor * CHECKPOINT_TIMEOUT_TICKS - 1, |_, _| true).is_empty());
+            }
+            assert_eq!(group.run_ticks(2, |_, _| true), [2]);
+        }
+    }
+
+    #[test]
+    fn only_timeouts_extend_the_wait_for_a_candidate() {
+        let mut group = Group::new();
+        (0..5).for_each(|_| group.0[1].abandon_election());
+        assert_eq!(group.0[1].get_vote_timeout(), VOTE_TIMEOUT);
+        group.0[1].record_vote_timeout();
+        assert_eq!(group.0[1].get_vote_timeout(), 2 * VOTE_TIMEOUT);
+        group.run_ticks(1, |_, _| true);
+        assert_eq!(group.0[1].get_vote_timeout(), VOTE_TIMEOUT);
     }
 
     #[test]

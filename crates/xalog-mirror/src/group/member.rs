@@ -142,9 +142,14 @@ impl GroupMember {
         loop {
             // A follower whose disk has stalled waits here, and so does not become a candidate.
             let mirror = follower.clone();
-            let status = run_blocking(environment, move || Ok(mirror.get_status())).await?;
+            let job = move || Ok((mirror.get_status(), mirror.get_replica().get_manifest()));
+            let (status, manifest) = run_blocking(environment, job).await?;
+            let has_next_segment = manifest
+                .zip(status.tip)
+                .is_some_and(|(manifest, tip)| manifest.segments.contains_key(&tip.next_batch.segment));
             let latest_promise = self.election.modify(|election| {
                 election.observe_follower(status.clone());
+                election.observe_allocation(has_next_segment);
                 election.start_election()
             });
             let Some(latest_promise) = latest_promise else {
@@ -196,7 +201,11 @@ impl GroupMember {
             loop {
                 if let Some(set) = &set {
                     let (status, log_phase) = set.describe_leader(member.process_id);
-                    member.election.modify(|election| election.observe_leader(status, log_phase));
+                    let is_overdue = engine.is_checkpoint_overdue();
+                    member.election.modify(|election| {
+                        election.observe_leader(status, log_phase);
+                        election.observe_checkpoint(is_overdue);
+                    });
                 }
                 // The engine learns of its log's failure on a request thread, which a sync may have stalled.
                 tokio::select! {

@@ -1,6 +1,6 @@
 //! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
@@ -9,7 +9,7 @@ use xalog_engine::{Engine, EngineOptions, mirroring::FIRST_VOTE_TIME_PROPERTY};
 use xalog_mirror::{
     MirrorError,
     group::{MEMBER_COUNT, MemberRole},
-    protocol::{Link, ReplicaStatus, Request},
+    protocol::{Link, Peer, ReplicaStatus, Request},
 };
 use xalog_platform::{
     simulated_disk::SimulatedDisk,
@@ -239,6 +239,32 @@ impl Fixture {
         disk.crash_process();
         self.start_process(index, &disk);
     }
+
+    /// Returns the snapshot of the retained follower, which alone has confirmed the commit. The other is isolated.
+    async fn commit_after_memory_snapshot(&mut self) -> (MemberProcess, (Host, Arc<dyn Peer>)) {
+        sleep(Duration::from_secs(5)).await;
+        // The paused process and its disk are the snapshot. A copy runs on in their place.
+        let address = format_address(RETAINED_INDEX);
+        self.processes[RETAINED_INDEX].pause_tasks();
+        let listener = self.network.0.lock().listeners[&address].clone();
+        let disk = listener.0.disk.fork(self.seed);
+        disk.crash_process();
+        let snapshot = self.start_process(RETAINED_INDEX, &disk);
+        // Ends the leader's stream to the paused process.
+        self.isolate_member(RETAINED_INDEX);
+        sleep(Duration::from_secs(1)).await;
+        self.network.0.lock().cut_links.clear();
+        self.wait_for_admission(RETAINED_INDEX).await;
+        self.isolate_member(REMOVED_INDEX);
+        commit_value(&self.leader_engine, "row", 1).await;
+        (snapshot, listener)
+    }
+
+    fn restore_memory_snapshot(&mut self, snapshot: MemberProcess, listener: (Host, Arc<dyn Peer>)) {
+        self.processes[RETAINED_INDEX] = snapshot;
+        self.network.0.lock().listeners.insert(format_address(RETAINED_INDEX), listener);
+        self.processes[RETAINED_INDEX].resume_tasks();
+    }
 }
 
 /// An open bug: `journal/bugs/k11-memory-snapshot-keeps-admission.md`.
@@ -246,29 +272,13 @@ impl Fixture {
 #[should_panic(expected = "an acknowledged record is lost")]
 fn member_that_is_restored_from_a_memory_snapshot_does_not_vote() {
     run_schedule(async |mut fixture| {
-        sleep(Duration::from_secs(5)).await;
-        // The paused process and its disk are the snapshot. A copy runs on in their place.
-        let address = format_address(RETAINED_INDEX);
-        fixture.processes[RETAINED_INDEX].pause_tasks();
-        let listener = fixture.network.0.lock().listeners[&address].clone();
-        let disk = listener.0.disk.fork(fixture.seed);
-        disk.crash_process();
-        let snapshot = fixture.start_process(RETAINED_INDEX, &disk);
-        // Ends the leader's stream to the paused process.
-        fixture.isolate_member(RETAINED_INDEX);
-        sleep(Duration::from_secs(1)).await;
-        fixture.network.0.lock().cut_links.clear();
-        fixture.wait_for_admission(RETAINED_INDEX).await;
-        fixture.isolate_member(REMOVED_INDEX);
-        commit_value(&fixture.leader_engine, "row", 1).await;
+        let (snapshot, listener) = fixture.commit_after_memory_snapshot().await;
         let (epoch, sequence) =
             (fixture.leader_engine.get_log().get_incarnation(), fixture.leader_engine.get_durable_sequence());
 
         fixture.isolate_member(LEADER_INDEX);
         fixture.processes[LEADER_INDEX].host.disk.crash_process();
-        fixture.processes[RETAINED_INDEX] = snapshot;
-        fixture.network.0.lock().listeners.insert(address, listener);
-        fixture.processes[RETAINED_INDEX].resume_tasks();
+        fixture.restore_memory_snapshot(snapshot, listener);
         if let Ok(successor) =
             timeout(Duration::from_secs(20), fixture.later_leaderships.select_next_some()).await
         {
@@ -276,6 +286,18 @@ fn member_that_is_restored_from_a_memory_snapshot_does_not_vote() {
             let has_record = log.get_manifest().contains_point(epoch, sequence, log.get_tip().sequence);
             assert!(has_record, "an acknowledged record is lost");
         }
+    });
+}
+
+/// The restored member has less than it has confirmed, and only the leader knows that.
+#[test]
+fn leader_revokes_the_admission_of_a_member_that_is_restored_from_a_memory_snapshot() {
+    run_schedule(async |mut fixture| {
+        let (snapshot, listener) = fixture.commit_after_memory_snapshot().await;
+        // Without a witness, the member is not admitted again.
+        fixture.restore_memory_snapshot(snapshot, listener);
+        sleep(Duration::from_secs(10)).await;
+        assert!(!fixture.get_status(RETAINED_INDEX).await.is_admitted, "the restored member stays admitted");
     });
 }
 
@@ -292,9 +314,7 @@ fn group_recovers_from_an_empty_member_and_a_restart() {
     });
 }
 
-/// An open bug: `journal/bugs/stalled-index-volume-keeps-leader.md`.
 #[test]
-#[should_panic(expected = "a leader without checkpoints stays")]
 fn leader_whose_checkpoints_stall_is_replaced() {
     run_schedule(async |mut fixture| {
         let _hold = fixture.processes[LEADER_INDEX].host.scheduler.hold_point("checkpoint.after_flush");
@@ -330,9 +350,7 @@ fn group_recovers_from_a_restart_during_a_replacement() {
     });
 }
 
-/// An open bug: `journal/bugs/k93-stalled-allocation-delays-failover.md`.
 #[test]
-#[should_panic(expected = "the failover is late")]
 fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;

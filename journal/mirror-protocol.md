@@ -9,9 +9,9 @@ A mirror's directory is a physical copy: the same batches at the same offsets, t
 **Startup**
 
 1. Ask the mirrors in the flags and in the latest membership that any copy has, until all have answered or are dropped. A mirror that has promised a later epoch than that membership's adds the members of its own.
-2. If the node's own disk is empty, damaged, promoted, restored or visibly old, require every member to be admitted, with a promise no older than the latest log. A member's promise of a later epoch shows that the disk is old, unless the node has stored that epoch as its own. Otherwise require a witness, unless no member was ever admitted, and wait for the drop of each member that has lost its copy.
+2. If the node's own disk is empty, damaged, promoted, restored or visibly old, require every member to be admitted, with a promise no older than the latest log. A member's promise of a later epoch shows that the disk is old, unless the node has stored that epoch as its own. Otherwise require a witness, unless no member was ever admitted, and wait for the drop of each member that has lost its copy. A dropped member that is still listed takes part if it is the only witness.
 3. Choose an epoch above every promise. Each mirror durably promises to refuse earlier epochs, unless its promise or its membership has changed meanwhile. Then ask again that all promises still hold.
-4. A damaged node appends its intact batches that continue the latest log to that mirror. Adopt the latest log. Records that it lacks stop the startup, before step 3 too, unless they are provably unacknowledged: they are on the node's disk, in an epoch that the latest log shares; no header shows them confirmed; the membership is unchanged; and every member has answered with an intact copy.
+4. A damaged node appends its intact batches that continue the latest log to that mirror. Adopt the latest log. Other records that it lacks stop the startup, before step 3 too.
 5. Write the epoch's first batch, and serve once an admitted mirror has it.
 
 **Writing.** The writer sends a batch to the mirrors, writes and syncs it, and takes the next without waiting for a reply. It stops while 32 batches or 8 MiB are unconfirmed. A batch is durable once it is synced locally and a mirror that counts has confirmed it or a later one.
@@ -39,7 +39,7 @@ Each mirror gets its batches on a TCP or TLS connection of their own, to the por
 Assume that after one copy has lost data, no other does until all mirrors count again.
 
 - **No acknowledged record is lost.** It is on the node and on a member. Startup reads the node's disk and every member, so at least one of the two still has it. A log that ranks higher either is a longer one of the same epoch, or belongs to a later epoch, whose startup had adopted the record by the same argument. A former member's records are on a current one before it leaves the list, and a startup that reaches any member learns of every mirror that has counted.
-- **Unconfirmed batches are harmless.** A confirmation names a tip and releases nothing after it, and a mirror's log has no gaps, so what is acknowledged is a prefix of both logs. A batch header proves only the local sync of the batches before it. After a crash the node's log may be up to 32 batches longer than any mirror's, and a mirror's one batch longer than the node's. A startup adopts such a tail whole, and reveals it only after a mirror has confirmed the new epoch's first batch, which follows it. Otherwise the new epoch outranks it.
+- **Unconfirmed batches are harmless.** A confirmation names a tip and releases nothing after it, and a mirror's log has no gaps, so what is acknowledged is a prefix of both logs. A batch header proves only the local sync of the batches before it. After a crash the node's log may be up to 32 batches longer than any mirror's, and a mirror's one batch longer than the node's. A startup adopts such a tail whole, and reveals it only after a mirror has confirmed the new epoch's first batch, which follows it. If another directory has started without it, the node's disk is refused.
 - **No stale read.** A confirmed append that was sent after the request arrived shows that no successor was serving when the request arrived.
 - **Two nodes never both acknowledge.** The old node needs a member's confirmation, and the new one serves only after all members have promised at one time. What a member confirmed before its promise is in the log that it reported with it. If a member forgets its promise, the node uses it only after a witness has answered.
 
@@ -52,4 +52,3 @@ These cases are outside the argument. Each takes two faults or mistakes, or an a
 | The node's disk is damaged, and the only mirror that had a record is rolled back | The node refuses to start if its disk shows a later confirmed batch: one that 32 batches or the marker of an idle log follow. It keeps a shorter tail that is intact. A damaged last batch looks like a torn one. |
 | A replaced node runs, and reaches a mirror that its successor dropped and cannot reach, or a witness that was [rolled back to its last confirmation](bugs/k8-mirror-rolled-back-to-replacement.md) | Both acknowledge, and neither overwrites the other. |
 | A mirror was dropped while it was unreachable, is not emptied, and is promoted or used by an old or empty disk before the node reaches it | They serve their old state, until a client marks the store stale. |
-| A node and its mirrors are all rolled back or copied, and the node's newer disk later starts with those mirrors | It is refused, unless all that it has in addition is fewer than 33 batches of one epoch, directly before a crash. Those look like an unconfirmed tail. |

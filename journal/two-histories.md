@@ -17,7 +17,7 @@ Both have one cause: the protocol's conclusions ("a diverged tail was never ackn
 | A new timeline ID at each command that overrides the protocol | Not built. It detects only declared forks: not a copied pair, a rolled-back pair, or a fork that 890b57d made. It also needs new stored state. |
 | **Refuse, unless the copies at hand prove the records unacknowledged** | Chosen. It needs only the incarnation lists and batch headers that exist. |
 
-A mirror's records are never discarded. The node's are, if their epoch is in the latest log, no header shows them confirmed, the membership is unchanged, and every member has answered intact. The cost is a refusal where a tail was harmless: in 15,064 simulated schedules, 10 of 793 old node disks had to be emptied, and none of 239 old mirrors.
+A mirror's records are never discarded. Until [that lost a commit](bugs/k7-short-tail-is-discarded.md), the node's were, if their epoch is in the latest log, no header shows them confirmed, the membership is unchanged, and every member has answered intact. The cost is a refusal where a tail was harmless: in 15,064 simulated schedules, 10 of 793 old node disks had to be emptied, and none of 239 old mirrors.
 
 The operator names the history to discard by moving its directory aside. A `--discard` flag would save the copy, but must install a lower-ranked log over a higher one, and destroys the records that the operator needs for the repair.
 

@@ -9,4 +9,13 @@ Scripts: none (K37)
 - **Tried:** 0.2.0 took remains of the batch for evidence, and needed the operator only if none were left. That [let a replaced node serve old rows](k6-image-with-torn-batch.md), so now any damage to that batch needs the operator. A second mirror that counts avoids it.
 - **Test:** `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, `the_only_mirror_is_repaired_after_damage_to_its_last_batch`, which is expected to fail.
 
-K37 lists two more refusals, which have no test here. An old node's disk with unconfirmed last records is refused if the mirrors have changed since; that is a promised guard, because a dropped mirror may have confirmed them. And `add-mirror` can demand an empty directory after a failed startup of a node without mirrors, which was not checked again.
+## Proof
+
+The node N sends the batch b to its only mirror M, gets the confirmation, and loses the connection.
+
+- **A.** M stops. One sector of b reverts to its earlier content, as after a lost write. M restarts.
+- **B.** An image of M is taken during the write of b, before that sector. A successor fences M and commits. M restarts on the image.
+
+N and M's disk are equal in both, and N must not serve in B. A receipt that M syncs after b would move the problem to the receipt, at twice the latency. Damage that no torn write could leave, such as one flipped bit, could be told from B only by assuming what an unwritten sector of a recycled segment holds, and how a device tears a write. No fix is left to try.
+
+K37 lists two more refusals. An old node's disk with unconfirmed last records is refused if another has served since, because [they may have been acknowledged](k7-short-tail-is-discarded.md). And `add-mirror` can demand an empty directory after a failed startup of a node without mirrors, which was not checked again.

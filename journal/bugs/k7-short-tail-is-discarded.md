@@ -9,6 +9,17 @@ Scripts: mirrors/known-k7-short-tail-is-discarded (K7), core1/damaged-identity-h
 - **Fix:** after the promises, the node appends its intact batches that continue the latest log to that mirror, and only then fetches the snapshot. Keeping them is right whether or not they were acknowledged. If damage lies between them and the mirror's tip, the start fails. A node that has lost its identity takes the salt from a mirror; before, it saw none of its batches and overwrote any number. Always refusing would have made every damaged start after a crash under load manual.
 - **Test:** `crates/xalog-simulation/tests/simulation/mirror_evidence.rs`, `a_damaged_node_keeps_the_intact_batches_that_its_mirror_lacks`.
 
-K7 had two more triggers, which remain: every mirror is rolled back and a node has started on them since, or a wrong `admit-member`. The newer disk then has up to 32 batches without a marker that a later epoch has superseded. Every ordinary failover under load leaves the same bytes, where those batches were never acknowledged, and they cannot be merged. Refusing them would make the return of each old leader manual.
+## A newer disk after a start on older ones
 
-The first of these is `a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks` in `crates/xalog-simulation/tests/simulation/mirror_open_bugs.rs`, which is expected to fail. The wrong `admit-member` has no test.
+Every mirror is rolled back, and a node has started on them since. The newer disk then has up to 32 batches without a marker that a later epoch has superseded. A replaced node with unconfirmed batches has the same bytes, so they were discarded.
+
+The first verdict, that refusing them would make every failover manual, holds only for a group. A node with mirrors always adopts its own tail, unless another directory has served since, and that takes an operator anyway. So its start now refuses every superseded record, and changes neither copy. The cost: a replaced node that had unconfirmed records must be emptied before it takes the store back. `membership.pml` has the new rule, and the test is `a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks` in `mirror_witness.rs`.
+
+## What remains, in a group
+
+A leads, and C is cut off. A's last batch b has no marker, and A crashes.
+
+- **One.** B never received b. B and C elect a leader, and A returns.
+- **Two.** B confirmed b, and A acknowledged it. B is rolled back to the moment before b, and the operator runs `admit-member --accept-data-loss-risk` on it. B and C elect a leader, and A returns.
+
+If B restarts and is admitted by hand in One too, all disks and messages are equal, and A discards b in both. The operator has then stated that B lost nothing. The same pair exists without that command if A's two followers are rolled back and all three vote, with an old disk of A. That looks like any failover under load, where a refusal would leave the group with two members until an operator comes. Saving each discarded tail in a file would not restore the commit, since the successor has reused its keys and sequence numbers. No fix is left to try. The group's case has no test.

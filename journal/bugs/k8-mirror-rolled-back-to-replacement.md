@@ -25,3 +25,5 @@ The same pair covers three neighbours:
 - S has dropped M with the risk accepted, and cannot reach it.
 
 A group has no such case, because a restarted member needs both others.
+
+A second review looked for evidence outside M's disk. S could call N, but must start while N is lost, and N cannot be reached in B. N could demand the same process of M, but A restarts it too. No fix is left to try.

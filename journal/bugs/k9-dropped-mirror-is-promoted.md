@@ -17,3 +17,5 @@ The only mirror M stops at time t.
 - **B.** The operator drops M, and the node commits, alone or with a new mirror. Then it is lost.
 
 M's directory is the same in both, and the only address in it is its own. So `promote` does the same in both, and must succeed in A. A flag for every such promotion would say nothing that the command does not.
+
+A second review considered storing the node's address on the mirror, for `promote` to ask. The node is lost in both executions, so nothing answers. Refusing the drop until the mirror has been told would stop the store for good when its only mirror dies. No fix is left to try.

@@ -181,14 +181,11 @@ hidden byte base, latest, answers, base_members[2];
 #else
 #define CAN_FENCE_SUCCESSOR(n) (IS_WITNESS(n, 0) || IS_WITNESS(n, 1) || (IS_ABSENT_OR_NEW(n, 0) && IS_ABSENT_OR_NEW(n, 1)))
 #endif
-#define LACKS_TAIL(n, m) (copy[n].members[m] == 0 || (HAS_ANSWERED(m) && copy[m].id == copy[n].members[m]))
-#ifdef WITHOUT_UNCHANGED_MEMBERSHIP
-#define NEEDED_CONFIRMATION(n) (copy[n].members[0] + copy[n].members[1] > 0)
+#ifdef WITHOUT_NODE_HISTORY_CHECK
+#define MAY_OVERWRITE_NODE(n) 1
 #else
-#define NEEDED_CONFIRMATION(n) (copy[n].members[0] + copy[n].members[1] > 0 && base == n)
+#define MAY_OVERWRITE_NODE(n) CONTAINS(copy[latest].records, copy[n].records)
 #endif
-#define MAY_OVERWRITE_NODE(n) (CONTAINS(copy[latest].records, copy[n].records) || \
-  ((copy[latest].epochs >> (copy[n].records & 7) & 1) && NEEDED_CONFIRMATION(n) && LACKS_TAIL(n, 0) && LACKS_TAIL(n, 1)))
 
 inline ask_mirror(m) {
   base = (HAS_ANSWERED(m) && copy[m].version > copy[base].version -> m : base);

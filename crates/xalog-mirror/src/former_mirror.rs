@@ -4,13 +4,13 @@
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use xalog_engine::Engine;
-use xalog_log::LogTip;
 
 use crate::{
     error::{MirrorError, Result, fail},
     history::History,
     node::MirroredNode,
-    protocol::{Link, Request},
+    protocol::{Link, ReplicaStatus, Request},
+    replica::Replica,
     state::{FormerMember, Member, Membership},
     tuning::{FORMER_MEMBER_TIMEOUT, REMOVAL_RETRY_DELAY},
 };
@@ -63,24 +63,31 @@ async fn notify_removal(
         .map(drop)
 }
 
-/// Precedes a start without mirrors, of a log that ends at `own_tip`. Fails if a former mirror answers, has been added
-/// again since this disk's `membership`, and continues its log.
+/// Precedes a start without mirrors, of the intact `replica`. Fails if the directory at a former mirror's address has a
+/// later version than this disk's `membership`, and continues its log. That history identifies the store. The
+/// directory's ID does not matter, because the operator may have emptied it before adding it again.
 pub async fn check_former_members(
     node: &MirroredNode,
     membership: &Membership,
-    own_tip: LogTip,
+    replica: &Replica,
 ) -> Result<()> {
+    let Some(own_tip) = replica.get_tip() else { return Ok(()) };
+    let continues_log = |ReplicaStatus { incarnations, reached_tip, .. }: &ReplicaStatus| {
+        // A damaged manifest lists no incarnation.
+        reached_tip.is_some_and(|tip| tip.incarnation == own_tip.incarnation && tip >= own_tip)
+            || History::from_tip(incarnations, *reached_tip).is_some_and(|later| later.contains_tip(own_tip))
+    };
     let check_member = async |FormerMember { member: Member { address, .. }, .. }: &FormerMember| {
-        let link = node.connect(address, 0)?;
-        if let Ok(Ok(status)) = timeout(FORMER_MEMBER_TIMEOUT, link.call_for_status(Request::GetStatus)).await
-            && status.has_joined()
+        let (link, salt) = (node.connect(address, 0)?, replica.get_identity().map(|identity| identity.salt));
+        let reply = timeout(FORMER_MEMBER_TIMEOUT, link.call_for_status(Request::InspectCopy { salt })).await;
+        if let Ok(Ok(status)) = reply
             && status.membership.version > membership.version
-            && History::from_tip(&status.incarnations, status.tip)
-                .is_some_and(|later| later.contains_tip(own_tip))
+            && continues_log(&status)
         {
             fail!(
                 Incomplete,
-                "{:?} is older than the store's mirror {address}; pass --mirror {address} to catch up from it",
+                "{:?} is older than the store's mirror {address}; pass --mirror {address} to catch up from it, or \
+                 stop that mirror to give up the later records",
                 node.data_directory
             );
         }

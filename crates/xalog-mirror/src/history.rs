@@ -125,7 +125,7 @@ pub fn check_discarded_tail(replica: &Replica, snapshot: &Snapshot) -> Result<()
     Ok(())
 }
 
-/// Returns a point of the node's copy that `latest` lacks, unless the node never acknowledged it.
+/// Returns a point of the node's copy that `latest` lacks, unless the startup can append it to `latest`.
 /// `has_all_confirmations` says that `latest` includes every record that a mirror has confirmed to it.
 fn find_node_conflict(
     replica: &Replica,
@@ -146,12 +146,10 @@ fn find_node_conflict(
     let Some(last_record) = last_record.filter(|point| !latest.contains_point(*point)) else {
         return Ok(None);
     };
-    // A node serves only after its first batch is confirmed, and every later startup adopts that batch.
-    let is_tail_of_shared_incarnation = latest.find_end_sequence(last_record.incarnation).is_some();
-    let is_unacknowledged = is_tail_of_shared_incarnation
-        && has_all_confirmations
-        && find_lost_confirmed_point(scanner, latest)?.is_none();
-    Ok((!is_unacknowledged).then_some(last_record))
+    // Only the tail of a damaged copy can continue the latest log, and `save_intact_tail` keeps it. A tail that a
+    // later incarnation has superseded may be acknowledged, because that one may have started on old disks.
+    let continues_latest = latest.incarnations.last().is_some_and(|last| last.id == last_record.incarnation);
+    Ok((!(continues_latest && has_all_confirmations)).then_some(last_record))
 }
 
 /// Fails unless the latest of a startup's copies may overwrite all others. `own_membership` is the one

@@ -369,14 +369,42 @@ impl Startup<'_> {
         self.await_mirrors(base, statuses, reasons.collect())
     }
 
-    /// Waits for the operator if a successor of this node could go on serving.
-    fn check_promises(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
+    /// Whether a successor of this node could go on serving, although the mirrors of `statuses` promise.
+    fn lacks_witness(&self, base: &Membership, statuses: &Statuses) -> bool {
         // A stopped node loses its last mirror only with the risk accepted.
         let is_risk_accepted =
             self.node.accepts_split_brain_risk() || self.state.list_remaining_addresses().is_empty();
-        if is_risk_accepted
-            || self.survey_promises(base, statuses).is_none_or(|survey| survey.can_supersede_successor())
-        {
+        !is_risk_accepted
+            && self.survey_promises(base, statuses).is_some_and(|survey| !survey.can_supersede_successor())
+    }
+
+    /// A dropped member stays listed while the others lag, and may be the only one that has the confirmed batches.
+    /// If it is the missing witness, this adds it to `statuses`, so that it promises too, and returns its address.
+    async fn add_dropping_witness(&self, base: &Membership, statuses: &mut Statuses) -> Option<String> {
+        let salt = self.replica.get_identity().map(|identity| identity.salt);
+        for Member { address, id } in &base.members {
+            if statuses.contains_key(address)
+                || statuses.values().any(|status| status.id == *id)
+                || !self.lacks_witness(base, statuses)
+            {
+                continue;
+            }
+            let link = self.node.connect(address, 0).ok()?;
+            let Ok(status) = self.call_mirror(&link, Request::InspectCopy { salt }).await else { continue };
+            if status.id == *id && status.is_admitted && status.membership.version <= base.version {
+                statuses.insert(address.clone(), status);
+                if self.survey_promises(base, statuses).is_some_and(|survey| survey.has_witness) {
+                    return Some(address.clone());
+                }
+                statuses.remove(address);
+            }
+        }
+        None
+    }
+
+    /// Waits for the operator if a successor of this node could go on serving.
+    fn check_promises(&self, base: &Membership, statuses: &Statuses) -> Result<()> {
+        if !self.lacks_witness(base, statuses) {
             return Ok(());
         }
         let reasons = base.members.iter().map(|member| (member.address.clone(), NO_WITNESS_REASON.into()));
@@ -390,13 +418,12 @@ impl Startup<'_> {
         if !statuses.is_empty() && statuses.values().all(|status| status.is_admitted) {
             self.replica.check_segment_lengths()?;
         }
+        let dropping_address = self.add_dropping_witness(&base, &mut statuses).await;
         self.check_completeness(&base, &statuses)?;
         self.check_promises(&base, &statuses)?;
         self.check_lost_members(&base, &statuses)?;
-        if let Some(own_tip) =
-            self.replica.get_tip().filter(|_| statuses.is_empty() && base.members.is_empty())
-        {
-            check_former_members(self.node, &self.state.membership, own_tip).await?;
+        if statuses.is_empty() && base.members.is_empty() {
+            check_former_members(self.node, &self.state.membership, &self.replica).await?;
         }
         let store_id = self.get_store_id().expect("a complete copy names its store");
         let own_floor = self.replica.get_manifest().map_or(0, |manifest| manifest.get_incarnation_floor());
@@ -436,6 +463,7 @@ impl Startup<'_> {
         adopt_latest_log(self.node, &self.replica, &Link { epoch, ..self.replica.connect() }, &statuses)
             .await?;
 
+        statuses.retain(|address, _| Some(address) != dropping_address.as_ref());
         let state = ReplicaState { own_epochs, ..self.plan_state(base, &statuses, epoch) };
         self.store_state(state.clone()).await?;
         Ok(Agreement { epoch, state, statuses })

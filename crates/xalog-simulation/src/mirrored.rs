@@ -54,7 +54,8 @@ impl World {
         let image = deployment.node_images.choose(&mut self.random).cloned();
         let event = match (self.random.random_range(0..6), image) {
             (0, Some((image, mirror_change_count))) => {
-                deployment.node_image_change_count = Some(mirror_change_count);
+                // This loss itself supersedes no record of the image.
+                deployment.node_image_change_count = Some(mirror_change_count + 1);
                 self.disk = image.fork(self.random.random());
                 "the node returns old"
             }
@@ -81,6 +82,7 @@ impl World {
             }
         };
         deployment.is_redundant = false;
+        deployment.mirror_change_count += 1;
         deployment.record_event(event);
         Ok(())
     }

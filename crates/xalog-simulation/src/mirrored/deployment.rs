@@ -69,7 +69,7 @@ pub struct Deployment {
     pub node_images: Vec<(SimulatedDisk, usize)>,
     /// That count, if the node's disk is such an image.
     pub node_image_change_count: Option<usize>,
-    /// How many mirrors have been added or promoted, or have lost data.
+    /// How many mirrors have been added or promoted, or have lost data, and how often the node has lost its disk.
     pub mirror_change_count: usize,
     /// Its value when all mirrors last counted.
     settled_change_count: usize,
@@ -159,7 +159,7 @@ impl Deployment {
         self.node_images.push((disk, self.node_image_change_count.unwrap_or(self.settled_change_count)));
     }
 
-    /// Whether the node's disk is old, and the membership may have changed since.
+    /// Whether the node's disk is old, and the membership may have changed or another disk has served since.
     pub fn has_unverifiable_node_tail(&self) -> bool {
         self.node_image_change_count.is_some_and(|count| count < self.mirror_change_count)
     }

@@ -262,7 +262,7 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// A start may refuse only an old disk, with records that no copy at hand proves unacknowledged.
+    /// A start may refuse only an old disk, with records that a later node has superseded.
     fn discard_diverged_copy(&self, world: &mut World, message: &str) -> Result<()> {
         let deployment = &mut **self.deployment.borrow_mut();
         if deployment.discard_diverged_mirror(message) {
@@ -311,6 +311,7 @@ impl<'a> Round<'a> {
             world.disk =
                 if is_promotion { promote_random_mirror(deployment)? } else { deployment.create_disk() };
             deployment.is_redundant = false;
+            deployment.mirror_change_count += 1;
             deployment.record_event("a running node is replaced");
         }
         let is_replaced = Cell::new(false);

@@ -10,6 +10,7 @@ mod mirror_open_bugs;
 mod mirror_rejoin;
 mod mirror_setup;
 mod mirror_space;
+mod mirror_witness;
 mod mirrored;
 mod races;
 mod rebuild;

@@ -118,25 +118,6 @@ fn a_start_is_refused_if_every_copy_of_a_record_is_rolled_back() {
 }
 
 #[test]
-#[should_panic(expected = "the newer disk has discarded an acknowledged row")]
-fn a_newer_disk_keeps_its_last_batches_after_a_start_on_older_disks() {
-    build_runtime().block_on(async {
-        let mut setup = start_idle_store(1).await;
-        let (node_image, mirror_image) = (setup.node_disk.fork(1), setup.mirror_disks[0].fork(1));
-        setup.write_rows([1], Some(1)).await;
-        // No marker follows the commit.
-        setup.crash_node();
-        node_image.crash_process();
-        let newer_disk = std::mem::replace(&mut setup.node_disk, node_image);
-        setup.restart_mirror_on(0, mirror_image);
-        setup.start_node().await;
-        setup.crash_node();
-        let is_row_lost = serves_without_row(&mut setup, newer_disk, 1).await;
-        assert!(!is_row_lost, "the newer disk has discarded an acknowledged row");
-    });
-}
-
-#[test]
 #[should_panic(expected = "the damaged mirror waits for the operator")]
 fn the_only_mirror_is_repaired_after_damage_to_its_last_batch() {
     build_runtime().block_on(async {
@@ -182,28 +163,6 @@ fn a_node_that_is_upgraded_during_the_first_copy_starts_without_a_decision() {
         let result = try_start(&node).await;
         let phase = node.list_mirrors()[0].phase;
         assert_ne!(phase, MirrorPhase::Awaited, "the upgraded node waits for the operator");
-        result.unwrap().unwrap();
-    });
-}
-
-#[test]
-#[should_panic(expected = "the restart waits for --accept-split-brain-risk")]
-fn a_node_restarts_without_a_decision_while_a_drop_is_pending() {
-    build_runtime().block_on(async {
-        let mut setup = start_idle_store(2).await;
-        setup.stop_mirror(1);
-        setup.write_rows(0..3, Some(1)).await;
-        drop_mirror(setup.get_node(), 0, false).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(setup.get_node().list_mirrors()[0].phase, MirrorPhase::Dropping);
-        setup.crash_node();
-        setup.start_mirror(1);
-
-        let node = setup.create_node_with_mirrors(1..2);
-        let result = try_start(&node).await;
-        let mut errors = node.list_mirrors().into_iter().filter_map(|mirror| mirror.last_error);
-        let needs_decision = errors.any(|error| error.contains("--accept-split-brain-risk"));
-        assert!(!needs_decision, "the restart waits for --accept-split-brain-risk");
         result.unwrap().unwrap();
     });
 }

@@ -345,7 +345,7 @@ async fn an_empty_directory_takes_over_only_the_store_that_the_flag_names() {
 }
 
 #[tokio::test]
-async fn a_replaced_node_discards_the_records_that_its_mirror_never_confirmed() {
+async fn a_replaced_node_keeps_the_records_that_its_mirror_lacks_until_it_is_emptied() {
     let (mut node, mut spares) = start_cluster(2, 1);
     let client = node.create_client();
     fill_store(&client).await;
@@ -361,6 +361,11 @@ async fn a_replaced_node_discards_the_records_that_its_mirror_never_confirmed() 
     spares[0].start().unwrap();
     try_put(&connect(&spares[0]), "last", "value").await.unwrap();
 
+    // The disks would be the same if the mirror had confirmed the record, and had been rolled back.
+    assert_start_fails(&mut node.process, 8, CONFLICT_MESSAGE).await;
+    let mut entries = fs::read_dir(node.process.data_directory.join("log")).unwrap();
+    assert!(entries.any(|entry| find_value_offset(&entry.unwrap().path()).is_some()));
+    fs::remove_dir_all(&node.process.data_directory).unwrap();
     let client = node.crash_and_restart();
     assert_eq!(try_get(&client, "key").await.unwrap(), None);
     assert!(try_get(&client, "last").await.unwrap().is_some());

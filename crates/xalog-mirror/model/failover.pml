@@ -69,7 +69,9 @@ typedef Member {
   /* Of a mirror: it is not the process that member 0 knows as admitted. */
   bit has_restarted;
   /* Of a leader: a follower has confirmed the batch that the local disk has not synced. */
-  bit is_tail_confirmed
+  bit is_tail_confirmed;
+  /* Of a leader: the follower that its last change has removed, as a bit set. */
+  byte removed_members
 }
 Member member[PROCESS_COUNT];
 
@@ -179,7 +181,7 @@ bit is_stable = 1;
 #endif
 
 inline reset_role(m) {
-  member[m].role = FOLLOWER; member[m].is_tail_confirmed = 0;
+  member[m].role = FOLLOWER; member[m].is_tail_confirmed = 0; member[m].removed_members = 0;
   member[m].voters = 0; member[m].admitted_voters = 0; member[m].latest_log = 0
 }
 
@@ -337,11 +339,23 @@ inline restore_disk() {
        member[m].version == SELF.version && HAS_CAUGHT_UP -> admit_member() } \
   /* The operator replaces the third member, which may keep running. */ \
   :: d_step { MAY_REPLACE_THIRD(m) && HAS_SESSION(m) && HAS_RETAINED_LOG(m) -> \
-       is_stable = 0; SELF.members = 1 << self | 1 << m | 8 << replacement_count; replacement_count++; \
+       is_stable = 0; SELF.removed_members = 1 << THIRD_INDEX(m); \
+       SELF.members = 1 << self | 1 << m | 8 << replacement_count; replacement_count++; \
        SELF.version = FIRST_VERSION(SELF.promise) + replacement_count; publish_membership() } \
   /* The leader lets the third member's empty directory join. */ \
   :: d_step { IS_JOIN_WITNESS(m) && member[m].version == SELF.version && member[THIRD_INDEX(m)].version == 0 -> \
-       third_index = THIRD_INDEX(m); store_promise(third_index, SELF.promise); receive_membership(third_index); third_index = 0 }
+       third_index = THIRD_INDEX(m); store_promise(third_index, SELF.promise); receive_membership(third_index); third_index = 0 } \
+  /* The removed follower stores the change. If it was admitted, the new directory joins too. */ \
+  :: d_step { SELF.removed_members == 1 << m && member[m].promise <= SELF.promise && member[m].version > 0 && \
+       member[m].version < SELF.version -> \
+       third_index = 2 + (SELF.version & 3); \
+       if \
+       :: member[m].promise == SELF.promise && member[m].is_admitted && member[third_index].version == 0 -> \
+          store_promise(third_index, SELF.promise); receive_membership(third_index) \
+       :: else \
+       fi; \
+       store_promise(m, SELF.promise); receive_membership(m); member[m].is_admitted = 0; \
+       SELF.removed_members = 0; third_index = 0 }
 
 proctype run_member(byte self) {
   byte epoch, log_epoch, batch_count, third_index;

@@ -22,4 +22,4 @@ A leads, and C is cut off. A's last batch b has no marker, and A crashes.
 - **One.** B never received b. B and C elect a leader, and A returns.
 - **Two.** B confirmed b, and A acknowledged it. B is rolled back to the moment before b, and the operator runs `admit-member --accept-data-loss-risk` on it. B and C elect a leader, and A returns.
 
-If B restarts and is admitted by hand in One too, all disks and messages are equal, and A discards b in both. The operator has then stated that B lost nothing. The same pair exists without that command if A's two followers are rolled back and all three vote, with an old disk of A. That looks like any failover under load, where a refusal would leave the group with two members until an operator comes. Saving each discarded tail in a file would not restore the commit, since the successor has reused its keys and sequence numbers. No fix is left to try. The group's case has no test.
+If B restarts and is admitted by hand in One too, all disks and messages are equal, and A discards b in both. The operator has then stated that B lost nothing. Without that command, it takes old disks of both A and B, after which all three vote. A's newer disk then looks like that of any leader which failed under load, and a refusal would leave the group with two members after each such failover, until an operator came. Saving each discarded tail in a file would not restore the commit, since the successor has reused its keys and sequence numbers. No fix is left to try. The group's case has no test.

@@ -30,7 +30,7 @@ Each start adds a random run ID to the log, and each prepare carries it. A lost 
 | How to find siblings | `Admin.GetTransaction` on every node | Any node that is down would block every orphan |
 | | Store IDs and qualifiers in the context | Chosen: about 100 bytes a sibling in each prepare |
 
-"No sibling has committed" proves nothing alone: PostgreSQL keeps no outcome, and xalog's [can expire](bugs/orphan-ignores-expired-sibling.md), which leaves the orphan to an operator. An old copy of the log can therefore still split a transaction that has a branch in another resource manager.
+"No sibling has committed" proves nothing alone: PostgreSQL keeps no outcome, and xalog's [can expire](bugs/orphan-ignores-expired-sibling.md), which leaves the orphan to an operator. So the log also holds [the transactions that it has seen begin](bugs/old-log-rolls-back-database-branch.md), and presumes a rollback for no other, in any resource manager.
 
 ## Upgrade
 

@@ -35,6 +35,9 @@ public abstract class ManagerAdapter {
     /** Whether the XID has this manager's name, and the log has no record of its transaction. */
     protected abstract boolean lacksRecord(Xid xid);
 
+    /** Whether the log has seen the transaction begin. Requires that the XID has this manager's format and name. */
+    protected abstract boolean hasSeenTransaction(Xid xid);
+
     /** Whether recovery may see a branch that names no log, or an earlier run. */
     protected abstract boolean acceptsUnmarkedBranch(Xid xid);
 
@@ -75,14 +78,6 @@ public abstract class ManagerAdapter {
      */
     protected boolean tryDeferLocks(Xid xid, Runnable sender) {
         return false;
-    }
-
-    /** Rolls back the branches that the manager has not decided yet. Requires that it will never commit them. */
-    protected final void rollBackBranches(byte[] globalTransactionId) {
-        for (Branch branch : BranchTable.listBranches(new XalogXid(formatId, globalTransactionId, null))) {
-            BranchTable.removeBranch(branch);
-            branch.abort();
-        }
     }
 
     protected static boolean isXalogResource(XAResource resource) {

@@ -2,6 +2,7 @@ package io.xalog.client;
 
 import com.google.protobuf.ByteString;
 import io.xalog.client.log.DecisionLog;
+import io.xalog.v1.BranchFilter;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.CommitRequest;
 import io.xalog.v1.CommitResponse;
@@ -133,8 +134,20 @@ final class NodeApi {
 
     /** The in-doubt and the heuristically decided branches, with their coordinator contexts. */
     Map<XalogXid, ByteString> recover() {
+        return recover(RecoverRequest.newBuilder());
+    }
+
+    /** Whether the branch is in doubt and, by its node's clock, may be at least as old as the unsigned ageMillis. */
+    boolean mayHaveReachedAge(XalogXid xid, ByteString context, long ageMillis) {
+        BranchFilter.Builder filter = BranchFilter.newBuilder()
+                .setFormatId(xid.getFormatId())
+                .setCoordinatorContextPrefix(context)
+                .setMinAgeMs(ageMillis < 0 ? Integer.MAX_VALUE : (int) Math.min(ageMillis, Integer.MAX_VALUE));
+        return recover(RecoverRequest.newBuilder().setFilter(filter)).containsKey(xid);
+    }
+
+    private Map<XalogXid, ByteString> recover(RecoverRequest.Builder request) {
         Map<XalogXid, ByteString> contexts = new LinkedHashMap<>();
-        RecoverRequest.Builder request = RecoverRequest.newBuilder();
         do {
             RecoverResponse page = callOnce(MultiplexRequest.newBuilder().setRecover(request)).getRecover();
             page.getBranchesList()

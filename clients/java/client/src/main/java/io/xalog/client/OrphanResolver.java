@@ -1,11 +1,14 @@
 package io.xalog.client;
 
+import com.google.protobuf.ByteString;
 import io.xalog.v1.BranchState;
 import io.xalog.v1.ErrorCode;
 import io.xalog.v1.GetBranchResponse;
 import io.xalog.v1.RollbackResponse;
 import java.lang.System.Logger.Level;
+import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,11 +19,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>The log may be a copy from the middle of a run, so a missing record alone does not prove a rollback. An orphan is
  * committed if a sibling has committed, rolled back once every sibling has answered otherwise, and waits until then.
  * It is left to an operator if a sibling's commit may have expired, or if an operator has committed a sibling.
+ * If the log has not seen the transaction begin, or the orphan's store has lost data, the missing record is no evidence
+ * at all, and only a sibling's decision decides the orphan.
  */
 final class OrphanResolver {
     private static final System.Logger LOGGER = System.getLogger(OrphanResolver.class.getName());
 
     private enum Decision { COMMIT, ROLL_BACK, WAIT }
+
+    /** What one sibling shows of the manager's decision. */
+    private enum Answer { COMMITTED, POSSIBLY_COMMITTED, ROLLED_BACK, NO_DECISION }
+
+    /** doubt says why the missing record is no evidence of a rollback, or is null. */
+    private record Orphan(XalogXid xid, ByteString encodedContext, String doubt) {
+    }
 
     private final ManagerAdapter adapter;
     private final NodeApi node;
@@ -49,10 +61,10 @@ final class OrphanResolver {
         node.recover().forEach((xid, encodedContext) -> {
             BranchContext context = BranchContext.parseContext(xid, encodedContext);
             if (adapter.isOrphan(xid, context)) {
-                GetBranchResponse orphan = node.getBranch(xid);
-                if (orphan.hasInDoubt()) {
-                    long prepareMillis = orphan.getInDoubt().getPrepareTimeUnixMs();
-                    sendDecision(xid, askSiblings(context, prepareMillis, unreachableStoreIds));
+                GetBranchResponse branch = node.getBranch(xid);
+                if (branch.hasInDoubt()) {
+                    Orphan orphan = new Orphan(xid, encodedContext, findDoubt(xid, branch));
+                    sendDecision(xid, askSiblings(orphan, context.siblings(), unreachableStoreIds));
                 }
             }
         });
@@ -61,31 +73,42 @@ final class OrphanResolver {
         }
     }
 
-    private Decision askSiblings(BranchContext context, long prepareMillis, Set<String> unreachableStoreIds) {
-        Decision decision = Decision.ROLL_BACK;
-        for (BranchContext.Sibling sibling : context.siblings()) {
-            Decision answer =
-                    unreachableStoreIds.contains(sibling.storeId()) ? null : tryAskSibling(sibling, prepareMillis);
-            if (answer == Decision.COMMIT) {
-                return answer;
+    private String findDoubt(XalogXid xid, GetBranchResponse branch) {
+        if (branch.getMayHaveLostRecords()) {
+            return "its store has accepted a loss of data, which may include its commit";
+        }
+        return adapter.hasSeenTransaction(xid) ? null : "the decision log has not seen its transaction begin";
+    }
+
+    private Decision askSiblings(Orphan orphan, List<BranchContext.Sibling> siblings, Set<String> unreachableStoreIds) {
+        Set<Answer> answers = EnumSet.noneOf(Answer.class);
+        for (BranchContext.Sibling sibling : siblings) {
+            Answer answer = unreachableStoreIds.contains(sibling.storeId()) ? null : tryAskSibling(orphan, sibling);
+            if (answer == Answer.COMMITTED) {
+                return Decision.COMMIT;
             }
             if (answer == null) {
                 unreachableStoreIds.add(sibling.storeId());
             }
-            if (answer != Decision.ROLL_BACK) {
-                decision = Decision.WAIT;
-            }
+            answers.add(answer == null ? Answer.POSSIBLY_COMMITTED : answer);
         }
-        return decision;
+        if (answers.contains(Answer.POSSIBLY_COMMITTED)) {
+            return Decision.WAIT;
+        }
+        if (orphan.doubt() != null && !answers.contains(Answer.ROLLED_BACK)) {
+            reportDoubt(orphan, orphan.doubt());
+            return Decision.WAIT;
+        }
+        return Decision.ROLL_BACK;
     }
 
     /** Returns null if the sibling's store does not answer. */
-    private Decision tryAskSibling(BranchContext.Sibling sibling, long prepareMillis) {
+    private Answer tryAskSibling(Orphan orphan, BranchContext.Sibling sibling) {
         String reason = "no single registered client reaches it";
         try {
             XalogClient client = OpenClients.findClient(sibling.storeId());
             if (client != null) {
-                return askSibling(client.getNode(), sibling, prepareMillis);
+                return askSibling(orphan, sibling, client.getNode());
             }
         } catch (XalogException exception) {
             reason = exception.getMessage();
@@ -97,30 +120,35 @@ final class OrphanResolver {
         return null;
     }
 
-    /** A commit of the sibling would be later than prepareMillis, the time of the orphan's vote. */
-    private Decision askSibling(NodeApi siblingNode, BranchContext.Sibling sibling, long prepareMillis) {
+    private Answer askSibling(Orphan orphan, BranchContext.Sibling sibling, NodeApi siblingNode) {
         GetBranchResponse branch = siblingNode.getBranch(sibling.xid());
+        boolean isHeuristic = branch.hasHeuristic() || branch.getWasHeuristic();
+        String siblingPrefix = "its sibling " + sibling.xid() + " is in store " + sibling.storeId() + ", and ";
         if (branch.getState() == BranchState.BRANCH_STATE_COMMITTED) {
-            return branch.hasHeuristic() || branch.getWasHeuristic()
-                    ? leaveToOperator(sibling, "an operator has committed it") : Decision.COMMIT;
+            return isHeuristic
+                    ? reportDoubt(orphan, siblingPrefix + "an operator has committed it") : Answer.COMMITTED;
         }
-        if (branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED) {
+        if (branch.getState() == BranchState.BRANCH_STATE_ROLLED_BACK && !isHeuristic
+                && !branch.getMayHaveLostRecords()) {
+            return Answer.ROLLED_BACK;
+        }
+        if (branch.getState() == BranchState.BRANCH_STATE_UNSPECIFIED && orphan.doubt() == null) {
             // Only a rollback reports the retention, of which the node keeps half as a margin for other clocks.
+            // A commit of the sibling would be later than the orphan's vote.
             RollbackResponse response = siblingNode.rollBackToResolve(sibling.xid());
-            long ageMillis = Math.abs(System.currentTimeMillis() - prepareMillis);
-            if (response.hasRetainedAgeMs() && Long.compareUnsigned(ageMillis, response.getRetainedAgeMs()) >= 0) {
-                return leaveToOperator(sibling, "its outcome may have expired");
+            if (response.hasRetainedAgeMs()
+                    && node.mayHaveReachedAge(orphan.xid(), orphan.encodedContext(), response.getRetainedAgeMs())) {
+                return reportDoubt(orphan, siblingPrefix + "its outcome may have expired");
             }
         }
-        return Decision.ROLL_BACK;
+        return Answer.NO_DECISION;
     }
 
-    private Decision leaveToOperator(BranchContext.Sibling sibling, String reason) {
-        if (reportedXids.add(sibling.xid())) {
-            LOGGER.log(Level.WARNING, "the undecided siblings of XID " + sibling.xid() + " in store "
-                    + sibling.storeId() + " may stay in doubt for an operator: " + reason);
+    private Answer reportDoubt(Orphan orphan, String reason) {
+        if (reportedXids.add(orphan.xid())) {
+            LOGGER.log(Level.WARNING, "XID " + orphan.xid() + " may stay in doubt for an operator: " + reason);
         }
-        return Decision.WAIT;
+        return Answer.POSSIBLY_COMMITTED;
     }
 
     private void sendDecision(XalogXid xid, Decision decision) {

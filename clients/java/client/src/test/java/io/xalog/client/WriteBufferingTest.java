@@ -44,6 +44,11 @@ class WriteBufferingTest extends NodeFixture {
             }
 
             @Override
+            protected boolean hasSeenTransaction(Xid branchXid) {
+                return false;
+            }
+
+            @Override
             protected boolean acceptsUnmarkedBranch(Xid branchXid) {
                 return false;
             }

@@ -81,6 +81,17 @@ public final class XalogNode implements AutoCloseable {
         runCommand(decision, "--endpoint", endpoint, "--reason", "test", xid);
     }
 
+    /** Replaces the store by a new backup of it, and accepts the loss of whatever might have followed that. */
+    public void restoreWithAcceptedLoss() throws IOException {
+        String backup = directory.resolve("backup").toString();
+        runCommand("backup", "--endpoint", endpoint, "--backup-directory", backup);
+        kill();
+        Files.move(getDataDirectory(), directory.resolve("lost-data"));
+        runCommand("restore", "--backup-directory", backup, "--data-directory", getDataDirectory().toString());
+        runCommand("accept-data-loss", "--data-directory", getDataDirectory().toString());
+        start();
+    }
+
     /** Returns the standard output of xalog with these arguments. */
     String runCommand(String... arguments) throws IOException {
         List<String> command = new ArrayList<>(List.of(arguments));

@@ -4,11 +4,10 @@ import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.CompositeTransaction;
 import com.atomikos.icatch.CompositeTransactionManager;
 import com.atomikos.icatch.config.Configuration;
+import com.atomikos.icatch.imp.CoordinatorImp;
 import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
-import java.nio.charset.Charset;
 import java.util.Set;
-import java.util.regex.Pattern;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to the log of one run of Atomikos. */
@@ -16,18 +15,16 @@ final class AtomikosAdapter extends ManagerAdapter {
     /** "ATOM" in ASCII. */
     private static final int FORMAT_ID = 0x41544f4d;
 
-    /** The name, 13 digits of time and 5 of a counter. The length tells booking-1 from booking-10. */
-    private final Pattern transactionIdPattern =
-            Pattern.compile(Pattern.quote(Configuration.getConfigProperties().getTmUniqueName()) + "\\d{18}");
     private final AtomikosLog log;
+    private final CoordinatorObserver observer;
     private final Set<String> earlierTransactionIds;
 
     AtomikosAdapter(AtomikosLog log) {
         super(FORMAT_ID, log.getDecisionLog());
         this.log = log;
         earlierTransactionIds = log.listTransactionIds();
-        // Atomikos encodes its XIDs in the default charset.
-        log.setRefusalListener(transactionId -> rollBackBranches(transactionId.getBytes(Charset.defaultCharset())));
+        observer = new CoordinatorObserver(log);
+        log.setRefusalListener(observer::rollBackParticipants);
         installAdapter();
     }
 
@@ -51,8 +48,13 @@ final class AtomikosAdapter extends ManagerAdapter {
     }
 
     @Override
+    protected boolean hasSeenTransaction(Xid xid) {
+        return log.containsTransaction(getTransactionId(xid));
+    }
+
+    @Override
     protected boolean acceptsUnmarkedBranch(Xid xid) {
-        return xid.getFormatId() == FORMAT_ID && transactionIdPattern.matcher(getTransactionId(xid)).matches();
+        return xid.getFormatId() == FORMAT_ID && log.hasOwnName(getTransactionId(xid));
     }
 
     @Override
@@ -69,7 +71,13 @@ final class AtomikosAdapter extends ManagerAdapter {
 
     /** Requires that Atomikos has assembled its components. */
     void observeTransactions() {
-        ObservedTransactionManager.installListener(this::reportCurrentTransaction);
+        ObservedTransactionManager.installListener(() -> {
+            reportCurrentTransaction();
+            CompositeTransaction transaction = getCurrentTransaction();
+            if (transaction != null && transaction.getCompositeCoordinator() instanceof CoordinatorImp coordinator) {
+                observer.observeCoordinator(coordinator);
+            }
+        });
     }
 
     private static String getTransactionId(Xid xid) {

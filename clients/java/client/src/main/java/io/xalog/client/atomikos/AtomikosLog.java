@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.provider.ConfigProperties;
+import com.atomikos.recovery.LogReadException;
 import com.atomikos.recovery.LogWriteException;
 import com.atomikos.recovery.OltpLog;
 import com.atomikos.recovery.PendingTransactionRecord;
@@ -14,26 +15,35 @@ import com.atomikos.recovery.fs.RecoveryLogImp;
 import com.atomikos.recovery.fs.Repository;
 import io.xalog.client.log.DecisionLog;
 import io.xalog.client.log.RunHistory;
+import io.xalog.client.log.TransactionRanges;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
 final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     private static final String KEY_PREFIX = "transaction/";
-    /** A transaction's ID ends with the time of its creation and a counter. */
-    private static final int TIME_DIGIT_COUNT = 13;
-    private static final int COUNTER_DIGIT_COUNT = 5;
+    /** A transaction's ID ends with its sequence number: 13 digits of the time of its creation, and 5 of a counter. */
+    private static final int NUMBER_DIGIT_COUNT = 18;
+    private static final long NUMBERS_PER_MILLISECOND = 100_000;
+    /** An ID does not name its run, so all runs share one series. */
+    private static final String SERIES = "time";
 
     private final DecisionLog log;
+    private final TransactionRanges ranges;
+    /** The length tells booking-1 from booking-10. */
+    private final Pattern transactionIdPattern = Pattern.compile(
+            Pattern.quote(Configuration.getConfigProperties().getTmUniqueName()) + "\\d{" + NUMBER_DIGIT_COUNT + "}");
     private final OltpLogImp writer = new OltpLogImp();
     private final long maxTimeoutMillis = Configuration.getConfigProperties().getMaxTimeout();
     /** Writes share it. Recovery takes it exclusively, to see every decision that has passed its deadline's check. */
@@ -42,6 +52,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     private AtomikosLog(DecisionLog log) {
         this.log = log;
+        ranges = new TransactionRanges(log);
         Repository repository = new LogRepository();
         setRepository(repository);
         writer.setRepository(repository);
@@ -55,14 +66,49 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
     static AtomikosLog openLog() {
         DecisionLog log = DecisionLog.openLog(resolveLogFile());
         try {
-            RunHistory.importPreviousLog(log, AtomikosSettings.resolveFile(".id"), false,
-                    () -> encodeRecords(PreviousAtomikosLog.readRecords()));
+            RunHistory.importPreviousLog(log, AtomikosSettings.resolveFile(".id"), false, () -> readPreviousLog(log));
             return new AtomikosLog(log);
         } catch (IOException exception) {
             log.close();
             throw new UncheckedIOException(
                     "cannot import Atomikos's log into " + log.getPath() + ": " + exception, exception);
         }
+    }
+
+    /** It has the decisions of all earlier transactions only if it exists, and no later log has been lost. */
+    private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
+        Map<String, byte[]> records = new HashMap<>(encodeRecords(PreviousAtomikosLog.readRecords()));
+        if (!PreviousAtomikosLog.listVersions().isEmpty() && !RunHistory.mayReplaceLostLog(log)) {
+            TransactionRanges.addImportedRange(records, SERIES, System.currentTimeMillis() * NUMBERS_PER_MILLISECOND);
+        }
+        return records;
+    }
+
+    boolean hasOwnName(String transactionId) {
+        return transactionIdPattern.matcher(transactionId).matches();
+    }
+
+    void addTransaction(String transactionId) {
+        ranges.addTransaction(SERIES, parseSequenceNumber(transactionId));
+    }
+
+    void syncTransaction(String transactionId) throws IOException {
+        ranges.syncTransaction(SERIES, parseSequenceNumber(transactionId));
+    }
+
+    boolean containsTransaction(String transactionId) {
+        return hasOwnName(transactionId) && ranges.containsTransaction(SERIES, parseSequenceNumber(transactionId));
+    }
+
+    private static long parseSequenceNumber(String transactionId) {
+        return Long.parseLong(transactionId.substring(transactionId.length() - NUMBER_DIGIT_COUNT));
+    }
+
+    /** Each of Atomikos's scans calls this before it visits the resources. */
+    @Override
+    public Collection<PendingTransactionRecord> getIndoubtTransactionRecords() throws LogReadException {
+        GuardedRecoveryManager.installManager(this);
+        return super.getIndoubtTransactionRecords();
     }
 
     DecisionLog getDecisionLog() {
@@ -109,8 +155,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
      * No branch is older than its transaction, so an expiry that counts from the transaction's creation is safe.
      */
     private PendingTransactionRecord limitExpiry(PendingTransactionRecord record) {
-        int timeEnd = record.id.length() - COUNTER_DIGIT_COUNT;
-        long creationMillis = Long.parseLong(record.id.substring(timeEnd - TIME_DIGIT_COUNT, timeEnd));
+        long creationMillis = parseSequenceNumber(record.id) / NUMBERS_PER_MILLISECOND;
         long expiryMillis = creationMillis + Math.min(record.expires - creationMillis, maxTimeoutMillis);
         return new PendingTransactionRecord(record.id, record.state, expiryMillis, record.recoveryDomainName);
     }

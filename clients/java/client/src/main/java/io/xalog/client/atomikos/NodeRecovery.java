@@ -29,8 +29,7 @@ final class NodeRecovery {
     private final XAResource resource;
     private final TransactionService service = Configuration.getTransactionService();
     private final RecoveryLog log = Configuration.getRecoveryLog();
-    private final XARecoveryManager manager =
-            new XARecoveryManager(Configuration.getConfigProperties().getTmUniqueName());
+    private final XARecoveryManager manager;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(task -> {
         Thread thread = new Thread(task, "xalog-atomikos-recovery");
         thread.setDaemon(true);
@@ -40,6 +39,7 @@ final class NodeRecovery {
     NodeRecovery(String resourceName, AtomikosAdapter adapter, XalogClient client) {
         this.resourceName = resourceName;
         this.adapter = adapter;
+        manager = new GuardedRecoveryManager(adapter.getLog());
         resource = adapter.startRecovery(client, resourceName);
     }
 

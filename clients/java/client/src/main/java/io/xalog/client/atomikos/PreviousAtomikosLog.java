@@ -32,14 +32,9 @@ final class PreviousAtomikosLog {
         } catch (LogException exception) {
             throw new IOException(exception.getMessage(), exception);
         }
-        Pattern namePattern = Pattern.compile(Pattern.quote(settings.getLogBaseName()) + "\\d+\\.log");
-        try (Stream<Path> files = Files.list(Path.of(settings.getLogBaseDir()))) {
-            // A crash during a checkpoint leaves two versions, of which the later may be incomplete.
-            List<Path> versions = files.filter(file -> namePattern.matcher(file.getFileName().toString()).matches())
-                    .sorted(Comparator.<Path>comparingInt(file -> file.toString().length()).thenComparing(file -> file))
-                    .toList();
+        try {
             Map<String, PendingTransactionRecord> records = new HashMap<>();
-            for (Path version : versions) {
+            for (Path version : listVersions()) {
                 readFile(version, records);
             }
             records.values().removeIf(record -> record.state.isFinalState());
@@ -50,6 +45,17 @@ final class PreviousAtomikosLog {
                     records.values());
         } finally {
             lock.releaseLock();
+        }
+    }
+
+    /** In order. A crash during a checkpoint leaves two versions, of which the later may be incomplete. */
+    static List<Path> listVersions() throws IOException {
+        ConfigProperties settings = Configuration.getConfigProperties();
+        Pattern namePattern = Pattern.compile(Pattern.quote(settings.getLogBaseName()) + "\\d+\\.log");
+        try (Stream<Path> files = Files.list(Path.of(settings.getLogBaseDir()))) {
+            return files.filter(file -> namePattern.matcher(file.getFileName().toString()).matches())
+                    .sorted(Comparator.<Path>comparingInt(file -> file.toString().length()).thenComparing(file -> file))
+                    .toList();
         }
     }
 

@@ -22,6 +22,8 @@ public final class RunHistory {
     /** In hexadecimal digits. */
     public static final int RUN_ID_LENGTH = 16;
     private static final String KEY_PREFIX = "run/";
+    /** Marks a log that may replace a lost one, for the imports of its later runs. */
+    private static final String LOST_LOG_KEY = "replaces-lost-log";
     private static final byte[] EMPTY_VALUE = new byte[0];
 
     /** Reads a manager's own log, as release 0.2 used it. It must throw if it cannot read every record. */
@@ -50,14 +52,21 @@ public final class RunHistory {
      */
     public static void importPreviousLog(DecisionLog log, Path idFile, boolean isRequired, PreviousLog previousLog)
             throws IOException {
+        if (mayReplaceLostLog(log)) {
+            log.writeRecords(Map.of(LOST_LOG_KEY, EMPTY_VALUE));
+        }
         copyRecords(log, idFile, isRequired, previousLog);
         Files.write(resolveImportMarker(log), EMPTY_VALUE);
         LogFile.syncDirectory(log.getPath().getParent());
     }
 
-    /** Whether log has no run although an import has finished before, so that it may replace a lost file. */
+    /**
+     * Whether log had no run at some import although an earlier one had finished. It may then replace a lost file,
+     * whose decisions the previous log lacks.
+     */
     public static boolean mayReplaceLostLog(DecisionLog log) {
-        return log.listRecords(KEY_PREFIX).isEmpty() && !Files.notExists(resolveImportMarker(log));
+        return log.findRecord(LOST_LOG_KEY) != null
+                || log.listRecords(KEY_PREFIX).isEmpty() && !Files.notExists(resolveImportMarker(log));
     }
 
     private static Path resolveImportMarker(DecisionLog log) {

@@ -61,6 +61,11 @@ final class NarayanaAdapter extends ManagerAdapter {
                 && checkExpiredRecord(xid) != Vote.LEAVE_ALONE;
     }
 
+    @Override
+    protected boolean hasSeenTransaction(Xid xid) {
+        return XalogObjectStore.getSharedHistory().containsTransaction(xid);
+    }
+
     /** Narayana compares the format and the whole node identifier itself. */
     @Override
     protected boolean acceptsUnmarkedBranch(Xid xid) {

@@ -47,7 +47,7 @@ public final class NarayanaRecoveryHelper implements XAResourceRecoveryHelper {
         try {
             XARecoveryModule module = findRecoveryModule(manager);
             module.addXAResourceOrphanFilter(NarayanaAdapter.getInstance().getExpiredRecordFilter());
-            module.addXAResourceOrphanFilter(new ProcessHistory(XalogObjectStore.openSharedLog()));
+            module.addXAResourceOrphanFilter(XalogObjectStore.getSharedHistory());
             helpers.forEach(module::addXAResourceRecoveryHelper);
         } finally {
             CountDownLatch scanEnd = new CountDownLatch(1);

@@ -30,8 +30,6 @@ import java.util.stream.Stream;
 final class PreviousObjectStore {
     /** The class of that store, unless it is Narayana's default. */
     static final String TYPE_PROPERTY = "xalog.previousObjectStoreType";
-    /** Marks a log that may replace a lost one, for the imports of its later runs. */
-    private static final String LOST_LOG_KEY = "replaces-lost-log";
 
     private PreviousObjectStore() {
     }
@@ -56,37 +54,38 @@ final class PreviousObjectStore {
         if (store instanceof ShadowingStore files) {
             importFiles(log, type, idFile, appendRoot(idDirectory, files.storeRoot()));
         } else {
-            importStore(log, type, idFile, false, () -> readStore(store));
+            // It stands for no process: it skips a damaged record silently, and can outlive the log's directory.
+            importStore(log, type, idFile, () -> readStore(store));
         }
     }
 
-    /** Narayana appends root to directory even if it starts with a separator, unlike Path.resolve. */
+    /** As ObjectStore.locateStore, which appends root even if it starts with a separator, unlike Path.resolve. */
     private static Path appendRoot(Path directory, String root) {
-        return Path.of(directory.toString(), root);
-    }
-
-    /** For the stores that keep each record in a file below root. */
-    private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
-        // Opening a store creates root, so only this directory shows that it has held decisions.
-        boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
-        importStore(log, type, idFile, wasUsed, () -> readFiles(root));
+        return Path.of(directory.toString(), root == null || root.isEmpty() ? "defaultStore" : root);
     }
 
     /**
-     * The old store has the decisions of earlier processes only if it was used, and no later log has been lost. type is
-     * null for the default store. Any other is imported once, even if the user names it only after the first start.
+     * For the stores that keep each record in a file below root. Such a store has the decisions of earlier processes
+     * only if it was used, and no later log has been lost.
      */
-    private static void importStore(DecisionLog log, String type, Path idFile, boolean wasUsed,
-            RunHistory.PreviousLog store) throws IOException {
+    private static void importFiles(DecisionLog log, String type, Path idFile, Path root) throws IOException {
+        // Opening a store creates root, so only this directory shows that it has held decisions.
+        boolean wasUsed = Files.exists(root.resolve(XalogObjectStore.TRANSACTION_TYPE.substring(1)));
+        importStore(log, type, idFile, () -> {
+            Map<String, byte[]> records = readFiles(root);
+            if (wasUsed && !RunHistory.mayReplaceLostLog(log)) {
+                ProcessHistory.addImportRecord(records);
+            }
+            return records;
+        });
+    }
+
+    /** type is null for the default store. Any other is imported once, even if it is named after the first start. */
+    private static void importStore(DecisionLog log, String type, Path idFile, RunHistory.PreviousLog store)
+            throws IOException {
         String typeKey = "imported-store/" + Objects.requireNonNullElse(type, "default");
         RunHistory.importPreviousLog(log, idFile, type != null && log.findRecord(typeKey) == null, () -> {
             Map<String, byte[]> records = store.readRecords();
-            boolean hasDecision = records.keySet().stream().anyMatch(XalogObjectStore::isTransactionKey);
-            if (RunHistory.mayReplaceLostLog(log) || log.findRecord(LOST_LOG_KEY) != null) {
-                records.put(LOST_LOG_KEY, new byte[0]);
-            } else if (wasUsed || hasDecision || Files.exists(idFile)) {
-                ProcessHistory.addImportRecord(records);
-            }
             records.put(typeKey, new byte[0]);
             return records;
         });

@@ -9,6 +9,7 @@ import com.arjuna.ats.arjuna.objectstore.StateStatus;
 import com.arjuna.ats.arjuna.state.InputObjectState;
 import com.arjuna.ats.arjuna.state.OutputObjectState;
 import com.arjuna.ats.internal.arjuna.common.UidHelper;
+import com.arjuna.ats.internal.arjuna.thread.ThreadActionData;
 import io.xalog.client.log.DecisionLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,7 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     /** Narayana creates up to three stores with the same settings. They share the log, which stays open. */
     private static DecisionLog sharedLog;
+    private static ProcessHistory sharedHistory;
 
     private final DecisionLog log = openSharedLog();
 
@@ -43,7 +45,9 @@ public final class XalogObjectStore implements ObjectStoreAPI {
             DecisionLog log = DecisionLog.openLog(DecisionLog.resolveFile(directory, name));
             try {
                 PreviousObjectStore.importRecords(log, name);
-                new ProcessHistory(log).recordCurrentProcess();
+                ProcessHistory history = new ProcessHistory(log);
+                ThreadActionData.addSetup(() -> HistorySynchronization.observeCurrentTransaction(history));
+                sharedHistory = history;
             } catch (IOException exception) {
                 log.close();
                 throw new UncheckedIOException(
@@ -57,6 +61,11 @@ public final class XalogObjectStore implements ObjectStoreAPI {
         return sharedLog;
     }
 
+    /** Requires {@link #openSharedLog}. */
+    static synchronized ProcessHistory getSharedHistory() {
+        return sharedHistory;
+    }
+
     DecisionLog getLog() {
         return log;
     }
@@ -67,10 +76,6 @@ public final class XalogObjectStore implements ObjectStoreAPI {
 
     static String buildKey(Uid uid, String type) {
         return buildTypePrefix(type) + uid.stringForm();
-    }
-
-    static boolean isTransactionKey(String key) {
-        return key.startsWith(buildTypePrefix(TRANSACTION_TYPE));
     }
 
     /** Narayana spells a type both with and without its leading slash. */

@@ -1,6 +1,8 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ApplicationFixture extends NodeFixture {
     static final String STORE_PACKAGE = "com.arjuna.ats.internal.arjuna.objectstore.";
     static final String FILE_STORE = "PutObjectStoreDirHere/ShadowNoFileLockStore/";
+    static final String TRANSACTION_DIRECTORY = "StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction";
+    static final String LOG_ID = "0123456789abcdef";
 
     final List<XalogNode> nodes = new ArrayList<>();
     private byte orphanCount;
@@ -94,12 +98,35 @@ abstract class ApplicationFixture extends NodeFixture {
 
     /** Returns when a new JVM's manager has scanned the second node, which must have one branch in doubt. */
     ChildProcess runRecoveryScan(Manager manager, String directoryName, String name) throws Exception {
-        // The rollback of this branch shows the scan. It names no log, as in release 0.1, and Narayana claims it only
-        // after an import, which the ID file causes.
-        Path storeDirectory = directory.resolve(directoryName).resolve(FILE_STORE);
-        Files.writeString(Files.createDirectories(storeDirectory).resolve("xalog-" + name + ".id"), "0".repeat(16));
+        // The rollback of this branch shows the scan. It names no log, as in release 0.1, and a manager claims it only
+        // after the import of a log that was used, which the ID file causes.
+        Path logDirectory = Files.createDirectories(directory.resolve(directoryName));
+        if (manager == Manager.NARAYANA) {
+            Files.createDirectories(logDirectory.resolve(FILE_STORE + "defaultStore/" + TRANSACTION_DIRECTORY));
+            Files.writeString(logDirectory.resolve(FILE_STORE + "xalog-" + name + ".id"), LOG_ID);
+        } else {
+            Files.writeString(logDirectory.resolve("tmlog0.log"), "", CREATE, APPEND);
+            Files.writeString(logDirectory.resolve("xalog-tmlog.id"), LOG_ID);
+        }
         Xid orphanXid = prepareOrphan(manager, name, "");
-        Map<String, String> properties = new HashMap<>(manager.getRequiredProperties(name));
+        ChildProcess jvm = startFrequentScans(manager, directoryName, manager.getRequiredProperties(name));
+        waitUntil("the JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
+        return jvm;
+    }
+
+    /** Returns when a new JVM has logged expectedWarning, and requires that the second node's branch is in doubt. */
+    void assertLeftToOperator(Manager manager, String directoryName, Map<String, String> properties,
+            String expectedWarning) throws Exception {
+        startFrequentScans(manager, directoryName, properties);
+        Path output = directory.resolve(directoryName).resolve("stderr");
+        waitUntil("the JVM has examined the branch",
+                () -> recoverXids(resource).isEmpty() || Files.readString(output).contains(expectedWarning));
+        assertEquals(1, recoverXids(resource).size());
+    }
+
+    private ChildProcess startFrequentScans(Manager manager, String directoryName, Map<String, String> otherProperties)
+            throws IOException {
+        Map<String, String> properties = new HashMap<>(otherProperties);
         properties.putAll(Map.of("com.atomikos.icatch.max_timeout", "200",
                 "com.atomikos.icatch.recovery_delay", "100",
                 "RecoveryEnvironmentBean.periodicRecoveryPeriod", "1",
@@ -107,7 +134,6 @@ abstract class ApplicationFixture extends NodeFixture {
                 "JTAEnvironmentBean.orphanSafetyInterval", "200"));
         ChildProcess jvm = startJvm(manager, directoryName, properties);
         assertEquals("ok", runCommands(jvm, "register init"));
-        waitUntil("the JVM rolls back its orphan", () -> !recoverXids(resource).contains(orphanXid));
         return jvm;
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Kills the nodes, the manager's JVM or both with SIGKILL, while bookings across two nodes, and across a node
@@ -97,9 +98,10 @@ class CrashRecoveryTest extends ParticipantsFixture {
         return startManager(manager);
     }
 
-    @Test
-    void narayanaLeavesEveryBranchOfALostLogInDoubt() throws Exception {
-        assertScansDecideNothing(restartWithoutTheLog(Manager.NARAYANA));
+    @ParameterizedTest
+    @EnumSource
+    void everyBranchOfALostLogStaysInDoubt(Manager manager) throws Exception {
+        assertScansDecideNothing(restartWithoutTheLog(manager));
     }
 
     @Test
@@ -109,7 +111,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
         crashInBookings(Manager.NARAYANA);
         long crashSecond = Instant.now().getEpochSecond();
         waitUntil("the next second starts", () -> Instant.now().getEpochSecond() > crashSecond);
-        Files.delete(resolveNarayanaLog());
+        Files.delete(resolveLog(Manager.NARAYANA));
         assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
 
@@ -118,7 +120,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
         Files.createDirectories(directory.resolve(
                 "log/ShadowNoFileLockStore/defaultStore/StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction"));
         crashInBookings(Manager.NARAYANA);
-        Files.delete(resolveNarayanaLog());
+        Files.delete(resolveLog(Manager.NARAYANA));
         assertScansDecideNothing(startManager(Manager.NARAYANA));
     }
 
@@ -130,30 +132,51 @@ class CrashRecoveryTest extends ParticipantsFixture {
         assertScansDecideNothing(restartWithoutTheLog(Manager.NARAYANA));
     }
 
+    @Test
+    void secondImportOfAtomikosOwnLogDoesNotReplaceALostLog() throws Exception {
+        Files.createFile(Files.createDirectory(directory.resolve("log")).resolve("tmlog0.log"));
+        crashInBookings(Manager.ATOMIKOS);
+        Files.delete(resolveLog(Manager.ATOMIKOS));
+        assertScansDecideNothing(startManager(Manager.ATOMIKOS));
+    }
+
     private void assertScansDecideNothing(ChildProcess jvm) throws Exception {
-        // Each lasts at least the orphanSafetyInterval, after which Narayana would roll PostgreSQL's branches back.
-        for (int index = 0; index < 4; index++) {
-            runStep(jvm, "scan");
-        }
+        runStep(jvm, "scan");
         assertBookingsAreAtTheirSteps();
     }
 
-    @Test
-    void knownBugAtomikosRollsBackTheDatabaseBranchesOfALostLog() throws Exception {
-        restartWithoutTheLog(Manager.ATOMIKOS);
-        expectSplitBooking();
+    /** Runs the commands, one of which copies the log, and then restarts the JVM on that copy. */
+    private ChildProcess restartWithACopyOfTheLog(Manager manager, String... commands) throws IOException {
+        try (ChildProcess jvm = startManager(manager)) {
+            for (String command : commands) {
+                runStep(jvm, command);
+            }
+        }
+        Files.move(Path.of(resolveLog(manager) + ".copy"), resolveLog(manager), REPLACE_EXISTING);
+        return startManager(manager);
     }
 
-    @Test
-    void knownBugNarayanaRollsBackTheDatabaseBranchesThatACopyOfTheLogLacks() throws Exception {
-        try (ChildProcess jvm = startManager(Manager.NARAYANA)) {
-            runStep(jvm, "scan");
-            Files.copy(resolveNarayanaLog(), directory.resolve("log-copy"));
-            runStep(jvm, "book");
-        }
-        Files.copy(directory.resolve("log-copy"), resolveNarayanaLog(), REPLACE_EXISTING);
-        startManager(Manager.NARAYANA);
-        expectSplitBooking();
+    @ParameterizedTest
+    @EnumSource
+    void copyFromTheMiddleOfARunRollsBackNoLaterBooking(Manager manager) throws Exception {
+        ChildProcess jvm = restartWithACopyOfTheLog(manager, "book-once", "copy-log", "book");
+        runStep(jvm, "scan");
+        // Only the booking with a commit on the other node has evidence.
+        waitUntil("the resolver commits one branch", () -> countInDoubtBranches() < 15);
+        assertEquals(14, countInDoubtBranches());
+        assertEquals(1, readCounter(Participant.NODE_1,
+                new Booking(Participant.NODE_0, Participant.NODE_1, Step.BETWEEN_COMMITS).getKey()));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void knownBugCopyFromTheMiddleOfABookingSplitsIt(Manager manager) throws Exception {
+        restartWithACopyOfTheLog(manager, "book-during-copy");
+        waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
+        String key = ManagerProcess.BOOKING_DURING_COPY.getKey();
+        assertEquals(1, readCounter(Participant.POSTGRES, key));
+        expectFailure("old-log-rolls-back-database-branch",
+                () -> assertEquals(1, readCounter(Participant.NODE_1, key)));
     }
 
     @Test
@@ -162,16 +185,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
         ChildProcess jvm = startManager(Manager.NARAYANA);
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         runStep(jvm, "scan");
-        runStep(jvm, "scan");
         expectFailure("k66-narayana-keeps-finished-record", () -> assertEquals(0, countNarayanaRecords()));
-    }
-
-    private void expectSplitBooking() throws Exception {
-        waitUntil("the manager decides PostgreSQL's branches", () -> queryCount("pg_prepared_xacts") == 0);
-        String key = new Booking(Participant.NODE_0, Participant.POSTGRES, Step.BETWEEN_COMMITS).getKey();
-        assertEquals(1, readCounter(Participant.NODE_0, key));
-        expectFailure("old-log-rolls-back-database-branch",
-                () -> assertEquals(1, readCounter(Participant.POSTGRES, key)));
     }
 
     private void assertOutcomes(boolean areAllDecided) throws SQLException {
@@ -202,13 +216,13 @@ class CrashRecoveryTest extends ParticipantsFixture {
         jvm.readUntil("done " + command);
     }
 
-    private Path resolveNarayanaLog() {
-        return DecisionLog.resolveFile(directory.resolve("log"), "test");
+    private Path resolveLog(Manager manager) {
+        return manager.resolveLogFile(directory.resolve("log"));
     }
 
     /** Reads a copy, because the manager has locked its log. */
     private long countNarayanaRecords() throws IOException {
-        Path copy = Files.copy(resolveNarayanaLog(), directory.resolve("log-copy"), REPLACE_EXISTING);
+        Path copy = Files.copy(resolveLog(Manager.NARAYANA), directory.resolve("log-copy"), REPLACE_EXISTING);
         try (DecisionLog log = DecisionLog.openLog(copy)) {
             return log.listRecords("object/").size();
         }

@@ -15,9 +15,12 @@ import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.client.atomikos.AtomikosResource;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
+import io.xalog.testing.ChildProcess;
 import io.xalog.testing.HookResource;
 import io.xalog.v1.ErrorCode;
 import jakarta.transaction.TransactionManager;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Scanner;
@@ -36,7 +39,7 @@ final class DefaultSettingsProcess {
         private volatile boolean hasRollback;
 
         RollbackObserver() {
-            super(null, null);
+            super(DefaultSettingsProcess::fillVolume, null);
         }
 
         @Override
@@ -81,10 +84,11 @@ final class DefaultSettingsProcess {
             case "check-interrupt-status" -> assertTrue(Thread.interrupted());
             case "wait-for-rollback-in-prepare" ->
                     manager.getTransaction().enlistResource(new HookResource(this::waitForRollback, null));
-            case "observe-rollback" -> {
+            case "fill-volume-in-prepare" -> {
                 registerResource("observer", rollbackObserver);
                 manager.getTransaction().enlistResource(rollbackObserver);
             }
+            case "fill-volume" -> fillVolume();
             case "check-rollback" -> assertTrue(rollbackObserver.hasRollback);
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
@@ -130,6 +134,13 @@ final class DefaultSettingsProcess {
                 return resource;
             }
         });
+    }
+
+    /** The limit on the JVM's file sizes acts like a full volume, on which an empty file can still be written. */
+    private static Void fillVolume() throws IOException {
+        ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + ProcessHandle.current().pid()),
+                Path.of("prlimit.log").toAbsolutePath());
+        return null;
     }
 
     private Void waitForRollback() throws Exception {

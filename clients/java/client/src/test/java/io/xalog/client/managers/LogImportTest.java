@@ -15,6 +15,7 @@ import io.xalog.testing.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first start on a directory in which a manager's own log has an undelivered commit, as after an upgrade. */
 class LogImportTest extends ApplicationFixture {
-    private static final String LOG_ID = "0123456789abcdef";
-    private static final String TRANSACTION_DIRECTORY = "StateManager/BasicAction/TwoPhaseCoordinator/AtomicAction";
+    private static final String SLOT_STORE = STORE_PACKAGE + "slot.SlotStoreAdaptor";
     private static final String STORE_TYPE_PROPERTY = "ObjectStoreEnvironmentBean.objectStoreType";
 
     /** Without the adapter, a manager writes the log that it wrote under releases 0.1 and 0.2. */
@@ -84,17 +84,59 @@ class LogImportTest extends ApplicationFixture {
         assertRestartCommits(properties, "register init");
     }
 
-    @Test
-    void storeWhoseLocalRootStartsWithASeparatorIsImported() throws Exception {
-        String type = STORE_PACKAGE + "HashedStore";
-        Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
-        properties.put("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
-        properties.put("ObjectStoreEnvironmentBean.localOSRoot", "/records");
-        properties.put(STORE_TYPE_PROPERTY, type);
-        crashWithOwnLog(Manager.NARAYANA, properties);
-        properties.remove(STORE_TYPE_PROPERTY);
-        properties.put("xalog.previousObjectStoreType", type);
+    @ParameterizedTest
+    @CsvSource({"HashedStore,/records", "HashedStore,''", "ShadowNoFileLockStore,/records", "ShadowNoFileLockStore,''"})
+    void storeWithAnUnusualLocalRootIsImported(String className, String localRoot) throws Exception {
+        Map<String, String> properties =
+                crashWithStore(STORE_PACKAGE + className, Map.of("ObjectStoreEnvironmentBean.localOSRoot", localRoot));
+        if (className.equals("HashedStore")) {
+            properties.put("xalog.previousObjectStoreType", STORE_PACKAGE + className);
+        }
         assertRestartCommits(properties, "register init");
+    }
+
+    /** The store is outside the JVM's directory. Returns the properties that import it. */
+    private Map<String, String> crashWithSlotStore() throws Exception {
+        Map<String, String> properties = crashWithStore(SLOT_STORE, Map.of(
+                "SlotStoreEnvironmentBean.backingSlotsClassName", STORE_PACKAGE + "slot.DiskSlots",
+                "SlotStoreEnvironmentBean.storeDir", directory.resolve("slots").toString()));
+        properties.put("xalog.previousObjectStoreType", SLOT_STORE);
+        return properties;
+    }
+
+    /** The unmarked orphan stands for a database's branch of the JVM whose log is lost. */
+    @Test
+    void externalStoreWithAnOldRecordDoesNotReplaceALostDirectory() throws Exception {
+        Map<String, String> properties = crashWithSlotStore();
+        Xid importedXid = recoverXids(resource).get(0);
+        prepareOrphan(Manager.NARAYANA, "booking", "");
+        resource.commit(importedXid, false);
+        assertLeftToOperator(Manager.NARAYANA, "new-directory", properties, "has not seen its transaction begin");
+    }
+
+    @Test
+    void recordThatTheStoreSkipsAsDamagedLeavesTheBranchInDoubt() throws Exception {
+        Map<String, String> properties = crashWithSlotStore();
+        Files.writeString(Files.createDirectories(directory.resolve("jvm/PutObjectStoreDirHere"))
+                .resolve("xalog-booking.id"), LOG_ID);
+        try (Stream<Path> slots = Files.list(directory.resolve("slots"))) {
+            Path slot = slots.max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+            byte[] content = Files.readAllBytes(slot);
+            content[content.length / 2] ^= 1;
+            Files.write(slot, content);
+        }
+        assertLeftToOperator(Manager.NARAYANA, "jvm", properties, "has not seen its transaction begin");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NARAYANA," + FILE_STORE + "xalog-booking.id,.*/StateManager",
+        "ATOMIKOS,xalog-tmlog.id,.*/tmlog.\\.log"})
+    void idFileDoesNotReplaceLostRecords(Manager manager, String idFile, String recordPattern) throws Exception {
+        crashWithOwnLog(manager);
+        Files.writeString(directory.resolve("jvm").resolve(idFile), LOG_ID);
+        Files.move(findFile(recordPattern), directory.resolve("lost-records"));
+        assertLeftToOperator(
+                manager, "jvm", manager.getRequiredProperties("booking"), "has not seen its transaction begin");
     }
 
     @Test
@@ -122,7 +164,12 @@ class LogImportTest extends ApplicationFixture {
 
     /** Returns the JVM's properties, except for the store's type. */
     private Map<String, String> crashWithStore(String type) throws Exception {
+        return crashWithStore(type, Map.of());
+    }
+
+    private Map<String, String> crashWithStore(String type, Map<String, String> storeProperties) throws Exception {
         Map<String, String> properties = new HashMap<>(Manager.NARAYANA.getRequiredProperties("booking"));
+        properties.putAll(storeProperties);
         properties.put("CoordinatorEnvironmentBean.transactionStatusManagerEnable", "false");
         properties.put(STORE_TYPE_PROPERTY, type);
         crashWithOwnLog(Manager.NARAYANA, properties);
@@ -215,7 +262,6 @@ class LogImportTest extends ApplicationFixture {
     @Test
     void importedLogIdDoesNotClaimTheBranchOfALongerName() throws Exception {
         crashWithOwnLog(Manager.ATOMIKOS);
-        Files.writeString(Files.createDirectory(directory.resolve("copy")).resolve("xalog-tmlog.id"), LOG_ID + "\n");
         Xid foreignXid = prepareOrphan(Manager.ATOMIKOS, "alpha-10", LOG_ID + "/fedcba9876543210", encode("foreign"));
         runRecoveryScan(Manager.ATOMIKOS, "copy", "alpha-1");
         // The rollback of a later orphan shows that the scan which listed foreignXid has ended.

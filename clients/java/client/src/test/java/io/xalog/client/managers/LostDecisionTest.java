@@ -1,15 +1,14 @@
 package io.xalog.client.managers;
 
-import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.testing.ChildProcess;
+import io.xalog.testing.XalogNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
@@ -68,14 +67,37 @@ class LostDecisionTest extends ApplicationFixture {
     void branchStaysInDoubtIfTheCommitOfItsSiblingHasExpired(Manager manager) throws Exception {
         node = startNode("expiring", "--outcome-retention", "1s");
         nodes.set(0, node);
-        ChildProcess jvm = startApplication(manager, "jvm", "booking");
-        copyLogDirectory();
-        Xid siblingXid = crashAndFindFirstBranch(jvm);
+        Xid siblingXid = crashAndFindFirstBranch(startApplication(manager, "jvm", "booking"));
         XAResource siblingResource = createClient(node).createSession().getXAResource();
         siblingResource.commit(siblingXid, false);
         waitUntil("the commit expires", () -> isUnknown(siblingResource, siblingXid));
 
-        assertLeftToOperator(manager, "copy", "its outcome may have expired");
+        assertLeftToOperator(manager, "jvm", "its outcome may have expired");
+    }
+
+    /** The manager may have logged a commit, and reported it although neither node received it. */
+    @ParameterizedTest
+    @EnumSource
+    void copyFromBeforeTheBookingWaitsUntilASiblingIsDecided(Manager manager) throws Exception {
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        copyLogDirectory();
+        Xid siblingXid = crashAndFindFirstBranch(jvm);
+        assertLeftToOperator(manager, "copy", recoverXids(resource).get(0)
+                + " may stay in doubt for an operator: the decision log has not seen its transaction begin");
+        createClient(node).createSession().getXAResource().rollback(siblingXid);
+        waitForOutcome(null);
+    }
+
+    /** The manager may have committed after the backups, also in a database, and removed its record. */
+    @Test
+    void branchOfARestoredStoreStaysInDoubt() throws Exception {
+        crashInBooking(startApplication(Manager.NARAYANA, "jvm", "booking"), false);
+        for (XalogNode target : nodes) {
+            target.restoreWithAcceptedLoss();
+        }
+        useClient(configureClient(nodes.get(1).getEndpoint()));
+        assertLeftToOperator(Manager.NARAYANA, "jvm", recoverXids(resource).get(0)
+                + " may stay in doubt for an operator: its store has accepted a loss of data");
     }
 
     @Test
@@ -100,11 +122,7 @@ class LostDecisionTest extends ApplicationFixture {
     }
 
     private void assertLeftToOperator(Manager manager, String directoryName, String expectedWarning) throws Exception {
-        runRecoveryScan(manager, directoryName, "booking");
-        Path output = directory.resolve(directoryName).resolve("stderr");
-        waitUntil("the resolver has asked the sibling",
-                () -> recoverXids(resource).isEmpty() || Files.readString(output).contains(expectedWarning));
-        assertEquals(1, recoverXids(resource).size());
+        assertLeftToOperator(manager, directoryName, manager.getRequiredProperties("booking"), expectedWarning);
     }
 
     @Test
@@ -147,19 +165,21 @@ class LostDecisionTest extends ApplicationFixture {
         waitForOutcome(null);
     }
 
-    @Test
-    void knownBugAtomikosSendsOtherResourcesNoRollbackAfterAFailedWrite() throws Exception {
-        String result = runCommands(failDecisionWrite(Manager.ATOMIKOS), "check-rollback");
-        expectFailure("atomikos-failed-decision-keeps-locks", () -> assertEquals("ok", result));
+    /** A branch that was prepared meanwhile would need an operator after a crash. */
+    @ParameterizedTest
+    @EnumSource
+    void bookingDoesNotPrepareIfTheLogCannotRecordItsStart(Manager manager) throws Exception {
+        ChildProcess jvm = startApplication(manager, "jvm", "booking");
+        assertEquals("ok", runCommands(jvm, "register-hook connect fill-volume begin crash-in-prepare write-first"));
+        assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
+        waitForOutcome(null);
     }
 
-    /** The limit on the JVM's file sizes acts like a full volume, on which an empty file can still be written. */
     private ChildProcess failDecisionWrite(Manager manager) throws Exception {
         ChildProcess jvm = startApplication(manager, "jvm", "booking");
-        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second observe-rollback"));
-        ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + jvm.getHandle().pid()),
-                directory.resolve("prlimit.log"));
+        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second fill-volume-in-prepare"));
         assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
+        assertEquals("ok", runCommands(jvm, "check-rollback"));
         return jvm;
     }
 

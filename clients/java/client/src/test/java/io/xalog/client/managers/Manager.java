@@ -1,5 +1,6 @@
 package io.xalog.client.managers;
 
+import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import com.arjuna.ats.internal.jta.recovery.arjunacore.XARecoveryModule;
 import com.arjuna.ats.jta.recovery.XAResourceRecoveryHelper;
 import com.atomikos.datasource.xa.XATransactionalResource;
@@ -7,6 +8,7 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
 import io.xalog.client.XalogClient;
 import io.xalog.client.atomikos.AtomikosResource;
+import io.xalog.client.log.DecisionLog;
 import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.HookResource;
 import jakarta.transaction.TransactionManager;
@@ -47,6 +49,14 @@ enum Manager {
             });
             return com.arjuna.ats.jta.TransactionManager.transactionManager();
         }
+
+        /** Each scan lasts at least the orphanSafetyInterval. */
+        @Override
+        void runScans() {
+            for (int index = 0; index < 4; index++) {
+                RecoveryManager.manager().scan();
+            }
+        }
     },
     ATOMIKOS {
         @Override
@@ -86,6 +96,12 @@ enum Manager {
             manager.init();
             return manager;
         }
+
+        /** Two scans, more than max_timeout apart. */
+        @Override
+        void runScans() {
+            Configuration.getRecoveryService().performRecovery();
+        }
     };
 
     /** Atomikos recovers a transaction only after this timeout, which also limits a healthy one. */
@@ -93,6 +109,14 @@ enum Manager {
 
     /** The system properties without which the client refuses to start. */
     abstract Map<String, String> getRequiredProperties(String name);
+
+    /** Returns when the running manager's recovery has had the time to roll back every orphan. */
+    abstract void runScans();
+
+    /** The decision log that {@link #start} creates. */
+    Path resolveLogFile(Path logDirectory) {
+        return DecisionLog.resolveFile(logDirectory, this == NARAYANA ? "test" : "test/");
+    }
 
     /** Starts the manager and its periodic recovery of the given resources. */
     abstract TransactionManager start(Path logDirectory, List<XalogClient> clients, List<XAResource> others)

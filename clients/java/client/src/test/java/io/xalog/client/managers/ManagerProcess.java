@@ -3,7 +3,6 @@ package io.xalog.client.managers;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.arjuna.ats.arjuna.recovery.RecoveryManager;
 import io.xalog.client.XalogClient;
 import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
@@ -12,7 +11,9 @@ import io.xalog.client.managers.Booking.Step;
 import io.xalog.testing.HookResource;
 import jakarta.transaction.TransactionManager;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.time.Duration;
@@ -20,24 +21,32 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
 import org.postgresql.xa.PGXADataSource;
 
 /**
  * The JVM that the crash tests kill. It runs a manager with its recovery, and obeys lines on standard input:
- * "book" takes every booking to its step, "resume" lets them continue, and "scan" runs a scan of Narayana's.
+ * "book" takes every booking to its step, "resume" lets them continue, and "scan" lets the manager's recovery run for
+ * longer than it waits before a rollback. "book-once" finishes one booking. "book-during-copy" takes one to the step
+ * between its commits, and copies the log before its decision.
  */
 final class ManagerProcess {
+    static final Booking BOOKING_DURING_COPY =
+            new Booking(Participant.POSTGRES, Participant.NODE_1, Step.BETWEEN_COMMITS);
+
     private final List<XalogClient> clients;
     private final PGXADataSource postgres = new PGXADataSource();
     private final TransactionManager manager;
-    private final CountDownLatch pausedBookings = new CountDownLatch(Booking.listAll().size());
+    private final Path logFile;
+    private final Semaphore pausedBookings = new Semaphore(0);
     private final CountDownLatch resumption = new CountDownLatch(1);
     private final List<Thread> threads = new ArrayList<>();
 
     private ManagerProcess(String[] arguments) throws Exception {
         postgres.setUrl(arguments[2]);
+        logFile = Manager.valueOf(arguments[0]).resolveLogFile(Path.of(arguments[1]));
         clients = Stream.of(arguments[3], arguments[4])
                 .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(3)).build())
                 .toList();
@@ -50,12 +59,13 @@ final class ManagerProcess {
         ManagerProcess process = new ManagerProcess(arguments);
         BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         for (String command = input.readLine(); command != null; command = input.readLine()) {
-            if (command.equals("book")) {
-                process.startBookings();
-            } else if (command.equals("scan")) {
-                RecoveryManager.manager().scan();
-            } else {
-                process.resumeBookings();
+            switch (command) {
+                case "book" -> process.startBookings(Booking.listAll(), null);
+                case "book-once" -> process.finishOneBooking();
+                case "book-during-copy" -> process.startBookings(List.of(BOOKING_DURING_COPY), process::copyLog);
+                case "copy-log" -> process.copyLog();
+                case "scan" -> Manager.valueOf(arguments[0]).runScans();
+                default -> process.resumeBookings();
             }
             System.out.println("done " + command);
         }
@@ -69,15 +79,25 @@ final class ManagerProcess {
         }
     }
 
-    private void startBookings() throws Exception {
+    private Path copyLog() throws IOException {
+        return Files.copy(logFile, Path.of(logFile + ".copy"));
+    }
+
+    private void finishOneBooking() throws Exception {
         connectClients(clients);
-        for (Booking booking : Booking.listAll()) {
+        runBooking(new Booking(Participant.NODE_0, Participant.POSTGRES, null), postgres.getXAConnection(), null);
+    }
+
+    /** prepareHook may be null. A booking that pauses between its commits runs it between its prepares. */
+    private void startBookings(List<Booking> bookings, Callable<?> prepareHook) throws Exception {
+        connectClients(clients);
+        for (Booking booking : bookings) {
             XAConnection connection = postgres.getXAConnection();
-            Thread thread = new Thread(() -> runBooking(booking, connection));
+            Thread thread = new Thread(() -> runBooking(booking, connection, prepareHook));
             threads.add(thread);
             thread.start();
         }
-        pausedBookings.await();
+        pausedBookings.acquire(bookings.size());
     }
 
     private static boolean isReachable(XalogClient client) {
@@ -95,9 +115,9 @@ final class ManagerProcess {
         }
     }
 
-    private void runBooking(Booking booking, XAConnection connection) {
+    private void runBooking(Booking booking, XAConnection connection, Callable<?> prepareHook) {
         Callable<Void> pause = () -> {
-            pausedBookings.countDown();
+            pausedBookings.release();
             resumption.await();
             return null;
         };
@@ -105,7 +125,7 @@ final class ManagerProcess {
             manager.begin();
             enlistHook(booking.step() == Step.AFTER_DECISION, new HookResource(null, pause));
             incrementCounter(booking.first(), booking.getKey(), connection);
-            enlistHook(booking.step() == Step.BETWEEN_COMMITS, new HookResource(null, pause));
+            enlistHook(booking.step() == Step.BETWEEN_COMMITS, new HookResource(prepareHook, pause));
             incrementCounter(booking.second(), booking.getKey(), connection);
             enlistHook(booking.step() == Step.AFTER_PREPARE, new HookResource(pause, null));
             manager.commit();

@@ -1,0 +1,77 @@
+package io.xalog.client.atomikos;
+
+import com.atomikos.datasource.xa.XID;
+import com.atomikos.icatch.config.Configuration;
+import com.atomikos.recovery.LogReadException;
+import com.atomikos.recovery.PendingTransactionRecord;
+import com.atomikos.recovery.xa.XARecoveryManager;
+import java.lang.System.Logger.Level;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.Collection;
+import javax.transaction.xa.XAException;
+import javax.transaction.xa.XAResource;
+import javax.transaction.xa.Xid;
+
+/**
+ * Atomikos's recovery of XA resources, except that it rolls back no branch whose transaction the log has not seen
+ * begin. That decision is in a log that is lost, newer or another JVM's.
+ */
+final class GuardedRecoveryManager extends XARecoveryManager {
+    private static final System.Logger LOGGER = System.getLogger(GuardedRecoveryManager.class.getName());
+
+    private final AtomikosLog log;
+
+    GuardedRecoveryManager(AtomikosLog log) {
+        super(Configuration.getConfigProperties().getTmUniqueName());
+        this.log = log;
+    }
+
+    /**
+     * Replaces the instance that recovers every resource other than xalog's, for which Atomikos has no setting. Must
+     * run before each scan, because Atomikos's JTA plugin installs its own at some point of init(). That one cannot
+     * roll back in its first scan.
+     */
+    static void installManager(AtomikosLog log) {
+        XARecoveryManager installedManager = getInstance();
+        if (installedManager == null || installedManager instanceof GuardedRecoveryManager) {
+            return;
+        }
+        try {
+            Field instanceField = XARecoveryManager.class.getDeclaredField("instance");
+            instanceField.setAccessible(true);
+            instanceField.set(null, new GuardedRecoveryManager(log));
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException("cannot replace XARecoveryManager.instance; use Atomikos 6.0", exception);
+        }
+    }
+
+    @Override
+    public boolean recover(XAResource resource, long startMillis, Collection<PendingTransactionRecord> committing,
+            Collection<PendingTransactionRecord> inDoubt, String resourceName) throws XAException, LogReadException {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            if (method.getName().equals("rollback")) {
+                checkRollback(new XID((Xid) arguments[0]), resourceName);
+            }
+            try {
+                return method.invoke(resource, arguments);
+            } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+            }
+        };
+        XAResource guardedResource = (XAResource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {XAResource.class}, handler);
+        return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+    }
+
+    /** After the exception, Atomikos keeps the branch as pending, and tries again in each scan. */
+    private void checkRollback(XID xid, String resourceName) throws XAException {
+        if (!log.containsTransaction(xid.getGlobalTransactionIdAsString())) {
+            LOGGER.log(Level.WARNING, xid + " of resource " + resourceName + " stays in doubt for an operator: the"
+                    + " decision log " + log.getDecisionLog().getPath() + " has not seen its transaction begin");
+            throw new XAException(XAException.XAER_RMFAIL);
+        }
+    }
+}

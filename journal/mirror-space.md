@@ -45,6 +45,23 @@ The node had recycled about 20 sealed files of 2 MiB as head segments. The mirro
 A mirrored node now recycles no file that is more than a 64th shorter than the target, and a mirror none that is more than a 64th longer. The cost of the additional zero fills was not measured.
 Truncating each finished head segment on the mirror would also cover the short segments that a node creates urgently, and a target that has just shrunk. It was not built.
 
+## A smaller or a filled volume
+
+The first two fixes gave the mirrors limits of their own, for values and then for deletes. Five bugs followed. On real processes every stop ended alike, in 4 of 7 runs: 2.3 to 3.6 MB were free on the mirror, and its snapshot needed 5.9 to 9.0 MB,
+which is the output of two passes. The cleaner had been told that space was urgent, but only the node's own volume made passes alternate with removals and limited their size. Nothing could take back an output that did not fit.
+
+Now the mirror with the most space is one more volume of the store, under the rules of [a full volume](full-volume.md).
+
+| Part | Why |
+|---|---|
+| The mirror reports its free space together with its segments and tables: before a session's first batch, after each snapshot, and each second | The node had added its own spare segments to a figure that the mirror measured without them, and did not count the growth of the index. |
+| The node subtracts what the mirror lacks. That limits spare segments, passes and merges | So the next snapshot always fits. Deletes and rollbacks end with the spare segments, and need no limit of their own. |
+| Only the limit for values counts what the mirror is going to remove | A late snapshot would otherwise refuse them. For the same reason a new branch waits for up to 10 s if only a snapshot is missing. |
+| A pass waits for the snapshot of the previous one while the mirror uses its reserve | A mirror stages an output before it frees the victims. |
+| The mirror keeps a reserve of the node's size, and its spare segments leave the node's floor | Another process could take everything. The mirror also allocated two segments beyond the node's last, from the room of the pass. |
+
+Counting those two segments on the node instead needed no new message. By calculation it left about one segment for deletes, so it was not built.
+
 ## What remains
 
-If another process fills the only mirror's volume, or that volume is smaller than the node's, requests wait until an operator frees space. Discarding there would leave one copy. The shares above are an estimate and no proof: a branch of 65 MiB extends its segment beyond the sixteenth.
+Requests wait for an operator if the only mirror loses its reserve too, or if a volume never had room for one. Discarding there would leave one copy.

@@ -1,10 +1,10 @@
 # Refused bookings of a coordinator without `release_interval` use up a full node's reserve
 
-Status: open
+Status: fixed
 Scripts: clients4/refused-bookings-consume-the-reserve
 
 - **Found by:** a model tester, on real processes, while testing the fixes.
 - **Symptom:** After about 2.8 million refused bookings every delete gets `STORAGE_FULL`, also after `clean` and a restart. Nothing is lost. 0.2.0 has it too.
 - **Cause:** The coordinator sends a conditional rollback for each. A full node [admits those](full-node-blocks-resolution.md), or branches would stay locked on healthy nodes, and nothing releases their outcomes.
-- **Fix:** None yet. Left to try: the owner sends no rollback to a node that answered `STORAGE_FULL`, if another participant confirms it.
-- **Test:** `crates/xalog-engine/tests/engine/reserve.rs`, `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes`, expected to fail.
+- **Fix:** Once other work that frees nothing is refused, `UNLESS_FENCED` rollbacks of unknown XIDs may take only a tenth of a segment. An owner needs the rollback of one participant, so it does without the full node's. A resolver sends `UNLESS_VOTED`, which may now use the first spare segment. Answering without a record lost: a delayed copy of the refused request could still vote.
+- **Test:** `crates/xalog-engine/tests/engine/reserve.rs`, `conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes`.

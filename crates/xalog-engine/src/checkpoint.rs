@@ -216,10 +216,7 @@ impl Checkpointer {
 
     fn has_space_for_compaction(&self, store: StoreView<'_>) -> bool {
         let needs = self.compute_space_needs(store);
-        store
-            .space
-            .measure_usable_bytes()
-            .is_ok_and(|usable_bytes| needs.permits_compaction_step(usable_bytes))
+        store.measure_usable_bytes().is_ok_and(|usable_bytes| needs.permits_compaction_step(usable_bytes))
     }
 
     pub fn is_checkpoint_due(&self, store: StoreView<'_>) -> bool {

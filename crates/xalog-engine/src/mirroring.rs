@@ -6,11 +6,13 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
-    IoAction, Log, LogError, LogPosition, RecordBuffer, SegmentId, SegmentPin, StoreId, metadata_file,
+    IoAction, Log, LogError, LogPosition, Manifest, RecordBuffer, ReplicaSpace, SPARE_SEGMENT_COUNT,
+    SegmentId, SegmentPin, StoreId, metadata_file,
 };
 
 pub use crate::{
-    checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, xa::queries::STALE_PROPERTY,
+    checkpoint::CHECKPOINT_FILE_NAME, recovery::ownership::REPLICA_FILE_NAME, space::MirrorReserve,
+    xa::queries::STALE_PROPERTY,
 };
 use crate::{
     checkpoint::PublishedCheckpoint,
@@ -26,7 +28,7 @@ use crate::{
 pub const ACCEPTED_LOSS_ORIGIN_UNIX_S: i64 = 1_767_225_600;
 /// A manifest property. If it is empty, the engine sets it before its next vote, in milliseconds of Unix time.
 pub const FIRST_VOTE_TIME_PROPERTY: &str = "first-vote-time";
-const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const MIRROR_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The leading fields of a checkpoint file.
 #[derive(Deserialize)]
@@ -55,9 +57,40 @@ impl StoreView<'_> {
         self.log.get_replicator().map_or(self.options.has_mirrors, |replicator| replicator.has_members())
     }
 
+    /// The space of the mirror that has the most.
+    pub(crate) fn estimate_mirror_space(&self, manifest: &Manifest) -> Option<ReplicaSpace> {
+        self.log.get_replicator()?.estimate_space(manifest, self.state.index.get_statistics().disk_bytes)
+    }
+
+    /// The free space and the reserve: of this volume, or of the mirror that has the most if that is less.
+    pub(crate) fn measure_usable_bytes(&self) -> Result<u64, LogError> {
+        let mirror_space = self.estimate_mirror_space(&self.log.get_manifest());
+        Ok(self.space.measure_usable_bytes()?.min(mirror_space.map_or(u64::MAX, |space| space.usable_bytes)))
+    }
+
+    /// A pass takes space on a mirror, and only the snapshot after its checkpoint frees any. So they alternate while
+    /// the mirrors use their reserves.
+    fn awaits_mirror_removals(&self) -> bool {
+        self.estimate_mirror_space(&self.log.get_manifest()).is_some_and(|space| {
+            space.usable_bytes < space.eventual_bytes.min(self.space.get_mirror_reserve().length)
+        })
+    }
+
+    /// Whether the log lacks spare segments only until a mirror has installed its next snapshot.
+    pub(crate) fn is_mirror_space_pending(&self) -> bool {
+        let required_bytes = self.space.get_mirror_reserve().spare_segment_floor
+            + SPARE_SEGMENT_COUNT * self.log.get_target_segment_size();
+        self.log.is_out_of_space()
+            && !self.space.is_full()
+            && (self.estimate_mirror_space(&self.log.get_manifest()))
+                .is_some_and(|space| !space.has_snapshot_failed && space.eventual_bytes >= required_bytes)
+    }
+
     fn can_mirrors_follow_cleaner(&self) -> bool {
         match self.log.get_replicator() {
-            Some(replicator) => replicator.permits_cleaning(&self.log.get_manifest()),
+            Some(replicator) => {
+                replicator.permits_cleaning(&self.log.get_manifest()) && !self.awaits_mirror_removals()
+            }
             None => !self.options.has_mirrors,
         }
     }
@@ -163,9 +196,13 @@ impl Engine {
         &self.get_node().environment
     }
 
-    /// Whether new values are refused because of the free space that the mirrors last reported.
-    pub fn are_mirrors_full(&self) -> bool {
-        self.get_node().space.are_mirrors_full()
+    pub fn get_mirror_reserve(&self) -> MirrorReserve {
+        self.get_node().space.get_mirror_reserve()
+    }
+
+    /// Whether the cleaner waits for a snapshot to free space on the mirrors.
+    pub fn awaits_mirror_removals(&self) -> bool {
+        self.get_node().get_store_view().awaits_mirror_removals()
     }
 
     /// Returns `None` if a checkpoint is being published; the caller tries again. Blocks.

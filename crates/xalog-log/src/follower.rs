@@ -59,7 +59,8 @@ impl Allocator {
         drop(self.lock.lock());
     }
 
-    fn allocate_through(&self, number: u64, max_length: u32) -> Result<(), LogError> {
+    /// Spare segments leave the free space floor. One that a batch waits for is small, and may take everything.
+    fn allocate_through(&self, number: u64, is_spare: bool) -> Result<(), LogError> {
         while self.directory.get_manifest().next_head_number <= number {
             let _guard = self.lock.lock();
             if self.is_cancelled.load(Ordering::Acquire) {
@@ -67,7 +68,12 @@ impl Allocator {
             }
             self.check_failure()?;
             if self.directory.get_manifest().next_head_number <= number {
-                let length = self.segment_size.load(Ordering::Relaxed).min(max_length);
+                let mut length = self.segment_size.load(Ordering::Relaxed);
+                if is_spare {
+                    self.directory.check_free_space(length.into())?;
+                } else {
+                    length = length.min(URGENT_SEGMENT_SIZE);
+                }
                 self.directory
                     .add_head_segment(length, ReplicationRole::Follower, &self.is_cancelled)
                     .inspect_err(|error| {
@@ -237,11 +243,11 @@ impl FollowerLog {
                     .clamp(MIN_SEGMENT_SIZE, MAX_SEGMENT_SIZE)
                     .next_multiple_of(BLOCK_SIZE as u64);
                 allocator.segment_size.store(size as u32, Ordering::Relaxed);
-                allocator.allocate_through(segment.get_number(), URGENT_SEGMENT_SIZE)?;
+                allocator.allocate_through(segment.get_number(), false)?;
                 directory.environment.scheduler.spawn_blocking(Box::new(move || {
                     // After a full volume, the append that needs the segment repeats the attempt. The
                     // next append reports any other error.
-                    let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, u32::MAX);
+                    let _ = allocator.allocate_through(segment.get_number() + SPARE_SEGMENT_COUNT, true);
                 }));
                 let file = directory.open_head_for_writing(segment)?;
                 let file_length = file.get_length().with_path(IoAction::Open, &path)?;

@@ -7,15 +7,30 @@ use std::{io, sync::atomic::Ordering};
 use crate::{
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
-    log::Log,
+    log::{Log, Shared},
     segment::SegmentId,
 };
 
 impl Log {
+    /// Treats the volume as full for spare segments from `end_number` on, because no other copy has room for them.
+    pub fn limit_spare_segments(&self, end_number: u64) {
+        self.0.spare_end_number.store(end_number, Ordering::Relaxed);
+    }
+
     /// The segment that takes the next record, if no later one is allocated.
     pub fn get_head_without_spare(&self) -> Option<SegmentId> {
         let head = self.0.state.lock().queue.get_open_segment();
         Some(head).filter(|head| self.get_manifest().next_head_number <= head.get_number() + 1)
+    }
+}
+
+impl Shared {
+    /// Fails as a full volume does unless the copies have room for the spare segment `number` of `length` bytes.
+    pub(crate) fn check_spare_segment(&self, number: u64, length: u64) -> Result<(), LogError> {
+        if number >= self.spare_end_number.load(Ordering::Relaxed) {
+            return self.directory.refuse_allocation();
+        }
+        self.directory.check_free_space(length)
     }
 }
 
@@ -33,8 +48,12 @@ impl LogDirectory {
             && self.environment.file_system.get_available_bytes(path).with_path(IoAction::Inspect, path)?
                 < length + floor
         {
-            return Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(IoAction::Extend, path);
+            return self.refuse_allocation();
         }
         Ok(())
+    }
+
+    fn refuse_allocation(&self) -> Result<(), LogError> {
+        Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(IoAction::Extend, self.get_path())
     }
 }

@@ -68,7 +68,7 @@ pub(crate) async fn run_allocator(shared: &Shared) -> Result<(), LogError> {
         let role = shared.replication.get().map_or(ReplicationRole::Standalone, |_| ReplicationRole::Source);
         let add_segment = async {
             if next_number > open_number {
-                directory.check_free_space(length)?;
+                shared.check_spare_segment(next_number, length)?;
             }
             directory.add_paced_head_segment(length as u32, role, |offset| pace_fill(shared, offset)).await
         };

@@ -47,11 +47,13 @@ pub use reader::{Batch, SegmentReader, ValueDamageCheck};
 pub use record::{RECORD_HEADER_SIZE, Record, RecordBuffer};
 pub use recovery::{LogEnd, RecoveringLog, ReplayCursor, TornTail};
 pub use replication::{
-    ACCEPTED_LOSS_PROPERTY, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, Replicator,
+    ACCEPTED_LOSS_PROPERTY, LogTip, MAX_UNCONFIRMED_BATCH_COUNT, MAX_UNCONFIRMED_BYTES, ReplicaSpace,
+    Replicator,
 };
 pub use sealed_writer::SealedWriter;
 pub use segment::{Location, LogPosition, SegmentId};
 pub use segment_scan::{ScannedHead, SegmentScanner};
 pub use statistics::{LogStatistics, SYNC_LATENCY_BOUNDS_US};
+pub use tuning::SPARE_SEGMENT_COUNT;
 pub use watermark::Watermark;
 pub use writer::compute_segment_size;

@@ -101,6 +101,8 @@ pub(crate) struct Shared {
     pub epoch_rounds: Arc<EpochRounds>,
     /// Set by [`Log::limit_segment_size`].
     pub segment_size_limit: AtomicU64,
+    /// Set by [`Log::limit_spare_segments`].
+    pub spare_end_number: AtomicU64,
     /// The size for new segments.
     pub target_segment_size: AtomicU64,
     pub min_segment_size: u64,
@@ -202,6 +204,7 @@ impl Log {
             replication: OnceLock::new(),
             epoch_rounds: Arc::default(),
             segment_size_limit: AtomicU64::new(u64::MAX),
+            spare_end_number: AtomicU64::new(u64::MAX),
             target_segment_size: AtomicU64::new(min_segment_size),
             min_segment_size,
             max_segment_size,

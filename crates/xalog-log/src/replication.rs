@@ -72,6 +72,17 @@ impl Location {
     }
 }
 
+/// The free space and the reserve of another copy, once it has received every file that the store has now.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaSpace {
+    /// While it still has the segments that the store has removed. It receives files before it removes any.
+    pub usable_bytes: u64,
+    /// After it has removed those too.
+    pub eventual_bytes: u64,
+    /// Its latest snapshot has failed, so it may never remove them.
+    pub has_snapshot_failed: bool,
+}
+
 /// Keeps other copies of the log.
 pub trait Replicator: Send + Sync {
     /// Called before the batch that ends at `tip` is written, and after all earlier ones are synced
@@ -86,8 +97,9 @@ pub trait Replicator: Send + Sync {
     fn has_members(&self) -> bool;
     /// Whether the copies have room for more of the cleaner's output than `manifest` lists.
     fn permits_cleaning(&self, manifest: &Manifest) -> bool;
-    /// The most bytes of segments that any counting copy can hold, if that is known.
-    fn get_log_capacity(&self) -> Option<u64> {
+    /// The space of the counting copy that has the most, if that is known, for a store of `manifest` and of
+    /// `index_bytes` in tables.
+    fn estimate_space(&self, _manifest: &Manifest, _index_bytes: u64) -> Option<ReplicaSpace> {
         None
     }
     /// Returns whether a damaged batch of the segment was replaced with an intact copy.

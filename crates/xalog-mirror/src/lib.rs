@@ -30,6 +30,7 @@ mod set_state;
 mod snapshot;
 mod space_guard;
 mod space_policy;
+mod space_report;
 mod split_brain;
 mod staging;
 mod startup;

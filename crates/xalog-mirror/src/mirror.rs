@@ -37,8 +37,7 @@ pub struct Mirror {
     space_guard: SpaceGuard,
     /// Set in a process that can be a group's member.
     process_id: Option<u64>,
-    /// Set with `process_id`.
-    reserve: Option<FollowerReserve>,
+    reserve: FollowerReserve,
     /// That member has become the leader.
     is_closed: AtomicBool,
 }
@@ -47,20 +46,21 @@ impl Mirror {
     /// A missing or empty directory becomes an empty mirror, which counts for nothing until a node
     /// has filled it. Blocks.
     pub fn open(environment: &Environment, data_directory: &Path) -> Result<Arc<Self>> {
-        let (replica, state) = open_in_role(environment, data_directory, Role::Mirror)?;
-        Ok(Self::new(replica, state, None, None))
+        let reserve = FollowerReserve::new(environment, data_directory, false);
+        let (replica, state) = open_in_role(&reserve.environment, data_directory, Role::Mirror)?;
+        Self::new(replica, state, None, reserve)
     }
 
     fn new(
         replica: Arc<Replica>,
         state: ReplicaState,
         process_id: Option<u64>,
-        reserve: Option<FollowerReserve>,
-    ) -> Arc<Self> {
+        reserve: FollowerReserve,
+    ) -> Result<Arc<Self>> {
         if let Some(error) = replica.get_damage() {
             tracing::error!(%error, "the mirror's copy is damaged, and does not count until the node has repaired it");
         }
-        Arc::new(Self {
+        let mirror = Arc::new(Self {
             space_guard: SpaceGuard::new(&replica),
             replica,
             state: RwLock::new(state),
@@ -68,7 +68,8 @@ impl Mirror {
             process_id,
             reserve,
             is_closed: AtomicBool::new(false),
-        })
+        });
+        mirror.refill_reserve(None).map(|()| mirror)
     }
 
     /// [`Self::open`] for a group's member. If this process has led, its log had reached `synced_tip`.
@@ -79,7 +80,7 @@ impl Mirror {
         damage: Option<LogError>,
     ) -> Result<Arc<Self>> {
         let role = node.read_role().filter(|role| *role == Role::Member).unwrap_or(Role::Mirror);
-        let reserve = FollowerReserve::new(&node.environment, &node.data_directory);
+        let reserve = FollowerReserve::new(&node.environment, &node.data_directory, true);
         let (replica, mut state) = open_in_role(&reserve.environment, &node.data_directory, role)?;
         if let Some(error) = damage {
             replica.report_damage(error);
@@ -89,16 +90,11 @@ impl Mirror {
             // `VOLATILE_ADMISSION`
             state.is_admitted = synced_tip.is_some() && replica.get_tip() >= synced_tip;
         }
-        let mirror = Self::new(replica, state, Some(process_id), Some(reserve));
-        mirror.refill_reserve().map(|()| mirror)
+        Self::new(replica, state, Some(process_id), reserve)
     }
 
-    fn refill_reserve(&self) -> Result<()> {
-        Ok(self
-            .reserve
-            .as_ref()
-            .filter(|_| !self.replica.is_empty())
-            .map_or(Ok(()), FollowerReserve::refill)?)
+    fn refill_reserve(&self, length: Option<u64>) -> Result<()> {
+        if self.replica.is_empty() { Ok(()) } else { Ok(self.reserve.refill(length)?) }
     }
 
     /// Unlocks the directory for the engine, unless this member has promised anything since `own_vote`.
@@ -286,11 +282,11 @@ impl Mirror {
                 if let (Request::Install(snapshot), Role::Member) = (&request, state.role) {
                     check_discarded_tail(&self.replica, snapshot)?;
                 }
-                let is_installation = matches!(request, Request::Install(_));
-                let mut reply = self.space_guard.execute(&self.replica, request, data);
-                if is_installation && reply.is_ok() {
-                    reply = self.refill_reserve().and(reply);
+                if let Request::ReserveSpace(reserve) = &request {
+                    self.refill_reserve(Some(reserve.length))
+                        .inspect_err(|error| self.record_failure(error))?;
                 }
+                let reply = self.space_guard.execute(&self.replica, request, data);
                 return reply.inspect_err(|error| self.record_failure(error));
             }
         };

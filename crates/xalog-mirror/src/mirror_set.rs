@@ -12,7 +12,7 @@ use tokio::{
     time::sleep,
 };
 use xalog_engine::{Engine, StoreError};
-use xalog_log::{LogTip, Manifest, Replicator, SegmentId};
+use xalog_log::{LogTip, Manifest, ReplicaSpace, Replicator, SegmentId};
 
 use crate::{
     condition::Watched,
@@ -70,8 +70,13 @@ impl Replicator for SetReplicator {
         self.state.lock().permits_cleaning(manifest)
     }
 
-    fn get_log_capacity(&self) -> Option<u64> {
-        self.state.lock().get_log_capacity()
+    fn estimate_space(&self, manifest: &Manifest, index_bytes: u64) -> Option<ReplicaSpace> {
+        let reports = self.state.lock().list_space_reports();
+        let estimates = reports
+            .iter()
+            .map(|(report, has_failed)| report.estimate_space(manifest, index_bytes, *has_failed));
+        // The largest, because one mirror's confirmation suffices.
+        estimates.max_by_key(|space| (space.usable_bytes, space.eventual_bytes))
     }
 
     fn repair_segment(&self, segment: SegmentId) -> BoxFuture<'_, bool> {

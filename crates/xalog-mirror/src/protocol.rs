@@ -6,6 +6,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
+use xalog_engine::mirroring::MirrorReserve;
 use xalog_log::{Identity, Incarnation, Location, LogError, LogTip, StoreId};
 use xalog_platform::Environment;
 
@@ -15,6 +16,7 @@ use crate::{
 };
 pub use crate::{
     snapshot::{FileEntry, Snapshot},
+    space_report::SpaceReport,
     state::{Member, Membership, MembershipVersion},
 };
 
@@ -82,7 +84,8 @@ pub enum Request {
         address: String,
         accepts_split_brain_risk: bool,
     },
-    GetAvailableBytes,
+    /// The mirror sets this space aside, as far as its volume permits, and answers with a [`SpaceReport`].
+    ReserveSpace(MirrorReserve),
     /// Follows [`MirrorError::DiscardNeeded`]. The copy is incomplete until the next `Install`.
     DiscardCopy {
         token: u64,
@@ -132,7 +135,7 @@ pub enum Response {
     },
     MissingFiles(Vec<FileEntry>),
     Mirrors(Vec<MirrorSummary>),
-    AvailableBytes(u64),
+    Space(SpaceReport),
     Cut {
         snapshot: Box<Snapshot>,
         hold_duration: Duration,
@@ -310,9 +313,9 @@ impl Link {
         expect_response!(reply, Response::Heartbeat(heartbeat) => *heartbeat)
     }
 
-    pub async fn get_available_bytes(&self) -> Result<u64> {
-        let reply = self.send(Request::GetAvailableBytes, Bytes::new());
-        expect_response!(reply, Response::AvailableBytes(byte_count) => byte_count)
+    pub async fn reserve_space(&self, reserve: MirrorReserve) -> Result<SpaceReport> {
+        let reply = self.send(Request::ReserveSpace(reserve), Bytes::new());
+        expect_response!(reply, Response::Space(report) => report)
     }
 
     pub async fn open_snapshot(&self) -> Result<(Snapshot, u64)> {

@@ -282,8 +282,8 @@ impl Replica {
             Request::WriteFile { salt, file, offset } => {
                 self.staging.write_chunk(salt, &file, offset, &data).map(|()| Bytes::new())?
             }
-            Request::GetAvailableBytes => {
-                return Ok((Response::AvailableBytes(self.measure_available_bytes()?), Bytes::new()));
+            Request::ReserveSpace(reserve) => {
+                return Ok((Response::Space(self.report_space(reserve.spare_segment_floor)?), Bytes::new()));
             }
             Request::DiscardCopy { token } => self.discard_copy(token).map(|()| Bytes::new())?,
             Request::Install(snapshot) => {

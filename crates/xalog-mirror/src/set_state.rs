@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Weak,
+    sync::{Arc, Weak},
 };
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use xalog_log::{EpochRounds, LogTip};
 use crate::{
     append_stream::AppendSender,
     space_policy::CleaningBudget,
+    space_report::SpaceReport,
     state::{Member, Membership, MembershipVersion},
     tuning::MAX_QUEUE_BYTES,
 };
@@ -47,6 +48,8 @@ pub struct MirrorState {
     pub witness_error: Option<String>,
     /// `None` until it has installed a snapshot, and during a catch-up.
     pub cleaning_budget: Option<CleaningBudget>,
+    /// The latest. Every session has one before its first batch.
+    pub space_report: Option<Arc<SpaceReport>>,
     /// See [`ReplicaStatus::process_id`].
     pub process_id: Option<u64>,
     /// It has stored a membership that lists it.

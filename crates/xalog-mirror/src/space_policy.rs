@@ -1,10 +1,13 @@
 //! The node's rules for its mirrors' space: how far the cleaner may be ahead of them, and which of them
 //! may discard its copy. `journal/mirror-space.md` has the reasons.
 
+use std::sync::Arc;
+
 use xalog_log::{Manifest, SegmentId};
 
 use crate::{
     set_state::{MirrorState, SetState},
+    space_report::SpaceReport,
     tuning::FREE_BYTES_PER_OUTPUT_BYTE,
 };
 
@@ -14,20 +17,11 @@ use crate::{
 pub struct CleaningBudget {
     first_unsent_segment: SegmentId,
     byte_limit: u64,
-    /// The mirror's free space and its segments.
-    log_capacity: u64,
 }
 
 impl CleaningBudget {
-    /// `manifest` is the current one. The mirror has received its later head segments as batches.
-    pub fn new(installed_manifest: &Manifest, manifest: &Manifest, available_bytes: u64) -> Self {
-        let is_later_head = |segment: &SegmentId| {
-            segment.is_head() && segment.get_number() >= installed_manifest.next_head_number
-        };
-        let later_heads = manifest.segments.iter().filter(|(segment, _)| is_later_head(segment));
-        let later_bytes: u64 = later_heads.map(|(_, length)| u64::from(*length)).sum();
+    pub fn new(installed_manifest: &Manifest, available_bytes: u64) -> Self {
         Self {
-            log_capacity: available_bytes + installed_manifest.sum_segment_lengths() + later_bytes,
             first_unsent_segment: SegmentId::from_sealed_number(installed_manifest.next_sealed_number),
             byte_limit: available_bytes / FREE_BYTES_PER_OUTPUT_BYTE,
         }
@@ -56,10 +50,16 @@ impl MirrorState {
 }
 
 impl SetState {
-    /// The largest, because one mirror's confirmation suffices.
-    pub fn get_log_capacity(&self) -> Option<u64> {
-        let admitted_mirrors = self.list_members().filter(|(_, mirror)| mirror.is_admitted);
-        admitted_mirrors.filter_map(|(_, mirror)| Some(mirror.cleaning_budget?.log_capacity)).max()
+    /// Of the mirrors on which the store depends, each with whether its latest snapshot has failed. One that is
+    /// down counts only while all are, because its space takes no batch.
+    pub fn list_space_reports(&self) -> Vec<(Arc<SpaceReport>, bool)> {
+        let list_admitted =
+            || self.list_members().map(|(_, mirror)| mirror).filter(|mirror| mirror.is_admitted);
+        let are_all_down = list_admitted().all(|mirror| mirror.confirmed_tip.is_none());
+        let mirrors = list_admitted().filter(|mirror| are_all_down || mirror.confirmed_tip.is_some());
+        mirrors
+            .filter_map(|mirror| Some((mirror.space_report.clone()?, mirror.checkpoint_error.is_some())))
+            .collect()
     }
 
     /// The cleaner waits for every mirror that follows it. It leaves a failed mirror behind only while

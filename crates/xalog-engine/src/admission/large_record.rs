@@ -31,7 +31,13 @@ impl Node {
                 let node = self.clone();
                 let job = move || {
                     let needs = node.compute_space_needs();
-                    node.space.extend_reserve(&node.log, needs, record_bytes, admitted_bytes, kind)
+                    node.space.extend_reserve(
+                        node.get_store_view(),
+                        needs,
+                        record_bytes,
+                        admitted_bytes,
+                        kind,
+                    )
                 };
                 match self.environment.run_blocking(job).await {
                     Some(Ok(true)) => {}

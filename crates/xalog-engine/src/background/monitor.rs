@@ -69,7 +69,7 @@ async fn run_monitor(node: &Arc<Node>) {
 
 fn update_space(node: &Node, needs: SpaceNeeds) -> Result<(), LogError> {
     let needs = needs.with_prepared_bytes(node.admission.get_prepared_bytes());
-    node.space.update_state(&node.log, needs, node.cleaner.needs_deletes())?;
+    node.space.update_state(node.get_store_view(), needs, node.cleaner.needs_deletes())?;
     let free_bytes = node.space.get_free_bytes_for_values();
     if node.space.is_space_urgent() || node.log.is_out_of_space() || node.cleaner.is_plan_outdated(free_bytes)
     {

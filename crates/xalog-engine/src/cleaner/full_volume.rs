@@ -38,7 +38,7 @@ impl VolumeState {
     ) -> Result<Self, LogError> {
         let (needs, statistics) =
             (checkpointer.compute_space_needs(store), store.state.index.get_statistics());
-        let usable_bytes = store.space.measure_usable_bytes()?;
+        let usable_bytes = store.measure_usable_bytes()?;
         Ok(VolumeState {
             spendable_bytes: needs.get_spendable_bytes(usable_bytes),
             is_space_low: !needs.permits_index_growth(usable_bytes),

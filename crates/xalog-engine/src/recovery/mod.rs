@@ -120,7 +120,7 @@ pub(crate) fn attach_reserve(environment: Environment, data_directory: &Path) ->
     let file_system = ReservedFileSystem {
         file_system: environment.file_system,
         reserve: reserve.clone(),
-        is_follower: false,
+        follower_vote_bytes: None,
     };
     (Environment { file_system: Arc::new(file_system), ..environment }, reserve)
 }

@@ -20,35 +20,43 @@ pub fn use_reserve(environment: &Environment, data_directory: &Path) -> Environm
     attach_reserve(environment.clone(), data_directory).0
 }
 
-/// A group's follower uses the reserve that it had as the leader. Deleting the file instead would leave a leader
-/// that restarts on a full volume without one.
+/// The reserve of a mirror or a group's follower, whose size the node sets. A follower starts with the one that it had
+/// as the leader. Deleting that file instead would leave a leader that restarts on a full volume without one.
 pub struct FollowerReserve {
     /// Its writes may use the reserve, except the part for the member's votes.
     pub environment: Environment,
     reserve: Arc<Reserve>,
+    vote_bytes: u64,
     is_loaded: AtomicBool,
 }
 
 impl FollowerReserve {
     /// Changes nothing.
-    pub fn new(environment: &Environment, data_directory: &Path) -> Self {
+    pub fn new(environment: &Environment, data_directory: &Path, can_vote: bool) -> Self {
+        let vote_bytes = if can_vote { VOTE_RESERVE_BYTES } else { 0 };
         let (file_system, (_, reserve)) =
             (environment.file_system.clone(), attach_reserve(environment.clone(), data_directory));
-        let file_system =
-            Arc::new(ReservedFileSystem { file_system, reserve: reserve.clone(), is_follower: true });
+        let file_system = Arc::new(ReservedFileSystem {
+            file_system,
+            reserve: reserve.clone(),
+            follower_vote_bytes: Some(vote_bytes),
+        });
         Self {
             environment: Environment { file_system, ..environment.clone() },
             reserve,
+            vote_bytes,
             is_loaded: AtomicBool::new(false),
         }
     }
 
-    /// Sets aside the space for votes. The caller holds the lock of the directory, which must have a copy of the
-    /// store: an empty one with a reserve is refused.
-    pub fn refill(&self) -> Result<(), LogError> {
+    /// Sets aside `length` bytes or as many as before, and at least the space for votes. The caller holds the lock of
+    /// the directory, which must have a copy of the store: an empty one with a reserve is refused.
+    pub fn refill(&self, length: Option<u64>) -> Result<(), LogError> {
         if !self.is_loaded.swap(true, Ordering::Relaxed) {
             self.reserve.load_files()?;
         }
-        self.reserve.refill_to(VOTE_RESERVE_BYTES)
+        self.reserve.check_files();
+        self.reserve.lower_target_to(length.unwrap_or(u64::MAX));
+        self.reserve.refill_to(length.unwrap_or(0).max(self.vote_bytes))
     }
 }

@@ -19,9 +19,10 @@ use std::{
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_log::{Log, LogError, SegmentId};
-use xalog_proto::ErrorCode;
+use xalog_proto::{ErrorCode, RollbackCondition};
 
 pub use self::{
     closed_store::{FollowerReserve, use_reserve},
@@ -32,7 +33,7 @@ pub use self::{
     write_kind::WriteKind,
 };
 use self::{inode_reserve::RESERVED_INODE_COUNT, peak_size::PeakSize};
-use crate::request_error::RequestError;
+use crate::{request_error::RequestError, store_view::StoreView};
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
 pub const MIN_LARGE_RECORD_SIZE: usize = 1 << 20;
@@ -57,10 +58,16 @@ pub fn compute_cleaning_margin(log: &Log) -> u64 {
     CLEANING_MARGIN_SEGMENT_COUNT * log.get_target_segment_size()
 }
 
-/// The free space of the mirror that has the most, once it has every segment of `log` and no other.
-fn measure_mirror_bytes(log: &Log) -> Option<u64> {
-    let capacity = log.get_replicator()?.get_log_capacity()?;
-    Some(capacity.saturating_sub(log.get_manifest().sum_segment_lengths()))
+fn get_rollback_limit(log: &Log) -> u64 {
+    log.get_target_segment_size() / SEGMENT_BYTES_PER_RESERVE_ROLLBACK
+}
+
+/// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MirrorReserve {
+    pub length: u64,
+    /// The bytes that must stay available after the mirror allocates a spare segment.
+    pub spare_segment_floor: u64,
 }
 
 pub struct DiskSpace {
@@ -70,16 +77,21 @@ pub struct DiskSpace {
     /// As of the latest [`Self::update_state`]: the free space, and the least at which values are admitted.
     available_bytes: AtomicU64,
     required_bytes: AtomicU64,
-    /// What the mirror with the most space can take before new values are refused. `u64::MAX` without mirrors.
+    /// What the mirror with the most space can take before new values are refused.
     mirror_bytes_for_values: AtomicU64,
-    /// No mirror could clean its log after one more head segment.
-    are_mirrors_out_of_space: AtomicBool,
+    /// Every mirror refuses values, or needs its reserve until it has removed what the node has removed.
+    are_mirrors_low: AtomicBool,
+    /// The mirrors have less room for values than this volume.
+    are_mirrors_limiting: AtomicBool,
+    spare_segment_floor: AtomicU64,
     /// For each [`WriteKind`], the `admitted_bytes` up to which it is admitted.
     write_limits: [AtomicU64; 3],
     /// Since the latest update. Padded, because every branch reads `is_full`.
     admitted_bytes: CachePadded<AtomicU64>,
     /// The branches that were rolled back since [`WriteKind::FreesNothing`] was last admitted.
     reserve_rollback_count: AtomicU64,
+    /// Likewise the owners' conditional rollbacks of unknown XIDs.
+    reserve_owner_rollback_count: AtomicU64,
     /// One more head segment would leave too little to clean it.
     is_at_cleaning_floor: AtomicBool,
     /// When background work last failed for lack of space.
@@ -100,10 +112,13 @@ impl DiskSpace {
             available_bytes: AtomicU64::new(0),
             required_bytes: AtomicU64::new(0),
             mirror_bytes_for_values: AtomicU64::new(u64::MAX),
-            are_mirrors_out_of_space: AtomicBool::new(false),
+            are_mirrors_low: AtomicBool::new(false),
+            are_mirrors_limiting: AtomicBool::new(false),
+            spare_segment_floor: AtomicU64::new(0),
             write_limits: Default::default(),
             admitted_bytes: CachePadded::default(),
             reserve_rollback_count: AtomicU64::new(0),
+            reserve_owner_rollback_count: AtomicU64::new(0),
             is_at_cleaning_floor: AtomicBool::new(false),
             failed_work_time: Mutex::new(None),
             decision_delay: Mutex::new(None),
@@ -120,13 +135,20 @@ impl DiskSpace {
         self.available_bytes.load(Relaxed)
     }
 
-    pub fn are_mirrors_full(&self) -> bool {
+    pub fn get_mirror_reserve(&self) -> MirrorReserve {
+        MirrorReserve {
+            length: self.reserve.get_target_length(),
+            spare_segment_floor: self.spare_segment_floor.load(Relaxed),
+        }
+    }
+
+    fn are_mirrors_full(&self) -> bool {
         self.mirror_bytes_for_values.load(Relaxed) == 0
     }
 
     /// Whether background work must free all that it can, for this volume or for those of the mirrors.
     pub fn is_space_urgent(&self) -> bool {
-        self.is_full() || self.are_mirrors_out_of_space.load(Relaxed)
+        self.is_full() || self.are_mirrors_low.load(Relaxed)
     }
 
     /// The part of the free space above the level at which new values are refused, here or on the mirrors.
@@ -149,14 +171,9 @@ impl DiskSpace {
         let is_refused = match kind {
             WriteKind::StoresValues => self.is_full() || self.are_mirrors_full(),
             WriteKind::FreesNothing => self.is_limit_reached(kind),
-            WriteKind::DeletesRows => self.are_mirrors_out_of_space.load(Relaxed),
+            WriteKind::DeletesRows => false,
         };
-        if is_refused { Err(self.refuse_write(0)) } else { self.check_spare_segments(log) }
-    }
-
-    /// The only limit on a resolver's fences and rollbacks, without which branches stay locked on other stores.
-    pub fn check_spare_segments(&self, log: &Log) -> Result<(), RequestError> {
-        if log.is_out_of_space() { Err(self.refuse_write(0)) } else { Ok(()) }
+        if is_refused || log.is_out_of_space() { Err(self.refuse_write(0)) } else { Ok(()) }
     }
 
     fn is_limit_reached(&self, kind: WriteKind) -> bool {
@@ -168,10 +185,7 @@ impl DiskSpace {
     pub fn check_start(&self, log: &Log, kind: WriteKind, is_one_phase: bool) -> Result<(), RequestError> {
         self.check_write(log, kind)?;
         let rollback_count = self.reserve_rollback_count.load(Relaxed);
-        if rollback_count > 0
-            && !is_one_phase
-            && rollback_count > log.get_target_segment_size() / SEGMENT_BYTES_PER_RESERVE_ROLLBACK
-        {
+        if rollback_count > 0 && !is_one_phase && rollback_count > get_rollback_limit(log) {
             let message = format!(
                 "the volume is nearly full, and {rollback_count} rolled-back branches have used its reserve; \
                  free some space, or delete rows in single requests with COMPLETION_COMMIT"
@@ -181,14 +195,33 @@ impl DiskSpace {
         Ok(())
     }
 
+    /// Admits the rollback of an unknown XID, whose outcome frees nothing. A resolver sends one for each transaction
+    /// that is in doubt elsewhere. An owner may send one for each refused branch, so those have a share of the reserve.
+    pub fn admit_unknown_rollback(
+        &self,
+        log: &Log,
+        condition: RollbackCondition,
+    ) -> Result<(), RequestError> {
+        let result = self.check_write(log, WriteKind::FreesNothing);
+        let take_share = || self.reserve_owner_rollback_count.fetch_add(1, Relaxed) < get_rollback_limit(log);
+        match condition {
+            RollbackCondition::UnlessVoted => self.check_last_segment(log),
+            RollbackCondition::UnlessFenced if result.is_err() && take_share() => {
+                self.check_last_segment(log)
+            }
+            _ => result,
+        }
+    }
+
     pub fn record_rollback(&self) {
         if self.is_limit_reached(WriteKind::FreesNothing) {
             self.reserve_rollback_count.fetch_add(1, Relaxed);
         }
     }
 
-    /// A release may use the first spare segment, because outcomes may be all that can be freed.
-    pub fn check_release(&self, log: &Log) -> Result<(), RequestError> {
+    /// A release may use the first spare segment, because outcomes may be all that can be freed. So may a resolver's
+    /// fences and rollbacks, without which branches stay locked on other stores.
+    pub fn check_last_segment(&self, log: &Log) -> Result<(), RequestError> {
         log.get_head_without_spare().map_or(Ok(()), |_| self.check_write(log, WriteKind::DeletesRows))
     }
 
@@ -225,7 +258,7 @@ impl DiskSpace {
             let message = "the volume has no free inode; delete other files on it, or delete rows";
             return RequestError::new(ErrorCode::StorageFull, message);
         }
-        if !self.is_full() && self.mirror_bytes_for_values.load(Relaxed) <= record_bytes {
+        if !self.is_full() && (self.is_space_urgent() || self.are_mirrors_limiting.load(Relaxed)) {
             let message = "the volume of every mirror is nearly full; free some space there or delete rows";
             return RequestError::new(ErrorCode::StorageFull, message);
         }
@@ -260,8 +293,10 @@ impl DiskSpace {
             };
             let has_work_failed =
                 self.failed_work_time.lock().is_some_and(|time| time.elapsed() < FAILED_WORK_TIMEOUT);
-            let must_wait =
-                self.is_full() && self.is_at_cleaning_floor.load(Relaxed) && !has_work_failed && can_clean();
+            let must_wait = self.is_space_urgent()
+                && self.is_at_cleaning_floor.load(Relaxed)
+                && !has_work_failed
+                && can_clean();
             if Instant::now() >= deadline && !must_wait {
                 return;
             }
@@ -269,10 +304,10 @@ impl DiskSpace {
         }
     }
 
-    /// On a full volume a cleaning pass or a compaction step holds this lock, from its check of the free
+    /// On a full volume, or with full mirrors, a cleaning pass or a compaction step holds this lock, from its check of the free
     /// space to its end, so that no two count on the same bytes. Otherwise it returns `None`.
     pub async fn lock_allocation_if_full(&self) -> Option<tokio::sync::MutexGuard<'_, ()>> {
-        match self.is_full() {
+        match self.is_space_urgent() {
             true => Some(self.allocation_lock.lock().await),
             false => None,
         }
@@ -291,16 +326,20 @@ impl DiskSpace {
     /// `write_bytes` unwritten ones, and to clean it later. Returns whether the record is admitted.
     pub fn extend_reserve(
         &self,
-        log: &Log,
+        store: StoreView<'_>,
         current_needs: SpaceNeeds,
         record_bytes: u64,
         write_bytes: u64,
         kind: WriteKind,
     ) -> Result<bool, LogError> {
-        let (segment_size, needs) = (log.get_target_segment_size(), current_needs.with_record(record_bytes));
+        let (segment_size, needs) =
+            (store.log.get_target_segment_size(), current_needs.with_record(record_bytes));
         let length = needs.get_reserve_size(segment_size) + needs.get_write_extension(write_bytes);
         let growth_bytes = length.saturating_sub(self.reserve.get_length());
-        if self.reserve.measure_free_bytes()? >= growth_bytes + needs.get_headroom(segment_size) {
+        let mirror_space = store.estimate_mirror_space(&store.log.get_manifest());
+        if self.reserve.measure_free_bytes()? >= growth_bytes + needs.get_headroom(segment_size)
+            && mirror_space.is_none_or(|space| space.eventual_bytes >= length)
+        {
             let mut peak_size = self.peak_size.lock();
             peak_size.record_size(length);
             peak_size.extended_size = peak_size.extended_size.max(length);
@@ -311,7 +350,7 @@ impl DiskSpace {
             }
         }
         Ok(kind == WriteKind::DeletesRows
-            && current_needs.permits_write(write_bytes, self.measure_usable_bytes()?))
+            && current_needs.permits_write(write_bytes, store.measure_usable_bytes()?))
     }
 
     /// Lowers the reserve's target to the recent needs, unless the volume would stay full: another process
@@ -329,10 +368,31 @@ impl DiskSpace {
         }
     }
 
+    /// Applies `floor` to the mirror that has the most space. Returns its usable bytes now and after its next
+    /// snapshot, or `u64::MAX` without mirrors.
+    fn limit_log_to_mirrors(&self, store: StoreView<'_>, floor: u64, segment_size: u64) -> (u64, u64) {
+        let manifest = store.log.get_manifest();
+        let Some(space) = store.estimate_mirror_space(&manifest) else {
+            store.log.limit_spare_segments(u64::MAX);
+            return (u64::MAX, u64::MAX);
+        };
+        let spare_count = space.usable_bytes.saturating_sub(floor) / segment_size;
+        store.log.limit_spare_segments(manifest.next_head_number + spare_count);
+        if space.has_snapshot_failed && spare_count == 0 {
+            self.record_failed_work();
+        }
+        (space.usable_bytes, space.eventual_bytes)
+    }
+
     /// New values are admitted while the reserve is complete and the headroom is free beside it.
     /// `needs_deletes` says that nothing can be cleaned or merged before more rows are deleted.
-    pub fn update_state(&self, log: &Log, needs: SpaceNeeds, needs_deletes: bool) -> Result<(), LogError> {
-        let segment_size = log.get_target_segment_size();
+    pub fn update_state(
+        &self,
+        store: StoreView<'_>,
+        needs: SpaceNeeds,
+        needs_deletes: bool,
+    ) -> Result<(), LogError> {
+        let (log, segment_size) = (store.log, store.log.get_target_segment_size());
         let (reserve_size, headroom) =
             (needs.get_reserve_size(segment_size), needs.get_headroom(segment_size));
         // The margin is for a record that is refused because it would cross the threshold.
@@ -348,25 +408,28 @@ impl DiskSpace {
         let lacks_inodes = missing_inode_count >= RESERVED_INODE_COUNT / 2;
         let floor = if needs_deletes { needs.get_cleaning_floor() } else { needs.get_spare_segment_floor() };
         log.set_free_space_floor(if lacks_inodes && !needs_deletes { u64::MAX / 2 } else { floor });
-        log.limit_segment_size(available_bytes / SEGMENTS_PER_FREE_SPACE);
+        self.spare_segment_floor.store(floor, Relaxed);
+        let (mirror_bytes, eventual_mirror_bytes) = self.limit_log_to_mirrors(store, floor, segment_size);
+        let least_free_bytes = available_bytes.min(eventual_mirror_bytes.saturating_sub(reserve_size));
+        log.limit_segment_size(least_free_bytes / SEGMENTS_PER_FREE_SPACE);
         let missing_bytes = self.reserve.get_missing_bytes();
         let required_bytes = missing_bytes + required_headroom;
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
         let usable_bytes = self.measure_usable_bytes()?.saturating_sub(log.get_pending_bytes());
-        // A mirror has no reserve, so the same space must be free. It does no work of its own beside it, and needs
-        // less headroom.
-        let mirror_bytes = measure_mirror_bytes(log);
-        let mirror_bytes_for_values =
-            mirror_bytes.map_or(u64::MAX, |bytes| bytes.saturating_sub(reserve_size + headroom / 4));
+        // A mirror does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
+        let mirror_bytes_for_values = eventual_mirror_bytes.saturating_sub(reserve_size + headroom / 4);
         self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
-        self.are_mirrors_out_of_space
-            .store(mirror_bytes.is_some_and(|bytes| bytes < floor + segment_size), Relaxed);
-        let least_bytes = usable_bytes.min(mirror_bytes.unwrap_or(u64::MAX));
+        self.are_mirrors_low.store(mirror_bytes_for_values == 0 || mirror_bytes < reserve_size, Relaxed);
+        let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(log.get_pending_bytes()));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
+        self.are_mirrors_limiting.store(mirror_bytes_for_values < value_bytes, Relaxed);
         let has_inodes = missing_inode_count <= RESERVED_INODE_COUNT / 4;
         for (kind, limit) in [
-            (WriteKind::StoresValues, value_bytes.min(mirror_bytes_for_values)),
+            (
+                WriteKind::StoresValues,
+                value_bytes.min(mirror_bytes_for_values.saturating_sub(log.get_pending_bytes())),
+            ),
             (
                 WriteKind::FreesNothing,
                 if has_inodes { least_bytes.saturating_sub(reserve_size - segment_size) } else { 0 },
@@ -379,8 +442,11 @@ impl DiskSpace {
         if !self.is_limit_reached(WriteKind::FreesNothing) {
             self.reserve_rollback_count.store(0, Relaxed);
         }
+        if self.check_write(log, WriteKind::FreesNothing).is_ok() {
+            self.reserve_owner_rollback_count.store(0, Relaxed);
+        }
         self.is_at_cleaning_floor
-            .store(lacks_inodes || usable_bytes < needs.get_cleaning_floor() + segment_size, Relaxed);
+            .store(lacks_inodes || least_bytes < needs.get_cleaning_floor() + segment_size, Relaxed);
         let is_full = missing_bytes > 0 || missing_inode_count > 0 || available_bytes < required_bytes;
         match (self.is_full.swap(is_full, Relaxed), is_full) {
             (false, true) => tracing::warn!(

@@ -15,15 +15,15 @@ pub(super) const VOTE_RESERVE_BYTES: u64 = 512 << 10;
 pub struct ReservedFileSystem {
     pub file_system: Arc<dyn FileSystem>,
     pub reserve: Arc<Reserve>,
-    /// Only the files of the member's state may then use the last [`VOTE_RESERVE_BYTES`].
-    pub is_follower: bool,
+    /// Set for a mirror or a follower: the last bytes of its reserve, which only the files of its state may use.
+    pub follower_vote_bytes: Option<u64>,
 }
 
 impl ReservedFileSystem {
     /// The part of the reserve that a write to `path` must leave.
     fn get_kept_bytes(&self, path: &Path) -> u64 {
         let is_state_file = path.file_stem().is_some_and(|stem| stem == REPLICA_FILE_NAME);
-        if self.is_follower && !is_state_file { VOTE_RESERVE_BYTES } else { 0 }
+        self.follower_vote_bytes.filter(|_| !is_state_file).unwrap_or(0)
     }
 
     fn wrap_file(&self, path: &Path, file: Arc<dyn File>) -> Arc<dyn File> {
@@ -92,8 +92,8 @@ impl FileSystem for ReservedFileSystem {
 
     /// Of the store's fullest volume, because the log cannot be cleaned without a checkpoint. A follower cleans nothing.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
-        if self.is_follower {
-            return self.reserve.find_file(path).measure_usable_bytes(VOTE_RESERVE_BYTES);
+        if let Some(vote_bytes) = self.follower_vote_bytes {
+            return self.reserve.find_file(path).measure_usable_bytes(vote_bytes);
         }
         self.reserve.measure_usable_bytes().map_err(io::Error::other)
     }

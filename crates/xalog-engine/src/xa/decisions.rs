@@ -18,7 +18,6 @@ use crate::{
     reads::ReadPriority,
     reply::Reply,
     request_error::RequestError,
-    space::WriteKind,
     state::branches::{BranchLookup, BranchShard, Heuristic, PreparedBranch},
     tuning::MAX_REASON_LENGTH,
     xa::{
@@ -127,7 +126,7 @@ impl Node {
         let id = BranchId::from_request(request.xid.as_ref())?;
         check_reason(request.heuristic_reason.as_ref())?;
         let conditional = ConditionalRollback::from_request(&request)?;
-        let is_conditional = conditional.is_some();
+        let condition = request.condition();
         let roll_back_branch = |shard: &mut BranchShard, lookup| match lookup {
             BranchLookup::Prepared { sequence } => {
                 let decision = self.create_decision(&id, Outcome::RolledBack, Some(sequence));
@@ -137,11 +136,7 @@ impl Node {
                 Ok(((self.finish_active(shard, &branch, Outcome::RolledBack), false), false))
             }
             BranchLookup::Unknown => {
-                if is_conditional {
-                    self.space.check_spare_segments(&self.log)?;
-                } else {
-                    self.space.check_write(&self.log, WriteKind::FreesNothing)?;
-                }
+                self.space.admit_unknown_rollback(&self.log, condition)?;
                 let decision = self.create_decision(&id, Outcome::RolledBackUnknown, None);
                 Ok(((self.log_decision(shard, decision), false), true))
             }
@@ -213,7 +208,7 @@ impl Node {
     }
 
     fn release_range(&self, first: &BranchId, range: KeyRange) -> Result<(), RequestError> {
-        self.space.check_release(&self.log)?;
+        self.space.check_last_segment(&self.log)?;
         let record = encode_record(&LogRecord::Release(range.clone()), &[], None);
         let mut shards = self.state.branches.lock_all_shards();
         let bounds = (Bound::Included(first), Bound::Unbounded);

@@ -112,7 +112,7 @@ impl Node {
     fn fence_vote(&self, shard: &mut BranchShard, id: &BranchId) -> Result<(), RequestError> {
         if !shard.fenced_ids.contains(id) {
             // The branch's decision deletes the fence.
-            self.space.check_spare_segments(&self.log)?;
+            self.space.check_last_segment(&self.log)?;
             let write =
                 LockedKey { key: to_fence_key(id), access: Access::Put { length: 0, replaced: None } };
             self.log_update(shard, Update { writes: vec![write], values: vec![&[]], ..Update::default() });

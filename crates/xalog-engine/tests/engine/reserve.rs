@@ -166,9 +166,7 @@ async fn rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
     check_deletes_after_outcomes(try_rollback).await;
 }
 
-/// An open bug: see `journal/bugs/refused-bookings-consume-the-reserve.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is refused")]
 async fn conditional_rollbacks_of_unknown_xids_leave_the_reserve_for_deletes() {
     check_deletes_after_outcomes(async |node, name| {
         let condition = RollbackCondition::UnlessFenced.into();

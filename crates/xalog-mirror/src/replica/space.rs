@@ -12,6 +12,7 @@ use super::{Content, Replica};
 use crate::{
     error::{MirrorError, Result, fail},
     snapshot::FileEntry,
+    space_report::SpaceReport,
     state::{ReplicaState, Role},
 };
 
@@ -63,6 +64,18 @@ impl Replica {
     pub fn measure_available_bytes(&self) -> Result<u64> {
         let recyclable_bytes = self.get_log().map_or(0, |(directory, _)| directory.get_recyclable_bytes());
         Ok(self.measure_free_bytes(&self.files.log_directory)? + recyclable_bytes)
+    }
+
+    /// Later spare segments leave `spare_segment_floor` bytes available.
+    pub(super) fn report_space(&self, spare_segment_floor: u64) -> Result<SpaceReport> {
+        let (directory, tip) = self.require_log()?;
+        directory.set_free_space_floor(spare_segment_floor);
+        Ok(SpaceReport {
+            segments: directory.get_manifest().segments.clone(),
+            open_head_number: tip.next_batch.segment.get_number(),
+            table_bytes: self.staging.measure_files(is_table_file_name)?,
+            available_bytes: self.measure_available_bytes()?,
+        })
     }
 
     fn measure_free_bytes(&self, path: &Path) -> Result<u64> {

@@ -1,6 +1,6 @@
 //! The snapshots of a session: at full speed before its batches, and in the background beside them.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_log::{LogTip, Manifest, SegmentPin};
@@ -28,13 +28,16 @@ impl Session<'_> {
         self.inspect(|mirror| mirror.has_cleaning_budget(&manifest))
     }
 
+    /// Returns the mirror's available bytes.
+    pub(super) async fn reserve_space(&self, link: &Link) -> Result<u64> {
+        let report = link.reserve_space(self.set.engine.get_mirror_reserve()).await?;
+        let available_bytes = report.available_bytes;
+        self.update(|mirror| mirror.space_report = Some(Arc::new(report)));
+        Ok(available_bytes)
+    }
+
     async fn renew_cleaning_budget(&self, link: &Link, installed_manifest: &Manifest) -> Result<()> {
-        let available_bytes = link.get_available_bytes().await?;
-        let budget = CleaningBudget::new(
-            installed_manifest,
-            &self.set.engine.get_log().get_manifest(),
-            available_bytes,
-        );
+        let budget = CleaningBudget::new(installed_manifest, self.reserve_space(link).await?);
         self.update(|mirror| (mirror.cleaning_budget, mirror.checkpoint_error) = (Some(budget), None));
         Ok(())
     }
@@ -96,8 +99,10 @@ impl Session<'_> {
         let mut sent_state = None;
         loop {
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
-            // Only a snapshot tells the node that space has been freed.
-            if state != sent_state || engine.are_mirrors_full() {
+            if state == sent_state {
+                // Another process may have taken or freed space.
+                self.reserve_space(link).await?;
+            } else {
                 match self.send_checkpoint(link, &transfer).await {
                     Ok(()) => sent_state = state,
                     Err(MirrorError::DiscardNeeded { message, .. })
@@ -107,16 +112,19 @@ impl Session<'_> {
                     }
                     Err(error) => {
                         self.report_checkpoint_error(&error);
+                        // The snapshot's error names the cause of any failure here.
+                        let _ = self.reserve_space(link).await;
                         self.recover_from(&error).await;
                         sleep(CHECKPOINT_INTERVAL).await;
                         continue;
                     }
                 }
             }
-            // A cleaner that has used its budget waits for the next snapshot.
+            // A cleaner that has used its budget waits for the next snapshot, as does one that lacks space.
             let deadline = Instant::now() + CHECKPOINT_INTERVAL;
             sleep(SESSION_RETRY_DELAY).await;
-            while Instant::now() < deadline && self.has_cleaning_budget() {
+            while Instant::now() < deadline && self.has_cleaning_budget() && !engine.awaits_mirror_removals()
+            {
                 sleep(SESSION_RETRY_DELAY).await;
             }
         }

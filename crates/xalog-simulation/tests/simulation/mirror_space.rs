@@ -2,7 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::Engine;
 use xalog_mirror::drop_mirrors_offline;
 use xalog_platform::{
@@ -10,7 +10,8 @@ use xalog_platform::{
     simulated_scheduler::build_runtime,
 };
 use xalog_proto::{
-    BranchState, Completion, ErrorCode, Operation, Request, Response, RollbackCondition, RollbackRequest, Xid,
+    BranchState, CommitRequest, Completion, ErrorCode, Operation, Request, Response, RollbackCondition,
+    RollbackRequest, Xid,
 };
 use xalog_simulation::{DATA_DIRECTORY, requests::*};
 
@@ -26,8 +27,9 @@ async fn start_fragmented_store(mirror_count: usize) -> Setup {
     setup
 }
 
-/// Another process fills the volume of the first mirror while the cleaner runs.
+/// Another process fills the volume of the first mirror, and has taken its reserve too, while the cleaner runs.
 async fn check_copy_survives_full_volume(setup: &Setup) {
+    setup.mirror_disks[0].delete_file(Path::new(DATA_DIRECTORY).join("reserve"));
     setup.mirror_disks[0].take_free_space();
     let free_space = async {
         let get_error = || setup.get_node().list_mirrors().remove(0).last_error.unwrap_or_default();
@@ -224,8 +226,12 @@ fn a_mirror_that_lags_deletes_its_tables_to_make_room_on_a_separate_index_volume
 
 /// Returns false for `STORAGE_FULL`.
 async fn try_commit(engine: &Engine, name: String, operation: Operation) -> bool {
+    try_commit_all(engine, name, vec![operation]).await
+}
+
+async fn try_commit_all(engine: &Engine, name: String, operations: Vec<Operation>) -> bool {
     let xid = Xid { global_transaction_id: name.into_bytes(), ..Xid::default() };
-    let (request, client) = (build_execute(xid, vec![operation], Completion::Commit), "client".into());
+    let (request, client) = (build_execute(xid, operations, Completion::Commit), "client".into());
     match timeout(DEADLOCK_TIMEOUT, engine.handle_durably(request, &client)).await.expect("a commit hangs") {
         Ok(Response::Execute(_)) => true,
         Ok(Response::Error(error)) if error.code() == ErrorCode::StorageFull => false,
@@ -330,9 +336,19 @@ fn deletes_are_refused_before_their_outcomes_fill_the_only_mirror() {
     });
 }
 
-/// An open bug: see `journal/bugs/k34-full-mirror-stops-store.md`.
+/// Repeats a refused `operation` until the store admits it.
+async fn commit_when_admitted(engine: &Engine, name: &str, operation: Operation) {
+    let start_time = Instant::now();
+    for attempt in 0.. {
+        if try_commit(engine, format!("{name}/{attempt}"), operation.clone()).await {
+            return;
+        }
+        assert!(start_time.elapsed() < DEADLOCK_TIMEOUT, "{name} is refused: {:?}", engine.get_status());
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
 #[test]
-#[should_panic(expected = "a commit hangs")]
 fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
     build_runtime().block_on(async {
         let mut setup = Setup::start(1, CAPACITY).await;
@@ -340,12 +356,103 @@ fn rows_can_be_deleted_after_another_process_has_filled_the_only_mirror() {
         sleep(Duration::from_secs(60)).await;
         setup.mirror_disks[0].take_free_space();
         for key in 0..count_rows(50) {
-            try_commit(setup.get_engine(), format!("delete{key}"), build_delete(&key.to_be_bytes())).await;
+            commit_when_admitted(
+                setup.get_engine(),
+                &format!("delete{key}"),
+                build_delete(&key.to_be_bytes()),
+            )
+            .await;
+        }
+        commit_when_admitted(setup.get_engine(), "after", build_put(b"after", b"value")).await;
+    });
+}
+
+/// Writes rows as fast as the store admits them, until it has refused them for 3 s. Returns their number.
+async fn fill_with_rows(engine: &Engine, value_length: usize) -> u64 {
+    let (mut row_count, mut last_success_time) = (0u64, Instant::now());
+    for attempt in 0.. {
+        let rows = (row_count..row_count + (8000 / value_length) as u64).map(|number| number.to_be_bytes());
+        let puts: Vec<_> = rows.map(|key| build_put(&key, &vec![1; value_length])).collect();
+        let put_count = puts.len() as u64;
+        if try_commit_all(engine, format!("fill{attempt}"), puts).await {
+            (row_count, last_success_time) = (row_count + put_count, Instant::now());
+        } else if last_success_time.elapsed() < Duration::from_secs(3) {
+            sleep(Duration::from_millis(100)).await;
+        } else {
+            break;
+        }
+    }
+    row_count
+}
+
+#[test]
+fn scattered_deletes_free_a_mirror_that_fast_writes_have_filled() {
+    for (value_length, file_delay_ms) in [(7000, 0), (7000, 300), (400, 0), (400, 300), (150, 50)] {
+        build_runtime().block_on(async {
+            let setup = start_idle_store(1).await;
+            setup.network.state.lock().file_delay = Duration::from_millis(file_delay_ms);
+            let engine = setup.get_engine();
+            let row_count = fill_with_rows(engine, value_length).await;
+            for key in (0..4).flat_map(|offset| (offset..row_count).step_by(7)) {
+                commit_when_admitted(engine, &format!("delete{key}"), build_delete(&key.to_be_bytes())).await;
+            }
+            commit_when_admitted(engine, "after", build_put(b"after", b"value")).await;
+        });
+    }
+}
+
+#[test]
+fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decisions() {
+    for condition in [RollbackCondition::UnlessFenced, RollbackCondition::UnlessVoted] {
+        build_runtime().block_on(async {
+            let setup = start_idle_store(1).await;
+            let (engine, client) = (setup.get_engine(), "client".into());
+            let build_xid = |name: String| Xid { global_transaction_id: name.into(), ..Xid::default() };
+            let voted_xid = build_xid("voted".into());
+            let prepare =
+                build_execute(voted_xid.clone(), vec![build_put(b"voted", b"")], Completion::Prepare);
+            engine.handle_durably(prepare, &client).await.unwrap();
+            fill_with_rows(engine, 7000).await;
+            // Their outcomes would take the mirror's whole volume.
+            for first_number in (0..30_000).step_by(50) {
+                let rollbacks = (first_number..first_number + 50).map(|number| {
+                    let xid = Some(build_xid(format!("{number:-<64}")));
+                    let request = RollbackRequest { xid, condition: condition.into(), ..Default::default() };
+                    engine.handle_durably(Request::Rollback(request), &client)
+                });
+                setup.wait_for("a rollback", futures::future::join_all(rollbacks)).await;
+                sleep(Duration::from_millis(50)).await;
+            }
+            let commit = Request::Commit(CommitRequest { xid: Some(voted_xid), ..Default::default() });
+            let response = setup.wait_for("the commit", engine.handle_durably(commit, &client)).await;
+            assert!(matches!(response, Ok(Response::Commit(_))), "{response:?}");
+            if condition == RollbackCondition::UnlessFenced {
+                commit_when_admitted(engine, "delete", build_delete(&0u64.to_be_bytes())).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_refusal_for_the_space_of_the_mirrors_names_them() {
+    build_runtime().block_on(async {
+        let setup = start_idle_store(1).await;
+        // The values of one monitor interval exceed what is left, although none of them does alone.
+        for number in 0u64.. {
+            let xid = Xid { global_transaction_id: format!("put{number}").into(), ..Xid::default() };
+            let put = build_put(&number.to_be_bytes(), &[1; 7000]);
+            let request = build_execute(xid, vec![put], Completion::Commit);
+            if let Ok(Response::Error(error)) =
+                setup.get_engine().handle_durably(request, &"client".into()).await
+            {
+                assert!(error.message.contains("the volume of every mirror"), "{error:?}");
+                break;
+            }
         }
     });
 }
 
-/// An open bug: see `journal/bugs/rows-fill-the-mirror-past-the-delete-limit.md`.
+/// An open bug: see `journal/bugs/absent-deletes-consume-the-reserve.md`.
 #[test]
 #[should_panic(expected = "no row can be deleted")]
 fn rows_can_be_deleted_while_the_only_mirror_has_a_few_free_segments() {

@@ -1,0 +1,59 @@
+//! A mirror's free space together with the files that it had then, from which the node estimates that space
+//! as the store changes.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xalog_log::{Manifest, ReplicaSpace, SegmentId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// Includes the reserve. It is measured last, so a file that is added meanwhile counts twice and is never missed.
+    pub available_bytes: u64,
+    pub table_bytes: u64,
+    /// The mirror's own lengths, which differ from the node's for head segments.
+    pub segments: BTreeMap<SegmentId, u32>,
+    /// The head segment of the next batch. It and later ones grow to the node's lengths.
+    pub open_head_number: u64,
+}
+
+impl SpaceReport {
+    /// `manifest` and `index_bytes` are the node's.
+    pub fn estimate_space(
+        &self,
+        manifest: &Manifest,
+        index_bytes: u64,
+        has_snapshot_failed: bool,
+    ) -> ReplicaSpace {
+        // A mirror deletes its old tables first if the new ones do not fit beside them.
+        let mut missing_bytes = index_bytes.saturating_sub(self.table_bytes);
+        let (mut head_length, mut later_head_count) = (0, 0);
+        for (segment, &length) in &manifest.segments {
+            let own_length = self.segments.get(segment).copied();
+            let is_later_head = segment.is_head() && segment.get_number() >= self.open_head_number;
+            if own_length.is_none() || is_later_head {
+                missing_bytes += u64::from(length.saturating_sub(own_length.unwrap_or(0)));
+            }
+            if is_later_head {
+                (head_length, later_head_count) = (u64::from(length), later_head_count + 1);
+            }
+        }
+        let mut removed_bytes = 0;
+        for (segment, &length) in &self.segments {
+            let is_spare = segment.is_head() && segment.get_number() >= manifest.next_head_number;
+            if !is_spare && !manifest.segments.contains_key(segment) {
+                removed_bytes += u64::from(length);
+                later_head_count +=
+                    u64::from(segment.is_head() && segment.get_number() >= self.open_head_number);
+            }
+        }
+        // These head segments were written and removed since the report. The mirror has received them as batches.
+        let unlisted_count =
+            manifest.next_head_number.saturating_sub(self.open_head_number + later_head_count);
+        ReplicaSpace {
+            usable_bytes: self.available_bytes.saturating_sub(missing_bytes + unlisted_count * head_length),
+            eventual_bytes: (self.available_bytes + removed_bytes).saturating_sub(missing_bytes),
+            has_snapshot_failed,
+        }
+    }
+}

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use xalog_proto::ExecuteRequest;
 
 use crate::{
-    locks::{LockMode, WaitLimit},
+    locks::{LockMode, WaitLimit, key_lock::Hold},
     tuning::{
         DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT,
         MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
@@ -103,14 +103,18 @@ impl ContentionPolicy {
     }
 
     /// No node sees a deadlock across nodes. Its younger party times out first, so that the older one proceeds.
-    pub fn get_wait_timeout(
-        &self,
-        parameters: &WaitParameters,
-        holder_start_time: Option<Instant>,
-    ) -> Duration {
+    /// `hold` is the key's oldest lock.
+    pub fn get_wait_timeout(&self, parameters: &WaitParameters, hold: Option<Hold>) -> Duration {
         let Some((start_time, _)) = parameters.retry_period else { return parameters.lock_timeout };
-        let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
-        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
+        let hold_time = self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT);
+        if hold.and_then(|hold| hold.retry_start_time).is_some_and(|holder_start| holder_start <= start_time)
+        {
+            return hold_time;
+        }
+        // This grows while later work keeps getting the key, until it outlasts holders of any duration. It does
+        // not grow behind one holder in doubt.
+        let overtaken_time = hold.map_or(Duration::ZERO, |hold| hold.grant_time.duration_since(start_time));
+        (hold_time * OLDER_WAIT_HOLD_COUNT).max(overtaken_time / 2)
     }
 
     /// Returns the retry delay of a refused request. Refused writers get successive turns, about as
@@ -134,14 +138,13 @@ impl ContentionPolicy {
         let Some((start_time, deadline)) = parameters.retry_period else { return turn - now };
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
-        let has_turn = turn - now < remaining_time / 2;
-        if has_turn {
-            last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
-        }
         match mode {
-            LockMode::Exclusive if has_turn => turn - now,
+            LockMode::Exclusive if turn - now < remaining_time / 2 => {
+                last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
+                turn - now
+            }
             LockMode::Exclusive => remaining_time + turn_length,
-            // Requests that share the key need not return one by one. Their turns keep the writers apart.
+            // Requests that share the key need not return one by one. Their turns would displace the writers'.
             LockMode::Shared | LockMode::Escrow => stall_delay + turn_length + (now - start_time) / 4,
         }
     }

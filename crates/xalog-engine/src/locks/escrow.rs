@@ -3,7 +3,11 @@
 //! The invariant: **whichever holders commit, in whichever order, each commit leaves the counter within
 //! that holder's bounds.** A yes vote can therefore always commit. See `journal/escrow.md`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,6 +16,8 @@ use tokio::sync::oneshot;
 use crate::{format::records::ReplacedValue, tuning::MAX_ESCROW_WAITER_COUNT};
 
 pub const COUNTER_LENGTH: u32 = 8;
+/// Bounds the search of [`Counter::may_have_outcome`], which holds the counter's mutex.
+const MAX_SEARCH_STEP_COUNT: usize = 1024;
 
 /// All increments of one counter by one branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +97,8 @@ pub struct Counter {
     /// Multisets: what each holder requires of the lowest and of the highest outcome.
     floors: BTreeMap<i128, i32>,
     ceilings: BTreeMap<i128, i32>,
+    /// A multiset of the holders' absolute deltas. Each outcome exceeds the lowest by the sum of a subset.
+    magnitudes: BTreeMap<i128, i32>,
     waiters: Vec<oneshot::Sender<()>>,
 }
 
@@ -121,6 +129,30 @@ impl Counter {
         // A holder's bounds apply only to the outcomes that include its own delta.
         update_count(&mut self.floors, minimum - positive, change);
         update_count(&mut self.ceilings, maximum - negative, change);
+        update_count(&mut self.magnitudes, reservation.delta.abs(), change);
+    }
+
+    /// Whether an outcome may exceed the lowest one by `minimum` to `maximum`. That is the subset sum problem,
+    /// so a search that ends early answers true, and the increment waits.
+    fn may_have_outcome(&self, minimum: i128, maximum: i128) -> bool {
+        let span = self.positive_sum - self.negative_sum;
+        if minimum > maximum || maximum < 0 || minimum > span {
+            return false;
+        }
+        if minimum <= 0 || maximum >= span {
+            return true;
+        }
+        let (mut sums, mut step_count) = (BTreeSet::from([0]), 0);
+        let magnitudes = self.magnitudes.range(1..=maximum);
+        magnitudes.flat_map(|(magnitude, count)| iter::repeat_n(magnitude, *count as usize)).any(
+            |magnitude| {
+                let next_sums: Vec<_> =
+                    sums.range(..=maximum - magnitude).map(|sum| sum + magnitude).collect();
+                step_count += next_sums.len();
+                sums.extend(next_sums);
+                sums.last() >= Some(&minimum) || step_count > MAX_SEARCH_STEP_COUNT
+            },
+        )
     }
 
     fn check_reservation(&self, reservation: Reservation) -> Result<Reservation, ReserveError> {
@@ -131,7 +163,7 @@ impl Counter {
         let (value, delta) = (i128::from(self.get_committed().value), reservation.delta);
         let (lowest, highest) = (value + self.negative_sum, value + self.positive_sum);
         let (minimum, maximum) = reservation.get_bounds();
-        if minimum.max(lowest + delta) > maximum.min(highest + delta) {
+        if !self.may_have_outcome(minimum - delta - lowest, maximum - delta - lowest) {
             return Err(ReserveError::Unsatisfiable);
         }
         let keeps_bounds = lowest + delta >= minimum
@@ -233,12 +265,7 @@ mod tests {
                         let mut own = std::mem::take(&mut branches[index]);
                         let mut bases = list_outcomes(value, &branches).into_iter().flatten();
                         let is_satisfiable = bases.any(|base| apply_increments(base, own.iter()).is_some());
-                        assert!(error == ReserveError::Undecided || !is_satisfiable, "{own:?}, {branches:?}");
-                        let is_alone = branches.iter().all(Vec::is_empty);
-                        assert!(
-                            error == ReserveError::Unsatisfiable || !is_alone,
-                            "{own:?} waits for nobody"
-                        );
+                        assert_eq!(error == ReserveError::Undecided, is_satisfiable, "{own:?}, {branches:?}");
                         result_counts[1 + error as usize] += 1;
                         own.pop();
                         branches[index] = own;

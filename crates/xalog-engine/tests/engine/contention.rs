@@ -104,3 +104,47 @@ async fn a_lock_that_is_restored_from_a_checkpoint_ages_by_the_clock_of_the_runt
     sleep(Duration::from_secs(1)).await;
     assert!(get_retry_delay_us(&node, "late").await >= 500_000);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retrying_writer_gets_a_key_that_slow_readers_always_hold() {
+    for hold_time in [40, 300].map(Duration::from_millis) {
+        let (node, start_time) = (TestNode::create(get_small_options()), Instant::now());
+        let run_reader = async |index: u32| {
+            sleep(hold_time * index / 4).await;
+            for name in (0..).map(|round: u32| format!("reader {index}/{round}")) {
+                let operations = vec![get("hot"), put(&name, "row")];
+                node.start_waiting(&name, operations, Prepare, 60_000).await.unwrap();
+                sleep(hold_time).await;
+                node.commit(&name).await.unwrap();
+            }
+        };
+        let run_writer = async {
+            sleep(hold_time).await;
+            for name in (0..).map(|round: u32| format!("writer {round}")) {
+                let age_ms = (start_time.elapsed() - hold_time).as_millis() as u32;
+                assert!(age_ms < 10_000, "the writer starves among readers that hold for {hold_time:?}");
+                match node.execute(build_attempt(&name, age_ms, 10_000 - age_ms)).await {
+                    Ok(_) => break,
+                    Err(error) => sleep(Duration::from_micros(error.retry_after_us.into())).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = run_writer => {}
+            _ = join_all((0..4).map(run_reader)) => unreachable!(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_readers_leave_the_turns_to_the_writers() {
+    let node = create_holder().await;
+    let reads = (0..1000).map(|index| {
+        let attempt = build_attempt(&index.to_string(), 0, 1000);
+        node.execute(ExecuteRequest { operations: vec![get("hot")], ..attempt })
+    });
+    assert!(join_all(reads).await.iter().all(Result::is_err));
+    let delay_us = node.execute(build_attempt("writer", 100, 900)).await.unwrap_err().retry_after_us;
+    assert!(delay_us < 100_000, "the only refused writer must return after {delay_us} µs");
+}

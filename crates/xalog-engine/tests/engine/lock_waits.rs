@@ -127,14 +127,31 @@ async fn a_resolver_does_not_cancel_a_running_prepare() {
     assert_eq!(vote.await.unwrap(), BranchState::Prepared);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no outcome satisfies it")]
-async fn bounds_between_two_outcomes_fail_the_increment() {
+/// Each holder adds a different multiple of 10.
+async fn assert_failure_of_bounds_between_outcomes(holder_count: i64) {
     let node = TestNode::create(get_small_options());
-    node.start("holder", vec![increment("slots", 10)], Prepare).await.unwrap();
-    let increment = Increment { key: "slots".into(), delta: 1, minimum: Some(3), maximum: Some(7) };
+    for index in 0..holder_count {
+        node.start(&index.to_string(), vec![increment("slots", 10 << index)], Prepare).await.unwrap();
+    }
+    let outcome = (5 << holder_count) - 10;
+    let increment =
+        Increment { key: "slots".into(), delta: 1, minimum: Some(outcome + 3), maximum: Some(outcome + 7) };
     let result = node.start("x", vec![Operation { kind: Some(Kind::Increment(increment)) }], Commit).await;
     assert_eq!(get_code(result), ErrorCode::ConditionFailed, "no outcome satisfies it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bounds_between_two_outcomes_fail_the_increment() {
+    for holder_count in 1..=10 {
+        assert_failure_of_bounds_between_outcomes(holder_count).await;
+    }
+}
+
+/// An open bug: see `journal/bugs/unsatisfiable-increment-waits.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no outcome satisfies it")]
+async fn bounds_between_a_million_outcomes_fail_the_increment() {
+    assert_failure_of_bounds_between_outcomes(20).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -138,13 +138,14 @@ impl ContentionPolicy {
         let Some((start_time, deadline)) = parameters.retry_period else { return turn - now };
         // A turn just before the deadline would replace waiters that can still finish, and then time out.
         let remaining_time = deadline.saturating_duration_since(now);
+        let has_turn = turn - now < remaining_time / 2;
+        if has_turn {
+            last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
+        }
         match mode {
-            LockMode::Exclusive if turn - now < remaining_time / 2 => {
-                last_turn_us.store((turn - self.start_time).as_micros() as u64, Ordering::Relaxed);
-                turn - now
-            }
+            LockMode::Exclusive if has_turn => turn - now,
             LockMode::Exclusive => remaining_time + turn_length,
-            // Requests that share the key need not return one by one. Their turns would displace the writers'.
+            // Requests that share the key need not return one by one. Their turns keep the writers apart.
             LockMode::Shared | LockMode::Escrow => stall_delay + turn_length + (now - start_time) / 4,
         }
     }

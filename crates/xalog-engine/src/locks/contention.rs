@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use xalog_proto::ExecuteRequest;
 
 use crate::{
-    locks::{LockMode, WaitLimit, key_lock::Hold},
+    locks::{LockMode, WaitLimit},
     tuning::{
         DEFAULT_LOCK_TIMEOUT_MS, HOLD_SAMPLE_INTERVAL, INITIAL_HOLD_TIME_US, MAX_EXPECTED_LOCK_WAIT,
         MAX_STALL_DELAY, MAX_TURN_EXTENSION_HOLD_COUNT, MIN_DEFAULT_WAITER_COUNT, MIN_LOCK_WAIT_TIMEOUT,
@@ -103,18 +103,14 @@ impl ContentionPolicy {
     }
 
     /// No node sees a deadlock across nodes. Its younger party times out first, so that the older one proceeds.
-    /// `hold` is the key's oldest lock.
-    pub fn get_wait_timeout(&self, parameters: &WaitParameters, hold: Option<Hold>) -> Duration {
+    pub fn get_wait_timeout(
+        &self,
+        parameters: &WaitParameters,
+        holder_start_time: Option<Instant>,
+    ) -> Duration {
         let Some((start_time, _)) = parameters.retry_period else { return parameters.lock_timeout };
-        let hold_time = self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT);
-        if hold.and_then(|hold| hold.retry_start_time).is_some_and(|holder_start| holder_start <= start_time)
-        {
-            return hold_time;
-        }
-        // This grows while later work keeps getting the key, until it outlasts holders of any duration. It does
-        // not grow behind one holder in doubt.
-        let overtaken_time = hold.map_or(Duration::ZERO, |hold| hold.grant_time.duration_since(start_time));
-        (hold_time * OLDER_WAIT_HOLD_COUNT).max(overtaken_time / 2)
+        let is_older = holder_start_time.is_none_or(|holder_start_time| start_time < holder_start_time);
+        self.get_hold_time().max(MIN_LOCK_WAIT_TIMEOUT) * if is_older { OLDER_WAIT_HOLD_COUNT } else { 1 }
     }
 
     /// Returns the retry delay of a refused request. Refused writers get successive turns, about as

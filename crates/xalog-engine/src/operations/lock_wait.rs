@@ -85,8 +85,8 @@ impl OperationExecutor<'_> {
     /// `future` waits for the holders of `key`. Returns `None` at a timeout, and if the branch ends.
     pub async fn wait_for_holders<T>(&mut self, key: &Key, future: impl Future<Output = T>) -> Option<T> {
         let locks = &self.node.locks;
-        let wait_timeout =
-            self.node.contention.get_wait_timeout(&self.wait_parameters, locks.get_oldest_hold(key));
+        let holder_start_time = locks.get_oldest_hold(key).and_then(|hold| hold.retry_start_time);
+        let wait_timeout = self.node.contention.get_wait_timeout(&self.wait_parameters, holder_start_time);
         let deadline = self.start_lock_timeout().min(Instant::now() + wait_timeout);
         let (release_signal, release) = oneshot::channel();
         let (may_restart, takes_lock) = {

@@ -7,7 +7,6 @@ import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.imp.CoordinatorImp;
 import io.xalog.client.ManagedTransaction;
 import io.xalog.client.ManagerAdapter;
-import java.util.Set;
 import javax.transaction.xa.Xid;
 
 /** Gives the client access to the log of one run of Atomikos. */
@@ -16,15 +15,10 @@ final class AtomikosAdapter extends ManagerAdapter {
     private static final int FORMAT_ID = 0x41544f4d;
 
     private final AtomikosLog log;
-    private final CoordinatorObserver observer;
-    private final Set<String> earlierTransactionIds;
 
     AtomikosAdapter(AtomikosLog log) {
         super(FORMAT_ID, log.getDecisionLog());
         this.log = log;
-        earlierTransactionIds = log.listTransactionIds();
-        observer = new CoordinatorObserver(log);
-        log.setRefusalListener(observer::rollBackParticipants);
         installAdapter();
     }
 
@@ -37,14 +31,10 @@ final class AtomikosAdapter extends ManagerAdapter {
         log.close();
     }
 
-    boolean wasLoggedEarlier(String transactionId) {
-        return earlierTransactionIds.contains(transactionId);
-    }
-
     /** An imported log ID may be a copy of another manager's, so the name has to match too. */
     @Override
     protected boolean lacksRecord(Xid xid) {
-        return acceptsUnmarkedBranch(xid) && !wasLoggedEarlier(getTransactionId(xid));
+        return acceptsUnmarkedBranch(xid) && !log.wasLoggedEarlier(getTransactionId(xid));
     }
 
     @Override
@@ -75,7 +65,7 @@ final class AtomikosAdapter extends ManagerAdapter {
             reportCurrentTransaction();
             CompositeTransaction transaction = getCurrentTransaction();
             if (transaction != null && transaction.getCompositeCoordinator() instanceof CoordinatorImp coordinator) {
-                observer.observeCoordinator(coordinator);
+                log.getObserver().observeCoordinator(coordinator);
             }
         });
     }

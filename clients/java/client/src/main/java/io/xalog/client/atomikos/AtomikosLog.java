@@ -1,7 +1,5 @@
 package io.xalog.client.atomikos;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.provider.ConfigProperties;
 import com.atomikos.recovery.LogReadException;
@@ -21,14 +19,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Atomikos's log, kept in a {@link DecisionLog}. Unlike Atomikos's own, it never drops a record because of its age. */
 final class AtomikosLog extends RecoveryLogImp implements OltpLog {
@@ -41,18 +39,24 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     private final DecisionLog log;
     private final TransactionRanges ranges;
+    private final String managerName = Configuration.getConfigProperties().getTmUniqueName();
     /** The length tells booking-1 from booking-10. */
-    private final Pattern transactionIdPattern = Pattern.compile(
-            Pattern.quote(Configuration.getConfigProperties().getTmUniqueName()) + "\\d{" + NUMBER_DIGIT_COUNT + "}");
+    private final Pattern transactionIdPattern =
+            Pattern.compile(Pattern.quote(managerName) + "\\d{" + NUMBER_DIGIT_COUNT + "}");
     private final OltpLogImp writer = new OltpLogImp();
-    private final long maxTimeoutMillis = Configuration.getConfigProperties().getMaxTimeout();
-    /** Writes share it. Recovery takes it exclusively, to see every decision that has passed its deadline's check. */
-    private final ReadWriteLock scanLock = new ReentrantReadWriteLock();
-    private volatile Consumer<String> refusalListener = transactionId -> { };
+    private final CoordinatorObserver observer = new CoordinatorObserver(this);
+    private final Set<String> earlierTransactionIds;
+    /** By transaction ID. */
+    private final Map<String, Set<String>> deliveredResourceNames = new ConcurrentHashMap<>();
+    /** Writes share it. Recovery takes it exclusively before a rollback, so that no commit is being written. */
+    private final ReadWriteLock decisionLock = new ReentrantReadWriteLock();
+    /** The transactions of which recovery has rolled back a branch. Guarded by decisionLock. */
+    private final Set<String> excludedTransactionIds = new HashSet<>();
 
     private AtomikosLog(DecisionLog log) {
         this.log = log;
         ranges = new TransactionRanges(log);
+        earlierTransactionIds = log.listRecords(KEY_PREFIX).keySet();
         Repository repository = new LogRepository();
         setRepository(repository);
         writer.setRepository(repository);
@@ -77,7 +81,10 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
     /** It has the decisions of all earlier transactions only if it exists, and no later log has been lost. */
     private static Map<String, byte[]> readPreviousLog(DecisionLog log) throws IOException {
-        Map<String, byte[]> records = new HashMap<>(encodeRecords(PreviousAtomikosLog.readRecords()));
+        Map<String, byte[]> records = new HashMap<>();
+        for (PendingTransactionRecord record : PreviousAtomikosLog.readRecords()) {
+            records.put(KEY_PREFIX + record.id, new AtomikosRecord(record, null).encodeRecord());
+        }
         if (!PreviousAtomikosLog.listVersions().isEmpty() && !RunHistory.mayReplaceLostLog(log)) {
             TransactionRanges.addImportedRange(records, SERIES, System.currentTimeMillis() * NUMBERS_PER_MILLISECOND);
         }
@@ -115,63 +122,107 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         return log;
     }
 
-    Set<String> listTransactionIds() {
-        return log.listRecords(KEY_PREFIX).keySet();
+    CoordinatorObserver getObserver() {
+        return observer;
+    }
+
+    boolean wasLoggedEarlier(String transactionId) {
+        return earlierTransactionIds.contains(transactionId);
+    }
+
+    /** An earlier run's records have no thread to wait for, whatever the clock says. */
+    @Override
+    public Collection<PendingTransactionRecord> getExpiredPendingCommittingTransactionRecordsAt(long timeMillis)
+            throws LogReadException {
+        return PendingTransactionRecord.collectLineages(
+                record -> record.state == TxState.COMMITTING && record.isLocalRoot(managerName)
+                        && (record.expires < timeMillis || wasLoggedEarlier(record.id)),
+                super.getExpiredPendingCommittingTransactionRecordsAt(Long.MAX_VALUE));
+    }
+
+    /** Requires that the resources have no prepared branch of these committing transactions any more. */
+    void recordDelivery(Collection<PendingTransactionRecord> records, List<String> resourceNames) {
+        for (PendingTransactionRecord record : records) {
+            deliveredResourceNames.computeIfAbsent(record.id, id -> ConcurrentHashMap.newKeySet())
+                    .addAll(resourceNames);
+        }
     }
 
     /**
-     * listener gets the ID of each transaction whose decision to commit was not written. Atomikos reports that as a
-     * rollback, but sends none, and its recovery waits for max_timeout.
+     * Atomikos calls this once the registered resources have no branch, but a pool may register late or close early. A
+     * commit stays until each of its own resources has been scanned. An imported one names none, and stays for ever.
      */
-    void setRefusalListener(Consumer<String> listener) {
-        refusalListener = listener;
+    @Override
+    public void forgetTransactionRecords(Collection<PendingTransactionRecord> records) {
+        Collection<PendingTransactionRecord> keptRecords = PendingTransactionRecord.collectLineages(
+                record -> record.state == TxState.COMMITTING && !isDelivered(record.id), records);
+        super.forgetTransactionRecords(records.stream().filter(record -> !keptRecords.contains(record)).toList());
+        deliveredResourceNames.keySet().removeIf(id -> log.findRecord(KEY_PREFIX + id) == null);
     }
 
+    private boolean isDelivered(String transactionId) {
+        List<String> names = findResourceNames(transactionId);
+        return names != null && deliveredResourceNames.getOrDefault(transactionId, Set.of()).containsAll(names);
+    }
+
+    /** Whether a record waits for a resource that it names. */
+    boolean hasUndeliveredRecords() {
+        return log.listRecords(KEY_PREFIX).keySet().stream()
+                .anyMatch(id -> findResourceNames(id) != null && !isDelivered(id));
+    }
+
+    private List<String> findResourceNames(String transactionId) {
+        byte[] value = log.findRecord(KEY_PREFIX + transactionId);
+        return value == null ? null : AtomikosRecord.decodeRecord(value).resourceNames();
+    }
+
+    /**
+     * Returns false if the transaction has a logged commit. Otherwise it will never get one. Atomikos relies on the
+     * wall clock for both: it rolls back a branch that it has listed for max_timeout, unless its record has expired.
+     */
+    boolean tryExcludeCommit(String transactionId) throws LogReadException {
+        decisionLock.writeLock().lock();
+        try {
+            if (super.getExpiredPendingCommittingTransactionRecordsAt(Long.MAX_VALUE).stream()
+                    .anyMatch(record -> record.id.equals(transactionId))) {
+                return false;
+            }
+            excludedTransactionIds.add(transactionId);
+            return true;
+        } finally {
+            decisionLock.writeLock().unlock();
+        }
+    }
+
+    /** Atomikos reports a decision that is not written as a rollback, but sends none. */
     @Override
     public void write(PendingTransactionRecord record) throws LogWriteException {
-        boolean isRootDecision = record.state == TxState.COMMITTING && record.superiorId == null;
         try {
-            writeRecord(isRootDecision ? limitExpiry(record) : record);
+            writeRecord(record);
         } catch (LogWriteException | IllegalArgumentException exception) {
-            if (isRootDecision && log.findRecord(KEY_PREFIX + record.id) == null) {
-                refusalListener.accept(record.id);
+            if (record.state == TxState.COMMITTING && record.superiorId == null
+                    && log.findRecord(KEY_PREFIX + record.id) == null) {
+                observer.rollBackParticipants(record.id);
             }
             throw exception;
         }
     }
 
     private void writeRecord(PendingTransactionRecord record) throws LogWriteException {
-        scanLock.readLock().lock();
+        decisionLock.readLock().lock();
         try {
+            if (!record.state.isFinalState() && excludedTransactionIds.contains(record.id)) {
+                throw new IllegalArgumentException("recovery has rolled back a branch of transaction " + record.id);
+            }
             writer.write(record);
         } finally {
-            scanLock.readLock().unlock();
+            decisionLock.readLock().unlock();
         }
-    }
-
-    /**
-     * Recovery rolls back a branch of any resource that it has listed for max_timeout, unless an expired record commits
-     * it. Atomikos refuses to write an expired decision, but counts its expiry from the write, so that never happens.
-     * No branch is older than its transaction, so an expiry that counts from the transaction's creation is safe.
-     */
-    private PendingTransactionRecord limitExpiry(PendingTransactionRecord record) {
-        long creationMillis = parseSequenceNumber(record.id) / NUMBERS_PER_MILLISECOND;
-        long expiryMillis = creationMillis + Math.min(record.expires - creationMillis, maxTimeoutMillis);
-        return new PendingTransactionRecord(record.id, record.state, expiryMillis, record.recoveryDomainName);
     }
 
     @Override
     public void close() {
         log.close();
-    }
-
-    private static Map<String, byte[]> encodeRecords(Collection<PendingTransactionRecord> records) {
-        return records.stream().collect(Collectors.toMap(
-                record -> KEY_PREFIX + record.id, record -> record.toRecord().strip().getBytes(UTF_8)));
-    }
-
-    private static PendingTransactionRecord decodeRecord(byte[] value) {
-        return PendingTransactionRecord.fromRecord(new String(value, UTF_8));
     }
 
     private final class LogRepository implements Repository {
@@ -181,7 +232,9 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
                 if (record.state.isFinalState()) {
                     log.removeRecord(KEY_PREFIX + id);
                 } else {
-                    log.writeRecords(encodeRecords(List.of(record)));
+                    List<String> names = observer.findResourceNames(id);
+                    AtomikosRecord value = new AtomikosRecord(record, names == null ? findResourceNames(id) : names);
+                    log.writeRecords(Map.of(KEY_PREFIX + id, value.encodeRecord()));
                 }
             } catch (IOException exception) {
                 throw new LogWriteException(exception);
@@ -191,7 +244,7 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
         @Override
         public PendingTransactionRecord get(String id) {
             byte[] value = log.findRecord(KEY_PREFIX + id);
-            return value == null ? null : decodeRecord(value);
+            return value == null ? null : AtomikosRecord.decodeRecord(value).record();
         }
 
         /** Includes the subtransactions of a committing transaction, by Atomikos's own rule. */
@@ -204,12 +257,9 @@ final class AtomikosLog extends RecoveryLogImp implements OltpLog {
 
         @Override
         public Collection<PendingTransactionRecord> getAllCoordinatorLogEntries() {
-            scanLock.writeLock().lock();
-            try {
-                return log.listRecords(KEY_PREFIX).values().stream().map(AtomikosLog::decodeRecord).toList();
-            } finally {
-                scanLock.writeLock().unlock();
-            }
+            return log.listRecords(KEY_PREFIX).values().stream()
+                    .map(value -> AtomikosRecord.decodeRecord(value).record())
+                    .toList();
         }
 
         @Override

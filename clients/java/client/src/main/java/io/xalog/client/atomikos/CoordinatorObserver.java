@@ -1,5 +1,6 @@
 package io.xalog.client.atomikos;
 
+import com.atomikos.datasource.xa.XAResourceTransaction;
 import com.atomikos.finitestates.FSMEnterEvent;
 import com.atomikos.finitestates.FSMEnterListener;
 import com.atomikos.icatch.HeurCommitException;
@@ -59,6 +60,16 @@ final class CoordinatorObserver implements FSMEnterListener {
         if (event.getState().isFinalStateForOltp()) {
             coordinators.remove(((CoordinatorImp) event.getSource()).getCoordinatorId());
         }
+    }
+
+    /** The names of the transaction's XA resources, or null unless it is running. */
+    List<String> findResourceNames(String transactionId) {
+        CoordinatorImp coordinator = coordinators.get(transactionId);
+        return coordinator == null ? null : List.copyOf(coordinator.getParticipants()).stream()
+                .filter(XAResourceTransaction.class::isInstance)
+                .map(Participant::getResourceName)
+                .distinct()
+                .toList();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.xalog.client.atomikos;
 
+import com.atomikos.datasource.RecoverableResource;
 import com.atomikos.datasource.xa.XID;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.recovery.LogReadException;
@@ -11,13 +12,15 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
 
 /**
- * Atomikos's recovery of XA resources, except that it rolls back no branch whose transaction the log has not seen
- * begin. That decision is in a log that is lost, newer or another JVM's.
+ * Atomikos's recovery of XA resources, which asks the log before each rollback, and reports each complete scan to it.
+ * If the log has not seen a transaction begin, the decision is in a log that is lost, newer or another JVM's.
  */
 final class GuardedRecoveryManager extends XARecoveryManager {
     private static final System.Logger LOGGER = System.getLogger(GuardedRecoveryManager.class.getName());
@@ -63,15 +66,34 @@ final class GuardedRecoveryManager extends XARecoveryManager {
         };
         XAResource guardedResource = (XAResource) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {XAResource.class}, handler);
-        return super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+        boolean isDelivered = super.recover(guardedResource, startMillis, committing, inDoubt, resourceName);
+        if (isDelivered && !committing.isEmpty()) {
+            log.recordDelivery(committing, listAliases(resourceName));
+        }
+        return isDelivered;
+    }
+
+    /** Includes resourceName. Atomikos scans only one of the resources of each resource manager. */
+    private static List<String> listAliases(String resourceName) {
+        RecoverableResource scannedResource = Configuration.getResource(resourceName);
+        // Every AtomikosResource is scanned, and its thread must not wait for a database's connection.
+        Stream<String> aliases = scannedResource == null || scannedResource instanceof AtomikosResource ? Stream.empty()
+                : Configuration.getResources().stream()
+                        .filter(scannedResource::isSameRM)
+                        .map(RecoverableResource::getName);
+        return Stream.concat(Stream.of(resourceName), aliases).toList();
     }
 
     /** After the exception, Atomikos keeps the branch as pending, and tries again in each scan. */
-    private void checkRollback(XID xid, String resourceName) throws XAException {
-        if (!log.containsTransaction(xid.getGlobalTransactionIdAsString())) {
+    private void checkRollback(XID xid, String resourceName) throws XAException, LogReadException {
+        String transactionId = xid.getGlobalTransactionIdAsString();
+        if (!log.containsTransaction(transactionId)) {
             LOGGER.log(Level.WARNING, xid + " of resource " + resourceName + " stays in doubt for an operator: the"
                     + " decision log " + log.getDecisionLog().getPath() + " has not seen its transaction begin");
             throw new XAException(XAException.XAER_RMFAIL);
+        }
+        if (!log.tryExcludeCommit(transactionId)) {
+            throw new XAException(XAException.XA_RETRY);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.xalog.client.managers;
 
 import static io.xalog.client.KnownBugs.expectFailure;
 import static io.xalog.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,12 +60,10 @@ class CrashRecoveryTest extends ParticipantsFixture {
         });
 
         assertOutcomes(target == Target.NODES);
-        if (manager == Manager.NARAYANA) {
-            // Narayana cannot learn that a PostgreSQL branch committed before the crash, so that record stays.
-            long expectedRecordCount = target == Target.NODES ? 0 : 1;
-            waitUntil("Narayana's log has " + expectedRecordCount + " records",
-                    () -> countNarayanaRecords() == expectedRecordCount);
-        }
+        // Narayana cannot learn that a PostgreSQL branch committed before the crash, so that record stays.
+        long expectedRecordCount = manager == Manager.NARAYANA && target != Target.NODES ? 1 : 0;
+        waitUntil("the log has " + expectedRecordCount + " records",
+                () -> countRecords(manager) == expectedRecordCount);
     }
 
     @ParameterizedTest
@@ -82,6 +82,40 @@ class CrashRecoveryTest extends ParticipantsFixture {
 
         node.start();
         clients = nodes.stream().map(this::createClient).toList();
+        waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
+        assertOutcomes(false);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void commitsOutlastARunInWhichTheDatabaseIsNotRegistered(Manager manager) throws Exception {
+        crashInBookings(manager);
+        jvmOptions.add("-D" + ManagerProcess.OMIT_DATABASE_PROPERTY + "=true");
+        try (ChildProcess jvm = startManager(manager)) {
+            runStep(jvm, "scan");
+            waitUntil("the log has only the commits with a branch in PostgreSQL", () -> countRecords(manager) <= 4);
+        }
+        jvmOptions.add("-D" + ManagerProcess.OMIT_DATABASE_PROPERTY + "=false");
+        assertRestartFinishesEveryBooking(manager);
+    }
+
+    /** That is how a restart with a clock that is behind sees them. */
+    @Test
+    void atomikosCommitsRecordsThatExpireInTheFuture() throws Exception {
+        crashInBookings(Manager.ATOMIKOS);
+        try (DecisionLog log = DecisionLog.openLog(resolveLog(Manager.ATOMIKOS))) {
+            for (Map.Entry<String, byte[]> record : log.listRecords("transaction/").entrySet()) {
+                String text = new String(record.getValue(), UTF_8);
+                ApplicationFixture.assertContains("|COMMITTING|", text);
+                log.writeRecords(Map.of("transaction/" + record.getKey(),
+                        encode(text.replace("|COMMITTING|", "|COMMITTING|1"))));
+            }
+        }
+        assertRestartFinishesEveryBooking(Manager.ATOMIKOS);
+    }
+
+    private void assertRestartFinishesEveryBooking(Manager manager) throws Exception {
+        startManager(manager);
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         assertOutcomes(false);
     }
@@ -185,7 +219,7 @@ class CrashRecoveryTest extends ParticipantsFixture {
         ChildProcess jvm = startManager(Manager.NARAYANA);
         waitUntil("no branch is in doubt", () -> countInDoubtBranches() == 0);
         runStep(jvm, "scan");
-        expectFailure("k66-narayana-keeps-finished-record", () -> assertEquals(0, countNarayanaRecords()));
+        expectFailure("k66-narayana-keeps-finished-record", () -> assertEquals(0, countRecords(Manager.NARAYANA)));
     }
 
     private void assertOutcomes(boolean areAllDecided) throws SQLException {
@@ -221,10 +255,10 @@ class CrashRecoveryTest extends ParticipantsFixture {
     }
 
     /** Reads a copy, because the manager has locked its log. */
-    private long countNarayanaRecords() throws IOException {
-        Path copy = Files.copy(resolveLog(Manager.NARAYANA), directory.resolve("log-copy"), REPLACE_EXISTING);
+    private long countRecords(Manager manager) throws IOException {
+        Path copy = Files.copy(resolveLog(manager), directory.resolve("log-copy"), REPLACE_EXISTING);
         try (DecisionLog log = DecisionLog.openLog(copy)) {
-            return log.listRecords("object/").size();
+            return log.listRecords(manager == Manager.NARAYANA ? "object/" : "transaction/").size();
         }
     }
 }

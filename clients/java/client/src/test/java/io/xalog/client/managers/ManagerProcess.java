@@ -24,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import javax.sql.XAConnection;
+import javax.transaction.xa.XAResource;
 import org.postgresql.xa.PGXADataSource;
 
 /**
@@ -33,6 +34,8 @@ import org.postgresql.xa.PGXADataSource;
  * between its commits, and copies the log before its decision.
  */
 final class ManagerProcess {
+    /** Leaves PostgreSQL unregistered, as a pool does until its first use. */
+    static final String OMIT_DATABASE_PROPERTY = "xalog.test.omitDatabase";
     static final Booking BOOKING_DURING_COPY =
             new Booking(Participant.POSTGRES, Participant.NODE_1, Step.BETWEEN_COMMITS);
 
@@ -50,8 +53,9 @@ final class ManagerProcess {
         clients = Stream.of(arguments[3], arguments[4])
                 .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(3)).build())
                 .toList();
-        manager = Manager.valueOf(arguments[0])
-                .start(Path.of(arguments[1]), clients, List.of(postgres.getXAConnection().getXAResource()));
+        List<XAResource> others = Boolean.getBoolean(OMIT_DATABASE_PROPERTY)
+                ? List.of() : List.of(postgres.getXAConnection().getXAResource());
+        manager = Manager.valueOf(arguments[0]).start(Path.of(arguments[1]), clients, others);
     }
 
     /** Arguments: the manager, its log directory, the JDBC URL and two endpoints. */

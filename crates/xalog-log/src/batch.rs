@@ -3,6 +3,8 @@
 //! It fills whole blocks, so a torn write cannot damage an earlier batch. It is written only after
 //! every earlier batch is synced, so a valid header proves that everything before it was durable.
 
+pub(crate) mod copy;
+
 use std::ops::Range;
 
 use crate::{

@@ -8,7 +8,7 @@ use std::{
 use xalog_platform::file_system::{File, ReadMode};
 
 use crate::{
-    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag},
+    batch::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag, copy},
     checksum_seed::ChecksumSeed,
     error::{IoAction, IoContext, LogError, retry_failed_read},
     record::Record,
@@ -127,6 +127,8 @@ pub(crate) struct Remainder {
     pub has_later_batch: bool,
     /// The end of the last block that belongs to a batch of this segment.
     pub written_end: u32,
+    /// The batch that belongs at the offset, if its [`copy`] is intact.
+    pub copied_batch: Option<Vec<u8>>,
 }
 
 pub struct SegmentReader {
@@ -267,7 +269,8 @@ impl SegmentReader {
     }
 
     pub(crate) fn scan_remainder(&mut self, start_offset: u32) -> Result<Remainder, LogError> {
-        let mut remainder = Remainder { has_later_batch: false, written_end: start_offset };
+        let mut remainder =
+            Remainder { has_later_batch: false, written_end: start_offset, copied_batch: None };
         let mut offset = start_offset;
         while let Some(index) = self.load_range(offset as usize, BLOCK_SIZE, READ_SIZE)? {
             let block = &self.buffer[index..index + BLOCK_SIZE];
@@ -283,9 +286,27 @@ impl SegmentReader {
                 }
                 let end = offset as usize + header.map_or(BLOCK_SIZE, |header| header.get_batch_length());
                 remainder.written_end = remainder.written_end.max(end.min(self.file_length) as u32);
+            } else if remainder.copied_batch.is_none()
+                && let Some(header) = copy::parse_header(block, self.tag, start_offset)
+            {
+                remainder.copied_batch = self.read_copy(offset, header.get_batch_length(), start_offset)?;
             }
             offset += BLOCK_SIZE as u32;
         }
         Ok(remainder)
+    }
+
+    /// Returns the batch for `batch_offset`, if the `length` bytes at `offset` are an intact copy of it.
+    fn read_copy(
+        &mut self,
+        offset: u32,
+        length: usize,
+        batch_offset: u32,
+    ) -> Result<Option<Vec<u8>>, LogError> {
+        let index = self.load_range(offset as usize, length, READ_SIZE)?;
+        let location = Location { segment: self.segment, offset: batch_offset };
+        let bytes = index.map(|index| copy::toggle_mask(&self.buffer[index..index + length]));
+        Ok(bytes
+            .filter(|bytes| Batch::parse(bytes, self.tag, location).is_some_and(|batch| batch.is_intact())))
     }
 }

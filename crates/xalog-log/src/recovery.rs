@@ -112,7 +112,8 @@ impl ReplayCursor {
     }
 }
 
-/// A locked log that is not yet writable. Nothing changes on disk before [`Self::start`].
+/// A locked log that is not yet writable. Nothing changes on disk before [`Self::start`], except that a replay
+/// restores the last batch from its copy.
 pub struct RecoveringLog {
     directory: Arc<LogDirectory>,
     options: LogOptions,
@@ -301,6 +302,13 @@ impl RecoveringLog {
 }
 
 impl LogDirectory {
+    fn restore_batch(&self, Location { segment, offset }: Location, bytes: &[u8]) -> Result<(), LogError> {
+        let (path, file) = (self.get_segment_path(segment), self.open_head_for_writing(segment)?);
+        tracing::warn!(path = %path.display(), offset, "restoring a torn or damaged batch at the end of the log from its copy");
+        file.write_at(bytes, offset.into()).with_path(IoAction::Write, &path)?;
+        file.sync().with_path(IoAction::Sync, &path)
+    }
+
     /// The bytes are saved because media damage to the very last batch looks the same.
     pub(crate) fn cut_torn_tail(&self, TornTail { location, length }: TornTail) -> Result<(), LogError> {
         let file_system = &*self.environment.file_system;
@@ -383,12 +391,16 @@ impl<'a> Replay<'a> {
             if !reader.read_batch(offset)?.is_some_and(|batch| batch.is_intact()) {
                 let remainder = reader.scan_remainder(offset)?;
                 if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere()? {
-                    let length = remainder.written_end - offset;
-                    self.cursor.end.torn_tail =
-                        (length > 0).then_some(TornTail { location: self.cursor.end.next_batch, length });
-                    return Ok(false);
+                    let location = self.cursor.end.next_batch;
+                    let Some(bytes) = remainder.copied_batch else {
+                        let length = remainder.written_end - offset;
+                        self.cursor.end.torn_tail = (length > 0).then_some(TornTail { location, length });
+                        return Ok(false);
+                    };
+                    self.directory.restore_batch(location, &bytes)?;
+                    reader = self.directory.open_reader(segment)?;
                 }
-                // The batch was synced. If only payload bytes are damaged, its records still parse.
+                // The batch is synced. If only payload bytes are damaged, its records still parse.
             }
             self.replay_synced_batch(&mut reader, visitor)?;
             if self.cursor.end.next_batch.segment != segment {

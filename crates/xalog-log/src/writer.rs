@@ -2,7 +2,7 @@
 //! `head_allocation` has the fourth.
 
 use std::{
-    io,
+    io, mem,
     ops::Range,
     path::PathBuf,
     pin::pin,
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xalog_platform::{file_system::File, thread_priority::ThreadPriority};
 
 use crate::{
-    batch::{BLOCK_SIZE, BatchBuilder, SegmentTag},
+    batch::{BLOCK_SIZE, BatchBuilder, SegmentTag, copy},
     error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
     log::{Shared, WriterState},
@@ -33,6 +33,8 @@ pub(crate) struct HeadFile {
     length: u64,
     /// The part of the first batch that the file already has, until that batch is written.
     staged_range: Option<Range<usize>>,
+    /// Holds the [`copy`] of the last batch, or is `0..0`.
+    copy_range: Range<u64>,
 }
 
 impl HeadFile {
@@ -45,6 +47,7 @@ impl HeadFile {
             path,
             file,
             staged_range: None,
+            copy_range: 0..0,
         })
     }
 
@@ -236,21 +239,37 @@ pub(crate) async fn write_batch(
     if let Some(replication) = replication {
         replication.send_batch(tip, &bytes);
     }
+    // Until the next batch is synced, only the extra writes below protect this one. A mirror's copy is better.
+    let is_only_copy = replication.is_none() && body_length > 0;
     yield_at("log.before_write").await;
+    let previous_copy = mem::take(&mut head.copy_range);
+    if (1..end_offset).contains(&previous_copy.start) {
+        // A torn write of this batch could destroy both the stamp and the copy of the previous one.
+        shared.directory.persist_synced_position()?;
+    }
     let start_time = Instant::now();
     head.write_bytes(&bytes, offset).with_path(IoAction::Write, &head.path)?;
+    if is_only_copy
+        && let Some(range) = copy::choose_range(&(offset.into()..end_offset), &previous_copy, head.length)
+    {
+        head.file.write_at(&copy::toggle_mask(&bytes), range.start).with_path(IoAction::Write, &head.path)?;
+        head.copy_range = range;
+    }
     yield_at("log.before_sync").await;
     head.file.sync().with_path(IoAction::Sync, &head.path)?;
     let latency = start_time.elapsed();
-    // Not synced, so it outlasts only a crash of the process. A mirror's copy is the better proof.
+    // Not synced, so it outlasts only a crash of the process.
     let has_next_block = tip.next_batch.segment == head.segment && end_offset < head.length;
-    if replication.is_none() && body_length > 0 && has_next_block {
+    if is_only_copy && has_next_block {
         let stamp = SegmentTag::new(shared.directory.identity.salt, head.segment)
             .encode_sync_stamp(end_offset as u32);
         head.file.write_at(&stamp, end_offset).with_path(IoAction::Write, &head.path)?;
     }
     shared.directory.synced_sequence.store(last_sequence, Ordering::Release);
     shared.directory.extend_listed_length(head.segment, end_offset as u32);
+    if is_only_copy && head.copy_range.is_empty() {
+        shared.directory.persist_synced_position()?;
+    }
     yield_at("log.after_sync").await;
     let mut unused_buffer = None;
     let is_unconfirmed = {

@@ -190,17 +190,74 @@ async fn damage_to_the_very_last_batch_is_corruption_after_a_process_crash() {
     assert_corrupted(&disk, &path);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_very_last_batch_is_restored_from_its_copy_after_a_power_loss() {
+    let (disk, _) = damage_last_batch(SimulatedDisk::lose_power).await;
+    for _ in 0..2 {
+        let (_, numbers, end) = open_log(&disk, None).unwrap();
+        assert_eq!((numbers, end.torn_tail), (vec![0, 1], None));
+        disk.lose_power();
+    }
+}
+
+/// The batches take every position in their segments, so some leave no room for a copy. The power fails either
+/// after the last reply, or in the write of one more batch.
+#[tokio::test(start_paused = true)]
+async fn erasing_the_last_acknowledged_batch_never_shortens_the_log_silently() {
+    let (mut restored_count, mut refused_count) = (0, 0);
+    for seed in 0..2000 {
+        let (disk, record_count) = (create_disk(seed), 1 + seed % 12);
+        let choose_length = |number: u64| [100, 100, 5000, 9000][(seed / 12 + number * number) as usize % 4];
+        let (log, ..) = open_log(&disk, None).unwrap();
+        let mut last = None;
+        for number in 0..record_count {
+            let appended = last.insert(append_number(&log, number, choose_length(number)));
+            log.wait_until_durable(appended.sequence).await.unwrap();
+        }
+        if seed % 5 > 0 {
+            disk.schedule_fault(Fault {
+                kind: Some(IoKind::Sync),
+                path_substring: "head",
+                ..Fault::crash_after(0)
+            });
+            let appended = append_number(&log, record_count, choose_length(record_count));
+            log.wait_until_durable(appended.sequence).await.unwrap_err();
+        }
+        disk.lose_power();
+        let Appended { location, length, .. } = last.unwrap();
+        let (path, start) = (get_segment_path(location.segment), location.offset as usize / 4096 * 4096);
+        let mut bytes = disk.read_file(&path);
+        bytes[start..((location.offset + length) as usize).next_multiple_of(4096)].fill(0);
+        disk.write_file(&path, &bytes);
+        match open_log(&disk, None) {
+            Ok((_, numbers, _)) => {
+                assert!(numbers.len() as u64 >= record_count, "seed {seed} has only the records {numbers:?}");
+                restored_count += 1;
+            }
+            Err(LogError::Corrupted { .. }) => refused_count += 1,
+            Err(error) => panic!("seed {seed}: {error}"),
+        }
+    }
+    assert!(restored_count > 0 && refused_count > 0, "{restored_count} restored, {refused_count} refused");
+}
+
 /// An open bug; see `journal/bugs/k2-damaged-last-batch-is-cut.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "expected corruption")]
-async fn damage_to_the_very_last_batch_is_corruption_after_a_power_loss() {
-    let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
+async fn damage_to_the_very_last_batch_and_its_copy_is_corruption_after_a_power_loss() {
+    let (disk, path) = damage_last_batch_and_copy().await;
     assert_corrupted(&disk, &path);
 }
 
+async fn damage_last_batch_and_copy() -> (SimulatedDisk, PathBuf) {
+    let (disk, path) = damage_last_batch(SimulatedDisk::lose_power).await;
+    disk.flip_bit(&path, disk.read_file(&path).len() as u64 - 4096 + 50, 0);
+    (disk, path)
+}
+
 #[tokio::test(start_paused = true)]
-async fn damage_to_the_very_last_batch_is_cut_off_and_saved() {
-    let (disk, _) = damage_last_batch(SimulatedDisk::lose_power).await;
+async fn a_last_batch_without_an_intact_copy_is_cut_off_and_saved() {
+    let (disk, _) = damage_last_batch_and_copy().await;
     let (_, numbers, end) = open_log(&disk, None).unwrap();
     assert_eq!((numbers, end.torn_tail.unwrap().length), (vec![0], 4096));
     let copy = disk

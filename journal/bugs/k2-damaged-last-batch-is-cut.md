@@ -14,7 +14,8 @@ Scripts: none (K2)
 - **Fix:** The batch's one sync also covers a copy at the far end of its segment, from which recovery restores it; see
   `batch/copy.rs`. Copies alternate between two positions, so that a torn write spares the previous one. A batch above
   1 MiB, or one without room for a copy, is recorded in the manifest before any reply, which turns damage into a refusal.
-  The coordinator's decision log gets the same. On real processes, with the last batch and the next 64 KiB zeroed after
+  The coordinator's decision log gets the same, and so does a node that has just dropped its last mirror, which had no stamp.
+  On real processes, with the last batch and the next 64 KiB zeroed after
   a kill, 9 of 10 commits were lost before, and none after.
 - **Cost:** Without mirrors, each batch is written twice, and a segment takes about three more writes of the manifest.
   `xalog bench` on two nodes, three alternating runs of 4 s, on a 32-core VM with a load average of 100 and syncs of

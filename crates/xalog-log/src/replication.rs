@@ -112,6 +112,10 @@ pub(crate) struct Replication {
 }
 
 impl Replication {
+    pub fn has_members(&self) -> bool {
+        self.replicator.has_members()
+    }
+
     pub fn send_batch(&self, tip: LogTip, bytes: &[u8]) {
         self.sent_sequence.store(tip.sequence, Ordering::SeqCst);
         self.replicator.send_batch(tip, bytes);

@@ -18,7 +18,7 @@ use crate::{
     error::{IoAction, IoContext, LogError},
     head_allocation::run_allocator,
     log::{Shared, WriterState},
-    replication::LogTip,
+    replication::{LogTip, Replication},
     segment::{Location, SegmentId},
     tuning::{
         MAX_RATE_BASED_SEGMENT_SIZE, MAX_REUSED_BUFFER_SIZE, MIN_BUSY_WRITE_RATE, MIN_SEGMENT_COUNT,
@@ -240,7 +240,7 @@ pub(crate) async fn write_batch(
         replication.send_batch(tip, &bytes);
     }
     // Until the next batch is synced, only the extra writes below protect this one. A mirror's copy is better.
-    let is_only_copy = replication.is_none() && body_length > 0;
+    let is_only_copy = body_length > 0 && !replication.is_some_and(Replication::has_members);
     yield_at("log.before_write").await;
     let previous_copy = mem::take(&mut head.copy_range);
     if (1..end_offset).contains(&previous_copy.start) {

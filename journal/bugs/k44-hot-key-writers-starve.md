@@ -1,10 +1,21 @@
-# Beyond a node's capacity, the writers of keys that many branches read starve
+# The writers of keys that many branches read can starve
 
 Status: open
 Scripts: none (K44)
 
 - **Found by:** a model developer, while comparing [lock policies](../lock-policy.md).
 - **Symptom:** with `workloads/read-mostly.toml` beyond its capacity, the hottest keys took 0 to 2 updates a second. Nothing is lost, but `xalog.proto` says that older work goes first, so that none starves.
-- **Cause:** not established. Every variant of the policy behaved alike.
-- **Fix:** none was tried since, and the run was not repeated. Readers can use `read_committed`, which delays no later writer.
-- **Test:** none, because it would assert a rate.
+- **Cause:** two, each shown by a test. A writer under a retry helper waits for at most eight of the node's hold times, so it never outlasts overlapping readers that hold longer. Refused readers take turns in the writers' schedule, so a writer is told to return after its deadline.
+- **Attempts:** 9f947df let the wait grow with the time for which later work had overtaken the writer, and gave readers no turns. 8df5035 kept only the longer wait. Each passed its tests and made the real workload worse, so both were undone. The likely reason is that a waiting writer keeps its other keys, on other nodes too, and blocks every later reader.
+- **Test:** `a_retrying_writer_gets_a_key_that_slow_readers_always_hold` and `refused_readers_leave_the_turns_to_the_writers` in `xalog-engine/tests/engine/contention.rs`, expected to fail.
+
+`read-mostly.toml` from 16 processes, in alternating runs of 10 s on a 32-core AMD EPYC VM, built without LTO. Each attempt is under its own base.
+
+| Build | 512 in flight: bookings/s | Hottest key's updates/s | Gave up | 9,000/s for 1 s each: updates/s | Gave up |
+|---|---|---|---|---|---|
+| Base | 9,399, 8,282, 8,864 | 21.5, 17.7, 19.9 | 33, 101, 41 | 2.6, 1.8, 11.0 | 5,785, 13,492, 2,839 |
+| 9f947df | 2,937, 2,327, 2,988 | 7.7, 6.4, 7.9 | 0, 0, 0 | 2.0, 2.0, 1.9 | 20,322, 19,679, 19,596 |
+| Base | 8,245, 9,549, 8,594 | 18.6, 22.5, 19.5 | 31, 49, 64 | 4.4, 2.2, 4.0 | 14,656, 8,664, 9,104 |
+| 8df5035 | 4,145, 6,659, 6,610 | 8.5, 13.7, 12.8 | 143, 152, 211 | 1.4, 24.0, 13.0 | 17,876, 9, 6,115 |
+
+In the closed loop, 9f947df did end the failures, at a third of the throughput. At the fixed rate it tripled them.

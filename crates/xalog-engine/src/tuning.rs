@@ -25,7 +25,7 @@ pub const LOCK_OVERHEAD: usize = 512;
 /// Of a locked key: in its branch, in the lock table, and in a checkpoint that is being written or read.
 pub const KEY_COPY_COUNT: usize = 3;
 /// Estimated bytes of a counter that one branch holds alone.
-pub const COUNTER_OVERHEAD: usize = 768;
+pub const COUNTER_OVERHEAD: usize = 1024;
 /// All threads share the memory counters, so a branch updates them in steps of at least this size.
 pub const MEMORY_RESERVATION_STEP: usize = 4096;
 /// A read takes this much without a reservation, so reads that wait for a lock cannot exclude small
@@ -137,6 +137,8 @@ pub const RETRY_SCHEDULE_COUNT: usize = 4096;
 pub const STALLED_HOLD_TIME: Duration = Duration::from_millis(200);
 /// Every decision wakes all waiting increments, so their number bounds its work.
 pub const MAX_ESCROW_WAITER_COUNT: usize = 16;
+/// Bounds the search for an outcome within an increment's bounds, which holds the counter's mutex.
+pub const MAX_ESCROW_SEARCH_LENGTH: usize = 1024;
 /// Bounds the work of one request. A waiter further back is not replaced.
 pub const MAX_WAITER_SEARCH_LENGTH: usize = 64;
 

@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::{format::records::ReplacedValue, tuning::MAX_ESCROW_WAITER_COUNT};
+use crate::{
+    format::records::ReplacedValue,
+    tuning::{MAX_ESCROW_SEARCH_LENGTH, MAX_ESCROW_WAITER_COUNT},
+};
 
 pub const COUNTER_LENGTH: u32 = 8;
-/// Bounds the search of [`Counter::may_have_outcome`], which holds the counter's mutex.
-const MAX_SEARCH_STEP_COUNT: usize = 1024;
 
 /// All increments of one counter by one branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,7 +151,7 @@ impl Counter {
                     sums.range(..=maximum - magnitude).map(|sum| sum + magnitude).collect();
                 step_count += next_sums.len();
                 sums.extend(next_sums);
-                sums.last() >= Some(&minimum) || step_count > MAX_SEARCH_STEP_COUNT
+                sums.last() >= Some(&minimum) || step_count > MAX_ESCROW_SEARCH_LENGTH
             },
         )
     }

@@ -31,8 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Crashes, lost messages and replaced disks. */
 class ConnectionFaultTest extends NodeFixture {
-    /** Long enough for a healthy node on a loaded machine. Tests that use it wait it out once or twice. */
-    private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(4);
+    /** For the tests that wait it out, and also need answers within it on a loaded machine. */
+    private static final Duration EXPIRING_TIMEOUT = Duration.ofSeconds(20);
 
     private FaultProxy useProxy(Duration requestTimeout) throws IOException {
         client.getStoreId();
@@ -86,7 +86,7 @@ class ConnectionFaultTest extends NodeFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lostConnectionFreesTheKeysOfAnActiveBranch(boolean isSilent) throws Exception {
-        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        FaultProxy proxy = useProxy(Duration.ofMinutes(1));
         resource.setTransactionTimeout(600);
         resource.start(xid, TMNOFLAGS);
         session.put(KEY, VALUE);
@@ -99,13 +99,7 @@ class ConnectionFaultTest extends NodeFixture {
                 closeAfterTest(configureClient(node.getEndpoint()).setLockTimeout(Duration.ofSeconds(30)).build());
         assertNull(observer.get(KEY));
         proxy.closeConnections();
-        waitUntil("the client has reconnected", () -> {
-            try {
-                return client.get(KEY) == null;
-            } catch (XalogException exception) {
-                return false;
-            }
-        });
+        waitUntilConnected(client);
         assertTrue(assertError(ErrorCode.ERROR_CODE_ALREADY_DECIDED, () -> session.get(KEY)).isRetryable());
     }
 
@@ -221,7 +215,7 @@ class ConnectionFaultTest extends NodeFixture {
     /** The connection stays open, so the client must also notice that it is silent and replace it. */
     @Test
     void lostOnePhaseRequestIsResolvedAsRolledBack() throws Exception {
-        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        FaultProxy proxy = useProxy(EXPIRING_TIMEOUT);
         runBranch(xid, branch -> branch.put(KEY, VALUE));
         proxy.discardRequests();
         assertXaError(XAException.XA_RBCOMMFAIL, () -> resource.commit(xid, true));
@@ -230,7 +224,7 @@ class ConnectionFaultTest extends NodeFixture {
 
     @Test
     void unresolvedOnePhaseCommitIsNotReportedAsRolledBack() throws Exception {
-        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
+        FaultProxy proxy = useProxy(EXPIRING_TIMEOUT);
         runBranch(xid, branch -> branch.put(KEY, VALUE));
         proxy.discardResponses();
         proxy.setRefusesConnections(true);
@@ -337,8 +331,8 @@ class ConnectionFaultTest extends NodeFixture {
     @Test
     void lostCommitThatIsYoungerThanTheRetentionIsResolvedAsRolledBack() throws Exception {
         node = startNode("expiring", "--outcome-retention", "1h");
-        FaultProxy proxy = useProxy(SHORT_TIMEOUT);
-        client.getStoreId();
+        FaultProxy proxy = useProxy(Duration.ofSeconds(4));
+        waitUntilConnected(client);
         proxy.discardRequests();
         proxy.setRefusesConnections(true);
         OutcomeUnknownException failure = assertThrows(OutcomeUnknownException.class, () -> commitPut(KEY, VALUE));

@@ -1,5 +1,6 @@
 package io.xalog.client;
 
+import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -70,6 +71,17 @@ public abstract class NodeFixture {
 
     protected final XalogClient createClient(XalogNode target) {
         return closeAfterTest(configureClient(target.getEndpoint()).build());
+    }
+
+    /** A first connection on a loaded machine can take longer than a request timeout that is meant for a fault. */
+    public static void waitUntilConnected(XalogClient target) throws Exception {
+        waitUntil("the node answers", () -> {
+            try {
+                return target.get(new byte[1]) == null;
+            } catch (XalogException exception) {
+                return false;
+            }
+        });
     }
 
     /** Replaces client, session and resource. */

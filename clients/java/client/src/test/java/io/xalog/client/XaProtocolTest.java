@@ -240,8 +240,8 @@ class XaProtocolTest extends NodeFixture {
     @Test
     void timeoutRollsBackAnActiveBranchOnTheNode() throws Exception {
         assertEquals(60, resource.getTransactionTimeout());
-        assertTrue(resource.setTransactionTimeout(3));
-        assertEquals(3, resource.getTransactionTimeout());
+        assertTrue(resource.setTransactionTimeout(10));
+        assertEquals(10, resource.getTransactionTimeout());
         client.getStoreId();
         runBranch(xid, branch -> branch.put(KEY, VALUE));
         assertNull(closeAfterTest(configureClient(node.getEndpoint()).setLockTimeout(Duration.ofSeconds(30)).build())
@@ -253,10 +253,14 @@ class XaProtocolTest extends NodeFixture {
 
     @Test
     void timeoutDoesNotApplyToAPreparedBranch() throws Exception {
-        resource.setTransactionTimeout(3);
+        resource.setTransactionTimeout(15);
         client.getStoreId();
         preparePut();
-        Thread.sleep(3500);
+        XalogXid laterXid = createXid();
+        runBranch(laterXid, branch -> branch.put(OTHER_KEY, VALUE));
+        waitUntil("a later branch times out",
+                () -> client.getNode().getBranch(laterXid).getState() != BranchState.BRANCH_STATE_ACTIVE);
+        assertXaError(XAException.XA_RBTIMEOUT, () -> resource.prepare(laterXid));
         assertEquals(XA_OK, resource.prepare(xid));
         resource.commit(xid, false);
         assertArrayEquals(VALUE, client.get(KEY));

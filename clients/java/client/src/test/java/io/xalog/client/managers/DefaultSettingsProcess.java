@@ -33,6 +33,10 @@ import javax.transaction.xa.Xid;
  * standard input as a command, and prints "result ok" or "result EXCEPTION".
  */
 final class DefaultSettingsProcess {
+    /** For a test that waits the timeout out. */
+    static final String REQUEST_TIMEOUT_PROPERTY = "xalog.test.requestTimeoutSeconds";
+    private static final int TIMEOUT_SECONDS = 60;
+
     private static final class RollbackObserver extends HookResource {
         private static final long serialVersionUID = 1L;
 
@@ -55,8 +59,9 @@ final class DefaultSettingsProcess {
 
     private DefaultSettingsProcess(String[] arguments) {
         isNarayana = Manager.valueOf(arguments[0]) == Manager.NARAYANA;
+        Duration requestTimeout = Duration.ofSeconds(Integer.getInteger(REQUEST_TIMEOUT_PROPERTY, TIMEOUT_SECONDS));
         clients = Stream.of(arguments).skip(1)
-                .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(4)).build())
+                .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(requestTimeout).build())
                 .toList();
     }
 
@@ -93,7 +98,10 @@ final class DefaultSettingsProcess {
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
             case "read-first" -> waitUntil("the first node answers a read", this::tryReadFirstNode);
-            case "begin" -> manager.begin();
+            case "begin" -> {
+                manager.setTransactionTimeout(TIMEOUT_SECONDS);
+                manager.begin();
+            }
             case "write-first" -> writeKey(clients.get(0));
             case "write-second" -> writeKey(clients.get(1));
             case "open-store" -> StoreManager.getRecoveryStore();

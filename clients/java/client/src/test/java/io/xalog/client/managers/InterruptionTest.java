@@ -3,6 +3,8 @@ package io.xalog.client.managers;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.testing.ChildProcess;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,8 +26,10 @@ class InterruptionTest extends ApplicationFixture {
     @Test
     void interruptedAtomikosCommitReturnsWhileTheNodeIsDown() throws Exception {
         nodes.add(startNode("second"));
-        ChildProcess jvm = startApplication(Manager.ATOMIKOS, "jvm", "booking");
-        assertEquals("ok", runCommands(jvm, "connect begin write-first write-second"));
+        Map<String, String> properties = new HashMap<>(Manager.ATOMIKOS.getRequiredProperties("booking"));
+        properties.put(DefaultSettingsProcess.REQUEST_TIMEOUT_PROPERTY, "15");
+        ChildProcess jvm = startJvm(Manager.ATOMIKOS, "jvm", properties);
+        assertEquals("ok", runCommands(jvm, "register init connect begin write-first write-second"));
         nodes.get(1).getProcess().sendSignal("STOP");
         assertContains("Exception", runCommands(jvm, "interrupt commit"));
         nodes.get(1).restart();

@@ -1,10 +1,9 @@
 package io.xalog.client.managers;
 
-import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.xalog.client.NodeFixture;
 import io.xalog.client.XalogClient;
-import io.xalog.client.XalogException;
 import io.xalog.client.XalogSession;
 import io.xalog.client.managers.Booking.Participant;
 import io.xalog.client.managers.Booking.Step;
@@ -16,7 +15,6 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -51,7 +49,7 @@ final class ManagerProcess {
         postgres.setUrl(arguments[2]);
         logFile = Manager.valueOf(arguments[0]).resolveLogFile(Path.of(arguments[1]));
         clients = Stream.of(arguments[3], arguments[4])
-                .map(endpoint -> XalogClient.newBuilder(endpoint).setRequestTimeout(Duration.ofSeconds(3)).build())
+                .map(endpoint -> XalogClient.newBuilder(endpoint).build())
                 .toList();
         List<XAResource> others = Boolean.getBoolean(OMIT_DATABASE_PROPERTY)
                 ? List.of() : List.of(postgres.getXAConnection().getXAResource());
@@ -79,7 +77,7 @@ final class ManagerProcess {
     /** Class loading on a busy machine must not count towards the timeouts. */
     static void connectClients(List<XalogClient> clients) throws Exception {
         for (XalogClient client : clients) {
-            waitUntil("the node answers", () -> isReachable(client));
+            NodeFixture.waitUntilConnected(client);
         }
     }
 
@@ -102,14 +100,6 @@ final class ManagerProcess {
             thread.start();
         }
         pausedBookings.acquire(bookings.size());
-    }
-
-    private static boolean isReachable(XalogClient client) {
-        try {
-            return client.get(new byte[1]) == null;
-        } catch (XalogException exception) {
-            return false;
-        }
     }
 
     private void resumeBookings() throws InterruptedException {

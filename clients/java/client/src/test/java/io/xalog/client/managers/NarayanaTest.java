@@ -17,6 +17,7 @@ import com.arjuna.ats.jta.common.jtaPropertyManager;
 import com.arjuna.ats.jta.xa.XidImple;
 import io.xalog.client.ConditionFailedException;
 import io.xalog.client.LocalTransaction;
+import io.xalog.client.NodeFixture;
 import io.xalog.client.Retries;
 import io.xalog.client.ScanOption;
 import io.xalog.client.XalogClient;
@@ -529,11 +530,11 @@ class NarayanaTest extends TransactionManagerTest {
     }
 
     @Test
-    void retriedWorkDoesNotRepeatAfterAnUnknownOutcome() {
+    void retriedWorkDoesNotRepeatAfterAnUnknownOutcome() throws Exception {
         AtomicInteger attemptCount = new AtomicInteger();
         try (XalogClient client =
                 XalogClient.newBuilder(nodes.get(0).getEndpoint()).setRequestTimeout(Duration.ofSeconds(4)).build()) {
-            client.getStoreId();
+            NodeFixture.waitUntilConnected(client);
             assertThrows(HeuristicMixedException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
                 assertEquals(1, attemptCount.incrementAndGet());
                 manager.begin();

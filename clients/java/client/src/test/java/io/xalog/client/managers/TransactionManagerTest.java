@@ -307,7 +307,7 @@ abstract class TransactionManagerTest {
 
     @Test
     void timeoutRollsBackAndFailsLaterOperations() throws Exception {
-        manager.setTransactionTimeout(3);
+        manager.setTransactionTimeout(10);
         manager.begin();
         manager.setTransactionTimeout(0);
         XalogSession session = enlistSession(0);

@@ -150,14 +150,6 @@ final class Branch {
         return failure != null && observer == attempt ? Outcome.ROLLED_BACK : Outcome.ACTIVE;
     }
 
-    /** Another thread, or code outside the retried work, may have started the branch. */
-    private void addToCurrentAttempt() {
-        TransactionAttempt current = TransactionAttempt.findCurrent();
-        if (current != null && current != attempt) {
-            current.addBranch(this);
-        }
-    }
-
     void recordRollbackDecision() {
         isRolledBack = true;
     }
@@ -198,7 +190,7 @@ final class Branch {
     }
 
     private List<OperationResult> runOperations(Supplier<List<Operation>> supplier, boolean mayBuffer) {
-        addToCurrentAttempt();
+        TransactionAttempt.observeBranch(this);
         synchronized (executionLock) {
             if (isCompleting) {
                 throw new IllegalStateException("XID " + xid + " is already prepared or committed");
@@ -235,7 +227,7 @@ final class Branch {
      * false while any branch of the transaction has locks left to acquire.
      */
     BranchState prepare(boolean mayVoteReadOnly) {
-        addToCurrentAttempt();
+        TransactionAttempt.observeBranch(this);
         synchronized (executionLock) {
             try {
                 checkCanCommit();
@@ -317,7 +309,7 @@ final class Branch {
     /** Unless it throws {@link OutcomeUnknownException}, a failure means that the branch is rolled back. */
     void commitOnePhase() {
         OutcomeResolver.CommitTime commitTime = OutcomeResolver.CommitTime.now();
-        addToCurrentAttempt();
+        TransactionAttempt.observeBranch(this);
         synchronized (executionLock) {
             try {
                 checkCanCommit();

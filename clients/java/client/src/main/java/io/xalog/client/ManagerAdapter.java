@@ -49,10 +49,7 @@ public abstract class ManagerAdapter {
 
     /** Must run on each thread that works in a transaction, so that {@link Retries} learns of every commit. */
     protected final void reportCurrentTransaction() {
-        TransactionAttempt attempt = TransactionAttempt.findCurrent();
-        if (attempt != null) {
-            attempt.addTransaction(this::findManagedTransaction);
-        }
+        TransactionAttempt.observeTransaction(this::findManagedTransaction);
     }
 
     /** This thread's transactions, at most one of each manager. */

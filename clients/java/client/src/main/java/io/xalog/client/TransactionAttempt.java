@@ -3,10 +3,10 @@ package io.xalog.client;
 import com.google.protobuf.ByteString;
 import io.xalog.client.ManagedTransaction.Outcome;
 import io.xalog.v1.ExecuteRequest;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -14,19 +14,24 @@ import java.util.stream.Stream;
 
 /**
  * One run of the work that {@link Retries} repeats. It observes the branches and the managers' transactions that the
- * thread uses, because an exception says neither why a transaction failed nor, reliably, that it did not commit.
+ * thread uses, because an exception says neither why a transaction failed nor, reliably, that it did not commit. It
+ * also observes those of the threads that the work creates.
  */
 final class TransactionAttempt {
     private static final ThreadLocal<TransactionAttempt> CURRENT = new ThreadLocal<>();
+    /** This thread's attempts, and those that were running when it was created. May be null. */
+    private static final ThreadLocal<List<TransactionAttempt>> OBSERVERS = new InheritableThreadLocal<>();
+    private static final ThreadLocal<Boolean> IS_ADDING_TRANSACTION = ThreadLocal.withInitial(() -> false);
 
     private final long firstStartNanos;
     private final long deadlineNanos;
     /** The work can only suspend these, and use transactions of its own meanwhile. */
     private final List<ManagedTransaction> callerTransactions = ManagerAdapter.listCurrentTransactions();
     private final Set<Branch> branches = new LinkedHashSet<>();
-    // The two fields below are used only by the work's thread.
-    private final Set<ManagedTransaction> transactions = new HashSet<>();
-    private boolean isAddingTransaction;
+    // The two sets below need no monitor, because another thread adds to them while it holds its own locks.
+    private final Set<Branch> otherThreadBranches = ConcurrentHashMap.newKeySet();
+    private final Set<ManagedTransaction> transactions = ConcurrentHashMap.newKeySet();
+    private volatile boolean isFinished;
     private XalogException failure;
 
     TransactionAttempt(long firstStartNanos, long deadlineNanos) {
@@ -41,11 +46,37 @@ final class TransactionAttempt {
 
     <T, E extends Throwable> T callWork(Retries.Work<T, E> work) throws E {
         TransactionAttempt outer = CURRENT.get();
+        List<TransactionAttempt> outerObservers = listObservers();
         CURRENT.set(this);
+        OBSERVERS.set(Stream.concat(outerObservers.stream(), Stream.of(this)).toList());
         try {
             return work.call();
         } finally {
+            isFinished = true;
             CURRENT.set(outer);
+            OBSERVERS.set(outerObservers);
+        }
+    }
+
+    /** A pool's thread outlives the attempt that created it, and then belongs to it no more. */
+    private static List<TransactionAttempt> listObservers() {
+        List<TransactionAttempt> observers = OBSERVERS.get();
+        if (observers == null || observers.isEmpty()) {
+            return List.of();
+        }
+        List<TransactionAttempt> running = observers.stream().filter(observer -> !observer.isFinished).toList();
+        OBSERVERS.set(running);
+        return running;
+    }
+
+    /** Reports that this thread uses branch. Another thread, or code outside the retried work, may have started it. */
+    static void observeBranch(Branch branch) {
+        for (TransactionAttempt observer : listObservers()) {
+            if (observer == CURRENT.get()) {
+                observer.addBranch(branch);
+            } else {
+                observer.otherThreadBranches.add(branch);
+            }
         }
     }
 
@@ -53,19 +84,22 @@ final class TransactionAttempt {
         branches.add(branch);
     }
 
-    /** lookup may return null, and may call this method again. */
-    void addTransaction(Supplier<ManagedTransaction> lookup) {
-        if (isAddingTransaction) {
+    /** Reports this thread's transaction. lookup may return null, and may call this method again. */
+    static void observeTransaction(Supplier<ManagedTransaction> lookup) {
+        List<TransactionAttempt> observers = listObservers();
+        if (observers.isEmpty() || IS_ADDING_TRANSACTION.get()) {
             return;
         }
-        isAddingTransaction = true;
+        IS_ADDING_TRANSACTION.set(true);
         try {
             ManagedTransaction transaction = lookup.get();
-            if (transaction != null && !callerTransactions.contains(transaction)) {
-                transactions.add(transaction);
+            for (TransactionAttempt observer : observers) {
+                if (transaction != null && !observer.callerTransactions.contains(transaction)) {
+                    observer.transactions.add(transaction);
+                }
             }
         } finally {
-            isAddingTransaction = false;
+            IS_ADDING_TRANSACTION.set(false);
         }
     }
 
@@ -101,11 +135,12 @@ final class TransactionAttempt {
      * may have committed after it.
      */
     private synchronized List<Outcome> listOutcomes() {
+        List<Branch> allBranches = Stream.concat(branches.stream(), otherThreadBranches.stream()).toList();
         List<Branch> rolledBack =
-                branches.stream().filter(branch -> branch.getOutcome(this) == Outcome.ROLLED_BACK).toList();
+                allBranches.stream().filter(branch -> branch.getOutcome(this) == Outcome.ROLLED_BACK).toList();
         Set<ByteString> rolledBackIds =
                 rolledBack.stream().map(TransactionAttempt::getGlobalId).collect(Collectors.toSet());
-        Stream<Outcome> branchOutcomes = branches.stream()
+        Stream<Outcome> branchOutcomes = allBranches.stream()
                 .filter(branch -> !branch.isReadOnly() || !rolledBackIds.contains(getGlobalId(branch)))
                 .map(branch -> branch.getOutcome(this));
         Stream<Outcome> transactionOutcomes = transactions.stream()

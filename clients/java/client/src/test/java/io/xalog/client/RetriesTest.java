@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import javax.transaction.xa.XAException;
 import javax.transaction.xa.XAResource;
 import org.junit.jupiter.api.Test;
@@ -138,13 +140,31 @@ class RetriesTest extends NodeFixture {
         }));
     }
 
+    private ExecutorService createPool() {
+        ExecutorService pool = Executors.newSingleThreadExecutor();
+        closeAfterTest(pool::shutdownNow);
+        return pool;
+    }
+
+    private void addOnPool(ExecutorService pool) throws Exception {
+        pool.submit(() -> commitLocally(transaction -> transaction.add(KEY, 1))).get();
+    }
+
     @Test
-    void knownBugWorkIsRepeatedAfterASeparateTransactionOnAnotherThread() {
+    void workIsNotRepeatedAfterACommitOnAThreadThatItCreated() {
+        assertThrows(XalogException.class, () -> runCounted(TIMEOUT, () -> {
+            assertEquals(1, attemptCount);
+            addOnPool(createPool());
+            throw createRefusal(Duration.ZERO);
+        }));
+    }
+
+    @Test
+    void knownBugWorkIsRepeatedAfterACommitOnAnExistingThread() throws Exception {
+        ExecutorService pool = createPool();
+        pool.submit(client::getStoreId).get();
         assertError(ErrorCode.ERROR_CODE_CONDITION_FAILED, () -> runCounted(TIMEOUT, () -> {
-            runInBackground(() -> {
-                commitLocally(transaction -> transaction.add(KEY, 1));
-                return null;
-            }).get();
+            addOnPool(pool);
             if (attemptCount == 1) {
                 throw createRefusal(Duration.ZERO);
             }

@@ -435,6 +435,24 @@ abstract class TransactionManagerTest {
         assertEquals(1, commitCount.get());
     }
 
+    @Test
+    void retriesDoNotRepeatATransactionOfAThreadThatTheWorkCreated() {
+        AtomicInteger commitCount = new AtomicInteger();
+        assertThrows(XalogException.class, () -> Retries.runTransaction(Duration.ofMinutes(1), () -> {
+            assertEquals(0, commitCount.get());
+            FutureTask<Void> work = new FutureTask<>(() -> {
+                manager.begin();
+                manager.getTransaction().enlistResource(new HookResource(null, commitCount::incrementAndGet));
+                manager.commit();
+                return null;
+            });
+            new Thread(work).start();
+            work.get();
+            failRetryably();
+        }));
+        assertEquals(1, commitCount.get());
+    }
+
     private void addOnWorkerThread() throws Exception {
         Transaction transaction = manager.suspend();
         FutureTask<Transaction> work = new FutureTask<>(() -> {

@@ -63,6 +63,12 @@ fn format_seed_property(segment: SegmentId) -> String {
 }
 
 impl Manifest {
+    /// Takes the properties of `source`, which lacks the seeds of the batches that have arrived since.
+    pub(crate) fn adopt_properties(&mut self, source: &Self) {
+        self.properties.retain(|name, _| name.starts_with(SEED_PROPERTY_PREFIX));
+        self.properties.extend(source.properties.clone());
+    }
+
     pub(crate) fn remove_unused_seeds(&mut self) {
         self.properties.retain(|name, _| {
             let segment = name.strip_prefix(SEED_PROPERTY_PREFIX).and_then(SegmentId::from_file_name);

@@ -351,7 +351,7 @@ impl LogDirectory {
                 .incarnations
                 .retain(|own| source.incarnations.last().is_none_or(|last| last.id < own.id));
             manifest.incarnations.splice(0..0, source.incarnations.iter().copied());
-            manifest.properties = source.properties.clone();
+            manifest.adopt_properties(source);
         })?;
         self.release_files(removed_files)
     }

@@ -4,7 +4,8 @@ use std::{fs, path::Path, time::Duration};
 
 use tokio::time::sleep;
 use xalog_log::{
-    FollowerLog, IoAction, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog, create_log,
+    FollowerLog, IoAction, LargePayload, Log, LogError, LogOptions, LogTip, RecordBuffer, RecoveringLog,
+    create_log,
 };
 use xalog_platform::{
     Environment,
@@ -234,4 +235,27 @@ async fn a_follower_is_promoted_while_it_fills_a_spare_segment() {
         FollowerLog::open(&environment, &copy_path, None).unwrap().get_tip().unwrap().sequence,
         sequence
     );
+}
+
+/// A promotion replays nothing that the follower has appended, so only the follower can record that seed.
+#[tokio::test(start_paused = true)]
+async fn a_follower_keeps_the_seed_of_a_staged_batch_that_is_later_than_a_snapshot() {
+    let (source, disk) = create_source_and_old_copy().await;
+    let mut follower = open_follower(&disk).unwrap();
+    let snapshot_manifest = follower.get_directory().get_manifest();
+    let mut payload = Box::new(LargePayload::new(100, SEGMENT_SIZE as usize));
+    payload.append_bytes(&[7; SEGMENT_SIZE as usize]);
+    source.stage_payload(&mut payload).unwrap();
+    source.append_with_payload(&RecordBuffer::encode_for_payload(&"large", &payload), Some(payload));
+    sleep(SETTLING_TIME).await;
+    let expected_properties = source.get_manifest().properties.clone();
+    assert!(expected_properties.keys().any(|name| name.starts_with("seed-of-")));
+
+    while follower.get_tip() < Some(source.get_tip()) {
+        append_next_batch(&source, &mut follower).await.unwrap();
+    }
+    let directory = follower.get_directory();
+    assert_eq!(directory.get_manifest().properties, expected_properties, "after the append");
+    directory.adopt_manifest(&snapshot_manifest, &snapshot_manifest.segments).unwrap();
+    assert_eq!(directory.get_manifest().properties, expected_properties, "after the snapshot");
 }

@@ -12,7 +12,7 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 4. **Serve.** A batch needs the local sync and one admitted follower. A read needs one admitted follower's confirmation of the epoch, requested after the read arrived.
 5. **Readmit.** A restarted follower asks the third member, the *witness*, and then the leader. Both must have its epoch and membership version. It is admitted when it has the tip of the leader's reply. A new promise or membership restarts this.
 6. **Transfer.** The target catches up, and the leader steps down, so the election needs no timeout.
-7. **Replace.** The leader swaps one follower in one membership change, once the retained follower has its whole log. The empty directory *joins* (stores the membership) after that follower, while admitted, has stored the change. Step 5 follows. An emptied disk joins in the same way.
+7. **Replace.** The leader swaps one follower in one membership change, once the retained follower has its whole log. The empty directory *joins* (stores the membership) after that follower or the removed one, while admitted, has stored the change. Step 5 follows. An emptied disk joins in the same way.
 
 ## The model
 
@@ -33,7 +33,7 @@ A member stores its log, its promised epoch and a versioned membership. Whether 
 | 4 | 1 | 1 | 0 | 3,504,790 | `check 4 large` |
 | 3 | 1 | 1 | 1 | 16,262,334 | One separate run |
 
-The counts, and the rows that `check` does not run, predate two additions. One asserts that a discarded tail was never acknowledged by its writer, and multiplies the states by 1.9 to 2.6. The other starts from a node that has just made a group of its two mirrors (301,865 states, unlimited restarts). The six searches and 25 mutations take 51 s in two processes.
+The rows with a replacement have grown up to about sixfold since the removed follower [became a witness](bugs/k33-restart-during-replacement.md), and `check 4 large` still passes. The counts, and the separate run, also predate two other additions. One asserts that a discarded tail was never acknowledged by its writer, and multiplies the states by 1.9 to 2.6. The other starts from a node that has just made a group of its two mirrors (301,865 states, unlimited restarts). The six searches and 25 mutations take 51 s in two processes.
 
 The model omits:
 
@@ -157,5 +157,4 @@ A planned transfer missed its 100 ms here. It writes the state file four times i
 ## Open
 
 - A vote needs a free block for the state file, so a member with a full volume cannot vote.
-- If a member restarts in the milliseconds between a replacement's first write and the new member's join, the group may need `admit-member`.
 - A removed member keeps running as `joining` until the operator stops it.

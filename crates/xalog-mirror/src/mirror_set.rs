@@ -125,7 +125,9 @@ impl MirrorSet {
                 },
                 stored_version: status.map_or(membership.version, |status| status.membership.version),
                 is_admitted: status.is_some_and(|status| status.is_admitted),
-                highest_tip: status.and_then(|status| status.tip),
+                highest_tip: status
+                    .filter(|status| !status.is_discarded)
+                    .and_then(|status| status.reached_tip),
                 ..MirrorState::default()
             };
             (address.clone(), mirror)
@@ -141,6 +143,7 @@ impl MirrorSet {
             sent_tip: tip,
             confirmed_sequence: 0,
             leaving_id: None,
+            witnessed_version: None,
         });
         let (repair_requests, repair_receiver) = mpsc::unbounded_channel();
         engine.get_log().set_replicator(Arc::new(SetReplicator { state: state.clone(), repair_requests }));

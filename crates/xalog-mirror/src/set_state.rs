@@ -31,7 +31,7 @@ pub struct MirrorState {
     pub is_admitted: bool,
     /// The last directory at this address that had everything for its admission.
     pub filled_id: Option<u64>,
-    /// The furthest that it has ever confirmed. A mirror that reports less has lost data.
+    /// The furthest that it has confirmed, or has shown intact while damaged. One that reports less has lost data.
     pub highest_tip: Option<LogTip>,
     /// What it has confirmed of this node's log in the latest session.
     pub confirmed_tip: Option<LogTip>,
@@ -71,6 +71,8 @@ pub struct SetState {
     pub confirmed_sequence: u64,
     /// In a group: the follower that is being replaced, and no longer counts.
     pub leaving_id: Option<u64>,
+    /// In a group: a membership that the follower which it removes has stored, without having lost a promise.
+    pub witnessed_version: Option<MembershipVersion>,
 }
 
 impl SetState {

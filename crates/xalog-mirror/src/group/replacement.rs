@@ -11,8 +11,8 @@ use crate::{
     mirror_set::MirrorSet,
     protocol::Request,
     set_state::{MirrorState, SetState},
-    state::{Member, ReplicaState, Role},
-    tuning::REPLACEMENT_TIMEOUT,
+    state::{Member, MembershipVersion, ReplicaState, Role},
+    tuning::{REPLACEMENT_TIMEOUT, SESSION_RETRY_DELAY},
 };
 
 impl SetState {
@@ -105,8 +105,39 @@ impl MirrorSet {
         timeout(REPLACEMENT_TIMEOUT, self.state.wait_until(has_answered)).await.is_ok()
     }
 
+    fn find_admitted_process(&self, address: &str) -> Option<u64> {
+        self.state.lock().mirrors.get(address).filter(|mirror| mirror.is_admitted)?.process_id
+    }
+
+    /// Lets the new member of `version` join once the removed follower has stored it. Otherwise a retained follower that
+    /// has restarted and the new member would wait for each other. A process that was admitted has lost no promise.
+    async fn wait_for_removal_witness(
+        self: Arc<Self>,
+        address: String,
+        process_id: u64,
+        version: MembershipVersion,
+    ) {
+        let Ok(link) = self.connect(&address) else { return };
+        let poll_status = async {
+            while !link.call_for_status(Request::GetStatus).await.is_ok_and(|status| {
+                (status.process_id, status.promised_epoch, status.membership.version)
+                    == (Some(process_id), link.epoch, version)
+            }) {
+                sleep(SESSION_RETRY_DELAY).await;
+            }
+        };
+        let is_unneeded = move |state: &SetState| {
+            state.membership.version != version || state.list_members().all(|(_, mirror)| mirror.has_joined)
+        };
+        tokio::select! {
+            biased;
+            () = self.state.wait_until(is_unneeded) => {}
+            () = poll_status => self.state.modify(|state| state.witnessed_version = Some(version)),
+        }
+    }
+
     /// An empty directory at a member's address has a new ID, so it replaces that member too.
-    pub async fn replace_members(&self, mut stored: ReplicaState) {
+    pub async fn replace_members(self: &Arc<Self>, mut stored: ReplicaState) {
         loop {
             self.state.wait_until(|state| state.find_replacement().is_some()).await;
             let guard = self.replacement_lock.lock().await;
@@ -126,7 +157,14 @@ impl MirrorSet {
                 planned.membership.members.retain(|member| member.address != old_address);
                 planned.membership.members.push(new_member);
                 assert_eq!(planned.membership.members.len(), MEMBER_COUNT, "two quorums would not overlap");
+                let process_id = self.find_admitted_process(&old_address);
                 self.change_membership(&mut stored, planned).await;
+                if let Some(process_id) =
+                    process_id.filter(|_| !stored.membership.contains_address(&old_address))
+                {
+                    let version = stored.membership.version;
+                    self.spawn_task(self.clone().wait_for_removal_witness(old_address, process_id, version));
+                }
             }
             self.state.modify(|state| state.leaving_id = None);
             drop(guard);

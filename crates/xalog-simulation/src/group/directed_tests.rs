@@ -1,6 +1,6 @@
 //! Fixed schedules for the rules of `failover.pml` that random schedules do not exercise.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::{StreamExt, channel::mpsc};
 use rand::Rng;
@@ -331,23 +331,53 @@ fn leader_whose_checkpoints_stall_is_replaced() {
     });
 }
 
-/// An open bug: `journal/bugs/k33-restart-during-replacement.md`.
+/// Restarts the retained follower once the leader has stored the new membership. Returns whether that was before the
+/// membership arrived there, which depends on the seed.
+async fn restart_during_replacement(fixture: &mut Fixture) -> bool {
+    fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
+    fixture.start_replacement().await;
+    let has_membership = |index: usize| {
+        let bytes = fixture.processes[index].host.disk.read_file("/data/log/replica");
+        String::from_utf8_lossy(&bytes).contains(&format_address(NEW_INDEX))
+    };
+    while !has_membership(LEADER_INDEX) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let is_early = !has_membership(RETAINED_INDEX);
+    fixture.restart_process(RETAINED_INDEX);
+    is_early
+}
+
 #[test]
-#[should_panic(expected = "the replacement and the restart need the operator")]
 fn group_recovers_from_a_restart_during_a_replacement() {
     run_schedule(async |mut fixture| {
         sleep(Duration::from_secs(5)).await;
-        // The restart must precede the new membership's arrival at the retained follower.
-        fixture.network.0.lock().max_delays_ms.insert(format_address(RETAINED_INDEX), 20);
-        fixture.start_replacement().await;
-        let (leader_disk, address) = (&fixture.processes[LEADER_INDEX].host.disk, format_address(NEW_INDEX));
-        while !String::from_utf8_lossy(&leader_disk.read_file("/data/log/replica")).contains(&address) {
-            sleep(Duration::from_millis(1)).await;
-        }
-        fixture.restart_process(RETAINED_INDEX);
+        restart_during_replacement(&mut fixture).await;
         let admission = timeout(Duration::from_secs(25), fixture.wait_for_admission(RETAINED_INDEX)).await;
         assert!(admission.is_ok(), "the replacement and the restart need the operator");
+        fixture.wait_for_admission(NEW_INDEX).await;
+        commit_value(&fixture.leader_engine, "row", 1).await;
     });
+}
+
+/// Both followers may have forgotten their votes for a successor.
+#[test]
+fn removed_member_that_has_restarted_is_no_witness() {
+    let has_early_restart = Cell::new(false);
+    run_schedule(async |mut fixture| {
+        sleep(Duration::from_secs(5)).await;
+        fixture.isolate_member(REMOVED_INDEX);
+        if !restart_during_replacement(&mut fixture).await {
+            return;
+        }
+        has_early_restart.set(true);
+        fixture.restart_process(REMOVED_INDEX);
+        fixture.network.0.lock().cut_links.clear();
+        sleep(Duration::from_secs(25)).await;
+        assert!(!fixture.get_status(REMOVED_INDEX).await.has_joined(), "the removed member was not told");
+        assert!(!fixture.get_status(NEW_INDEX).await.has_joined(), "the new member joins without a witness");
+    });
+    assert!(has_early_restart.get());
 }
 
 #[test]

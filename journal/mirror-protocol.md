@@ -20,7 +20,7 @@ Each mirror gets its batches on a TCP or TLS connection of their own, to the por
 
 **Reading.** A reply that has no record of its own waits until a mirror that counts has answered an append that was sent after its request arrived. If there is no batch to send, the node sends an empty append, which neither side writes or syncs. This covers reads, `Recover`, repeated decisions and refusals that report state. It uses no lease and no clock. Of the retryable refusals, only `LOCK_CONFLICT` waits. `/health` never waits. `GetStoreInfo` without a session, the coordinator's liveness probe, waits only while no mirror is `counting`.
 
-**Snapshots.** The sender pins a checkpoint and the manifest, and lists their files with versions that identify their content. The receiver stages the files that it lacks, verifies the segments, and installs them in one step that survives a crash, so it has its old copy until it has the new one. The node sends one about every second, which is how a mirror follows the cleaner, in chunks that start at 128 KiB so that batches do not queue behind them. [Backups](../docs/backup.md) use the same code.
+**Snapshots.** The sender pins a checkpoint and the manifest, and lists their files with versions that identify their content. The receiver stages the files that it lacks, verifies the segments, and installs them in one step that survives a crash, so it has its old copy until it has the new one. A mirror's process installs nothing before its first promise. The node sends one about every second, which is how a mirror follows the cleaner, in chunks that start at 128 KiB so that batches do not queue behind them. [Backups](../docs/backup.md) use the same code.
 
 **Space.** Give a mirror a volume of the node's size. Only a snapshot frees its space, and a snapshot first needs room for the files that the mirror lacks.
 

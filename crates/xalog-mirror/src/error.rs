@@ -25,6 +25,9 @@ pub enum MirrorError {
     /// A snapshot fits only in place of the destination's copy. `token` is for `Request::DiscardCopy`.
     #[error("{message}; free space on that volume, or enlarge it")]
     DiscardNeeded { message: String, token: u64 },
+    /// A transport has reconnected to a process that has not shown its copy to the sender.
+    #[error("it has restarted since the last handshake")]
+    HandshakeNeeded,
     /// An error of this process. It reaches another as `Refused`.
     #[serde(skip)]
     #[error(transparent)]

@@ -91,7 +91,8 @@ impl MirrorSet {
         let (request, version) =
             self.create_promise_request(address, status.promised_epoch, keeps_admission == Some(true)).await;
         let promised = link.call_for_status(request).await?;
-        if promised.id != status.id || promised.tip < status.tip {
+        if promised.id != status.id || promised.tip < status.tip || promised.reached_tip < status.reached_tip
+        {
             fail!(Unreachable, "it was replaced during the handshake");
         }
         // Another node could append until the promise.

@@ -40,6 +40,8 @@ pub struct Mirror {
     reserve: FollowerReserve,
     /// That member has become the leader.
     is_closed: AtomicBool,
+    /// This process has answered a `Promise` or a `Vote`, and so has shown its copy to the sender.
+    has_promised: AtomicBool,
 }
 
 impl Mirror {
@@ -68,6 +70,7 @@ impl Mirror {
             process_id,
             reserve,
             is_closed: AtomicBool::new(false),
+            has_promised: AtomicBool::new(false),
         });
         mirror.refill_reserve(None).map(|()| mirror)
     }
@@ -272,6 +275,10 @@ impl Mirror {
                 self.replica.prepare_standby(&request);
                 let state = self.state.read();
                 check_epoch(&state, epoch)?;
+                // A transport reconnects by itself, and the snapshot would erase the evidence of a rollback.
+                if matches!(request, Request::Install(_)) && !self.has_promised.load(Ordering::Acquire) {
+                    return Err(MirrorError::HandshakeNeeded);
+                }
                 // A snapshot that was pinned before the damage would leave an admitted copy without confirmed records.
                 if matches!(request, Request::Install(_))
                     && state.is_admitted
@@ -324,6 +331,7 @@ impl Mirror {
         }
         state.is_admitted &= membership.contains_id(state.id);
         (state.store_id, state.promised_epoch, state.membership) = (Some(store_id), epoch, membership);
+        self.has_promised.store(true, Ordering::Release);
         Ok(())
     }
 

@@ -67,6 +67,7 @@ impl From<&MirrorError> for ExitStatus {
             MirrorError::Unreachable(_) => Self::Unreachable,
             MirrorError::Refused(_)
             | MirrorError::SnapshotNeeded(_)
+            | MirrorError::HandshakeNeeded
             | MirrorError::DiscardNeeded { .. }
             | MirrorError::Store(StoreError::Log(LogError::UnrelatedFile(_))) => Self::Refused,
             MirrorError::Superseded(_)

@@ -93,7 +93,7 @@ impl Session<'_> {
     }
 
     /// Sends the cleaner's output and the index, which lets the mirror remove what the node has
-    /// removed. A failure interrupts the log only if the mirror is to discard its copy.
+    /// removed. A failure interrupts the log only if the mirror has restarted or is to discard its copy.
     pub(super) async fn send_checkpoints(&self, link: &Link) -> Result<Infallible> {
         let (engine, transfer) = (&self.set.engine, self.connect_transfer(Pace::BACKGROUND)?);
         let mut sent_state = None;
@@ -110,6 +110,7 @@ impl Session<'_> {
                     {
                         return Err(MirrorError::SnapshotNeeded(message));
                     }
+                    Err(error @ MirrorError::HandshakeNeeded) => return Err(error),
                     Err(error) => {
                         self.report_checkpoint_error(&error);
                         // The snapshot's error names the cause of any failure here.

@@ -12,7 +12,8 @@ const MANIFEST_PATH: &str = "/data/log/manifest";
 
 #[test]
 fn a_mirror_that_is_rolled_back_during_its_repair_is_no_witness() {
-    for is_promise_lost in [true, false] {
+    // Without any downtime, no call of the session fails.
+    for (is_promise_lost, downtime_ms) in [(true, 1000), (false, 1000), (false, 0)] {
         build_runtime().block_on(async {
             let mut setup = start_idle_store(1).await;
             let image = setup.mirror_disks[0].fork(1);
@@ -25,7 +26,9 @@ fn a_mirror_that_is_rolled_back_during_its_repair_is_no_witness() {
             sleep(Duration::from_secs(5)).await;
 
             setup.stop_mirror(0);
-            sleep(Duration::from_secs(1)).await;
+            if downtime_ms > 0 {
+                sleep(Duration::from_millis(downtime_ms)).await;
+            }
             setup.restart_mirror_on(0, image);
             setup.network.state.lock().lost_promise_index = None;
             setup.network.state.lock().file_delay = Duration::ZERO;
@@ -33,6 +36,29 @@ fn a_mirror_that_is_rolled_back_during_its_repair_is_no_witness() {
             assert!(setup.needs_decision(), "{:?}", setup.get_node().list_mirrors());
         });
     }
+}
+
+/// The mirror stays admitted while it lags, so a successor could have started from it.
+#[test]
+fn a_snapshot_does_not_hide_a_rollback_during_its_transfer() {
+    build_runtime().block_on(async {
+        let mut setup = start_idle_store(2).await;
+        let image = setup.mirror_disks[0].fork(1);
+        setup.write_rows([1], Some(1)).await;
+        sleep(Duration::from_secs(1)).await;
+        setup.stop_mirror(0);
+        setup.write_rows(0..40, Some(2)).await;
+        setup.stop_mirror(1);
+        setup.network.state.lock().file_delay = Duration::from_secs(10);
+        setup.start_mirror(0);
+        sleep(Duration::from_secs(5)).await;
+
+        setup.restart_mirror_on(0, image);
+        setup.network.state.lock().file_delay = Duration::ZERO;
+        sleep(START_TIMEOUT).await;
+        let mirrors = setup.get_node().list_mirrors();
+        assert_eq!(mirrors[0].phase, MirrorPhase::Unreachable, "{mirrors:?}");
+    });
 }
 
 #[test]

@@ -14,7 +14,7 @@ Both managers presume abort: no record means rollback, and so does a failed writ
 | Repair Atomikos's log from outside | Its source also takes a failed open for an empty log, ignores short writes, and syncs no directory |
 | One log of the client's own behind both managers' storage interfaces | Chosen. Both managers stay unmodified: one loads it as an `ObjectStoreAPI`, the other through an `OltpLogFactory` |
 
-`DecisionLog` is a map in memory and a file of checksummed batches. One thread writes, so no caller's interrupt closes the channel, and concurrent commits share a sync. A batch starts on a new 4 KiB block, so a torn write cannot reach an earlier one. The first block holds the synced length, which [tells damage from a torn write](bugs/damaged-log-tail-drops-decisions.md). After a failed write the file is truncated and synced, or else rewritten, before the failure is reported. On a dead disk those callers wait: Atomikos turns every exception of its log into `RollbackException`, so there is no way to report an unknown outcome.
+`DecisionLog` is a map in memory and a file of checksummed batches. One thread writes, so no caller's interrupt closes the channel, and concurrent commits share a sync. A batch starts on a new 4 KiB block, so a torn write cannot reach an earlier one. The first two blocks hold the synced length in turn, which [tells damage from a torn write](bugs/damaged-log-tail-drops-decisions.md). After a failed write the file is truncated and synced, or else rewritten, before the failure is reported. On a dead disk those callers wait: Atomikos turns every exception of its log into `RollbackException`, so there is no way to report an unknown outcome.
 
 Removals are not awaited. A record that reappears only repeats a commit.
 

@@ -18,17 +18,18 @@ import java.util.zip.CRC32C;
 
 /**
  * A file of checksummed batches, each of which is synced before the next is written. A batch starts at a block
- * boundary, so a torn write cannot reach an earlier one. The first holds the synced length, and the second a snapshot;
- * both are synced before the file gets its name. Only the last batch can be torn, and only beyond the synced length.
- * Any other invalid or missing batch is damage.
+ * boundary, so a torn write cannot reach an earlier one. The first two hold the synced length, and the third a
+ * snapshot; all three are synced before the file gets its name. The two lengths are overwritten in turn, so one of them
+ * can be torn, and so can the last batch, beyond the synced length. Any other invalid or missing batch is damage.
  *
  * <p>A batch is a CRC-32C, the format marker, its own file offset, the payload's length and the payload.
  */
 class LogFile {
     static final int BLOCK_SIZE = 4096;
-    /** "XDL2" in ASCII. */
-    private static final int FORMAT_MARKER = 0x58444c32;
+    /** "XDL3" in ASCII. */
+    private static final int FORMAT_MARKER = 0x58444c33;
     private static final int HEADER_SIZE = 4 * Integer.BYTES;
+    private static final int SNAPSHOT_OFFSET = 2 * BLOCK_SIZE;
     private static final int REWRITE_INTERVAL_BYTES = 16 << 20;
     private static final System.Logger LOGGER = System.getLogger(LogFile.class.getName());
 
@@ -37,6 +38,8 @@ class LogFile {
     private FileChannel channel;
     private int syncedLength;
     private int snapshotLength;
+    /** The block with the older synced length. */
+    private int nextLengthOffset;
 
     LogFile(Path path) {
         this.path = path.toAbsolutePath();
@@ -54,14 +57,15 @@ class LogFile {
         } catch (NoSuchFileException absence) {
             return List.of();
         }
+        int recordedLength = Math.max(decodeSyncedLength(content, 0), decodeSyncedLength(content, BLOCK_SIZE));
         List<byte[]> payloads = new ArrayList<>();
-        int validLength = 0;
+        int validLength = recordedLength == 0 ? 0 : SNAPSHOT_OFFSET;
         byte[] payload;
         while ((payload = decodeBatch(content, validLength)) != null) {
             payloads.add(payload);
             validLength += getBatchSize(payload);
         }
-        boolean isDamaged = payloads.isEmpty() || validLength < ByteBuffer.wrap(payloads.remove(0)).getInt();
+        boolean isDamaged = payloads.isEmpty() || validLength < recordedLength;
         for (int offset = validLength; offset < content.length; offset += BLOCK_SIZE) {
             isDamaged |= decodeBatch(content, offset) != null;
         }
@@ -69,6 +73,12 @@ class LogFile {
             throw new IOException("it is damaged at offset " + validLength + ", and may lack a decision");
         }
         return payloads;
+    }
+
+    /** Returns 0 if the block is invalid. */
+    private static int decodeSyncedLength(byte[] content, int offset) {
+        byte[] payload = decodeBatch(content, offset);
+        return payload == null ? 0 : ByteBuffer.wrap(payload).getInt();
     }
 
     /** Returns null unless a valid batch starts at offset. */
@@ -108,10 +118,11 @@ class LogFile {
     void rewriteFile(byte[] snapshot) throws IOException {
         close();
         Path newPath = path.resolveSibling(path.getFileName() + ".new");
-        int newLength = BLOCK_SIZE + getBatchSize(snapshot);
+        int newLength = SNAPSHOT_OFFSET + getBatchSize(snapshot);
         try (FileChannel newChannel = FileChannel.open(newPath, CREATE, TRUNCATE_EXISTING, WRITE)) {
             writeSyncedLength(newChannel, newLength);
-            writeBatch(newChannel, BLOCK_SIZE, snapshot);
+            writeSyncedLength(newChannel, newLength);
+            writeBatch(newChannel, SNAPSHOT_OFFSET, snapshot);
             syncChannel(newChannel);
         }
         Files.move(newPath, path, ATOMIC_MOVE);
@@ -135,9 +146,10 @@ class LogFile {
         syncedLength = newLength;
     }
 
-    /** Changes one sector, which a disk writes atomically. The next batch's sync or the kernel makes it durable. */
-    private static void writeSyncedLength(FileChannel target, int length) throws IOException {
-        writeBatch(target, 0, ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+    /** The next batch's sync makes it durable before the other block is written. A failed write keeps its turn. */
+    private void writeSyncedLength(FileChannel target, int length) throws IOException {
+        writeBatch(target, nextLengthOffset, ByteBuffer.allocate(Integer.BYTES).putInt(length).array());
+        nextLengthOffset = BLOCK_SIZE - nextLengthOffset;
     }
 
     /** Needs no free space. After a failure only {@link #rewriteFile} helps, since a repeated sync proves nothing. */

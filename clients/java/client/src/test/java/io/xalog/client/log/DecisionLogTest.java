@@ -31,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DecisionLogTest {
     private static final byte[] VALUE = {1, 2, 3};
+    private static final int SNAPSHOT_OFFSET = 2 * LogFile.BLOCK_SIZE;
 
     /** The number of coming syncs that fail, after their data has reached the file. */
     private final AtomicInteger syncFailureCount = new AtomicInteger();
@@ -144,7 +145,8 @@ class DecisionLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 12, LogFile.BLOCK_SIZE + 4, LogFile.BLOCK_SIZE + 13, 2 * LogFile.BLOCK_SIZE + 18})
+    @ValueSource(ints = {SNAPSHOT_OFFSET, SNAPSHOT_OFFSET + 4, SNAPSHOT_OFFSET + 13,
+        SNAPSHOT_OFFSET + LogFile.BLOCK_SIZE + 18})
     void damageBeforeTheLastBatchIsRefused(int offset) throws IOException {
         writeKeys("first", "second");
         byte[] content = Files.readAllBytes(path);
@@ -154,6 +156,42 @@ class DecisionLogTest {
         assertTrue(message.contains(path.toString()) && message.contains("damaged at offset"), message);
     }
 
+    /** A power loss leaves any content in the blocks that were written since the last sync. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void tornSyncedLengthLosesNoRecordAndHidesNoDamage(int batchCount) throws IOException {
+        byte[] previousContent = null;
+        try (DecisionLog log = openLog()) {
+            for (int index = 0; index < batchCount; index++) {
+                previousContent = Files.readAllBytes(path);
+                log.writeRecords(Map.of("key" + index, VALUE));
+            }
+        }
+        byte[] content = Files.readAllBytes(path);
+        for (int start = 0; start < previousContent.length; start += LogFile.BLOCK_SIZE) {
+            int end = start + LogFile.BLOCK_SIZE;
+            if (!Arrays.equals(previousContent, start, end, content, start, end)) {
+                Arrays.fill(content, start, end, (byte) 1);
+            }
+        }
+        Files.write(path, content);
+        assertEquals(batchCount, readKeysFromCopy().size());
+
+        Files.write(path, Arrays.copyOf(content, previousContent.length - LogFile.BLOCK_SIZE));
+        assertThrows(UncheckedIOException.class, this::readKeysFromCopy);
+    }
+
+    @Test
+    void damageToBothSyncedLengthsIsRefused() throws IOException {
+        writeKeys("first", "second");
+        byte[] content = Files.readAllBytes(path);
+        content[0] ^= 1;
+        content[LogFile.BLOCK_SIZE + 12] ^= 1;
+        Files.write(path, content);
+        String message = assertThrows(IOException.class, this::openLog).getMessage();
+        assertTrue(message.contains("damaged at offset 0"), message);
+    }
+
     /** The synced length is only a lower bound, because its write may fail. The valid batch then shows the damage. */
     @Test
     void damageBeyondTheSyncedLengthIsRefusedIfAValidBatchFollows() throws IOException {
@@ -161,7 +199,7 @@ class DecisionLogTest {
         byte[] initialContent = Files.readAllBytes(path);
         writeKeys("first", "second");
         byte[] content = Files.readAllBytes(path);
-        System.arraycopy(initialContent, 0, content, 0, LogFile.BLOCK_SIZE);
+        System.arraycopy(initialContent, 0, content, 0, SNAPSHOT_OFFSET);
         content[initialContent.length] ^= 1;
         Files.write(path, content);
         String message = assertThrows(IOException.class, this::openLog).getMessage();

@@ -8,3 +8,4 @@ Scripts: core1/unsatisfiable-increment-waits
 - **Cause:** Every value between the lowest and the highest outcome counted as possible. That is exact with one bound.
 - **Fix:** If both bounds exclude the extreme outcomes, the node enumerates the others, for at most 1,024 steps. That is exact for up to 10 other holders. With more, the increment may still wait: the exact test is the subset sum problem over up to 100,000 holders, so no fix is left to try. Cost: one more multiset for each counter, which is now charged 1,024 bytes instead of 768. `one-counter.toml` ran at 38,800, 41,900 and 53,800 bookings/s against 49,100, 38,200 and 38,400, in alternating runs of 10 s with 1,024 in flight.
 - **Test:** `bounds_between_two_outcomes_fail_the_increment` in `xalog-engine/tests/engine/lock_waits.rs`, and the enumeration in `locks/escrow.rs`, which now requires the exact answer. `bounds_between_a_million_outcomes_fail_the_increment` is expected to fail.
+- **Changed test:** the simulation's reference model had the same approximation, and reported the right answer as a violation. It now enumerates the outcomes, so it also rejects the old behaviour.

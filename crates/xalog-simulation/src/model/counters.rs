@@ -1,6 +1,9 @@
 //! The grant rule of `Increment`: whichever holders commit, each one's bounds hold.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use anyhow::{Context, Result, ensure};
 use xalog_proto::{ErrorCode, Increment, operation::Kind};
@@ -26,9 +29,9 @@ pub fn apply_increments(value: Option<&[u8]>, increments: &[Increment]) -> Resul
     })
 }
 
-/// The values among `values` to which all of `increments` can be applied.
-fn filter_permitted_values(values: &ValueRange, increments: &[Increment]) -> ValueRange {
-    let (mut lowest, mut highest, mut sum) = (*values.start(), *values.end(), 0);
+/// The values to which all of `increments` can be applied.
+fn compute_permitted_values(increments: &[Increment]) -> ValueRange {
+    let (mut lowest, mut highest, mut sum) = (i128::MIN, i128::MAX, 0);
     for increment in increments {
         let (minimum, maximum) = get_bounds(increment).into_inner();
         sum += i128::from(increment.delta);
@@ -47,25 +50,26 @@ struct HeldCounter {
 }
 
 impl HeldCounter {
-    /// From the lowest to the highest value that the holders other than `excluded_index` can leave.
-    fn compute_outcomes(&self, excluded_index: Option<usize>) -> ValueRange {
-        let (mut lowest, mut highest) = (i128::from(self.value), i128::from(self.value));
+    /// Every value that the holders other than `excluded_index` can leave.
+    fn compute_outcomes(&self, excluded_index: Option<usize>) -> BTreeSet<i128> {
+        let mut outcomes = BTreeSet::from([i128::from(self.value)]);
         for (_, increments) in self.holders.iter().filter(|(index, _)| Some(**index) != excluded_index) {
             let delta: i128 = increments.iter().map(|increment| i128::from(increment.delta)).sum();
-            (lowest, highest) = (lowest + delta.min(0), highest + delta.max(0));
+            outcomes = outcomes.iter().flat_map(|outcome| [*outcome, outcome + delta]).collect();
         }
-        lowest..=highest
+        outcomes
     }
 
     fn can_all_commit(&self) -> bool {
         self.holders.iter().all(|(index, increments)| {
-            let outcomes = self.compute_outcomes(Some(*index));
-            filter_permitted_values(&outcomes, increments) == outcomes
+            let values = compute_permitted_values(increments);
+            self.compute_outcomes(Some(*index)).iter().all(|outcome| values.contains(outcome))
         })
     }
 
     fn is_unsatisfiable(&self, branch_index: usize, increments: &[Increment]) -> bool {
-        filter_permitted_values(&self.compute_outcomes(Some(branch_index)), increments).is_empty()
+        let values = compute_permitted_values(increments);
+        !self.compute_outcomes(Some(branch_index)).iter().any(|outcome| values.contains(outcome))
     }
 }
 
@@ -91,8 +95,8 @@ impl Model {
     pub fn get_counter_outcomes(&self, key: &[u8]) -> Option<(i64, i64)> {
         let counter =
             self.find_counter_with_possible_holders(key).filter(|counter| !counter.holders.is_empty())?;
-        let (lowest, highest) = counter.compute_outcomes(None).into_inner();
-        lowest.try_into().ok().zip(highest.try_into().ok())
+        let outcomes = counter.compute_outcomes(None);
+        i64::try_from(*outcomes.first()?).ok().zip(i64::try_from(*outcomes.last()?).ok())
     }
 
     /// Fails unless the branch may hold its increments beside the other holders'.

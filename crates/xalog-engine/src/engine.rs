@@ -164,6 +164,11 @@ impl Engine {
         collect_status(self.get_node())
     }
 
+    /// Whether this volume or those of the mirrors are so full that background work must free all that it can.
+    pub fn is_space_urgent(&self) -> bool {
+        self.get_node().space.is_space_urgent()
+    }
+
     /// Whether new branches stop until a checkpoint is published, although the volume has space. Uses no disk.
     pub fn is_checkpoint_overdue(&self) -> bool {
         let node = self.get_node();

@@ -1,6 +1,6 @@
 //! Copies a snapshot from one peer to another: only the files that the destination lacks.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -47,12 +47,18 @@ impl Pace {
 pub struct Transfer {
     links: Vec<(Link, Link)>,
     min_chunk_size: u32,
+    is_urgent: AtomicBool,
 }
 
 impl Transfer {
     pub fn new(pace: Pace, connect: impl Fn() -> Result<(Link, Link)>) -> Result<Self> {
         let links = (0..pace.connection_count).map(|_| connect()).collect::<Result<_>>()?;
-        Ok(Self { links, min_chunk_size: pace.min_chunk_size })
+        Ok(Self { links, min_chunk_size: pace.min_chunk_size, is_urgent: AtomicBool::new(false) })
+    }
+
+    /// An urgent transfer sends the largest chunks. The destination syncs each, so they limit its speed.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.is_urgent.store(is_urgent, Ordering::Relaxed);
     }
 
     pub async fn copy_snapshot(&self, snapshot: Snapshot, progress: &TransferProgress) -> Result<()> {
@@ -108,7 +114,9 @@ impl Transfer {
             .next_power_of_two()
             .clamp(self.min_chunk_size.into(), MAX_CHUNK_SIZE.into());
         let read_chunk = |offset: u64| async move {
-            let length = file.length.saturating_sub(offset).min(chunk_size) as u32;
+            let max_length =
+                if self.is_urgent.load(Ordering::Relaxed) { MAX_CHUNK_SIZE.into() } else { chunk_size };
+            let length = file.length.saturating_sub(offset).min(max_length) as u32;
             if length == 0 {
                 return Ok(bytes::Bytes::new());
             }
@@ -123,5 +131,40 @@ impl Transfer {
             progress.completed_bytes.fetch_add(length, Ordering::Relaxed);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use xalog_platform::{simulated_disk::SimulatedDisk, simulated_scheduler::SimulatedScheduler};
+
+    use super::*;
+    use crate::protocol::{Call, LocalPeer, Response};
+
+    #[tokio::test(start_paused = true)]
+    async fn an_urgent_transfer_sends_the_largest_chunks() {
+        let environment = SimulatedScheduler::new(1).create_environment(&SimulatedDisk::new(1));
+        let write_count = Arc::new(AtomicU64::new(0));
+        let peer_write_count = write_count.clone();
+        let handle_call = move |call: Call| {
+            let Request::ReadFile { length, .. } = call.request else {
+                peer_write_count.fetch_add(1, Ordering::Relaxed);
+                return Ok((Response::Done, Bytes::new()));
+            };
+            Ok((Response::Done, vec![0; length as usize].into()))
+        };
+        let link = Link::new(LocalPeer::create(&environment, handle_call), 0);
+        let transfer = Transfer::new(Pace::BACKGROUND, || Ok((link.clone(), link.clone()))).unwrap();
+        let file = FileEntry { name: "file".into(), length: MAX_CHUNK_SIZE.into(), version: (0, 0) };
+        for (is_urgent, expected_count) in
+            [(true, 1), (false, MAX_CHUNK_SIZE / Pace::BACKGROUND.min_chunk_size)]
+        {
+            transfer.set_urgent(is_urgent);
+            transfer.copy_file(&transfer.links[0], 0, &file, &TransferProgress::default()).await.unwrap();
+            assert_eq!(write_count.swap(0, Ordering::Relaxed), u64::from(expected_count));
+        }
     }
 }

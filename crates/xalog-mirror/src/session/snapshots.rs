@@ -9,6 +9,7 @@ use super::Session;
 use crate::{
     error::{MirrorError, Result, fail},
     protocol::Link,
+    set_state::SetState,
     snapshot::Snapshot,
     space_policy::CleaningBudget,
     transfer::{Pace, Transfer, TransferProgress},
@@ -48,7 +49,11 @@ impl Session<'_> {
         let transfer = self.connect_transfer(Pace::CATCH_UP)?;
         loop {
             let (pin, snapshot) = self.set.store.pin_snapshot_for_mirror().await?;
-            self.overwrite_copy(link, &transfer, &snapshot).await?;
+            tokio::select! {
+                biased;
+                never = self.watch_cleaning_budget(&transfer) => match never {},
+                result = self.overwrite_copy(link, &transfer, &snapshot) => result?,
+            }
             self.renew_cleaning_budget(link, &snapshot.manifest).await?;
             // The store must not come to depend on a new mirror whose next snapshot may not fit.
             if self.inspect(|mirror| mirror.is_admitted) || self.has_cleaning_budget() {
@@ -103,7 +108,12 @@ impl Session<'_> {
                 // Another process may have taken or freed space.
                 self.reserve_space(link).await?;
             } else {
-                match self.send_checkpoint(link, &transfer).await {
+                let result = tokio::select! {
+                    biased;
+                    never = self.watch_cleaning_budget(&transfer) => match never {},
+                    result = self.send_checkpoint(link, &transfer) => result,
+                };
+                match result {
                     Ok(()) => sent_state = state,
                     Err(MirrorError::DiscardNeeded { message, .. })
                         if self.set.state.lock().permits_discard(self.address, 0) =>
@@ -128,6 +138,29 @@ impl Session<'_> {
             {
                 sleep(SESSION_RETRY_DELAY).await;
             }
+        }
+    }
+
+    /// Runs beside a snapshot. One slow disk must not keep the cleaner waiting until the node's volume is full.
+    async fn watch_cleaning_budget(&self, transfer: &Transfer) -> Infallible {
+        loop {
+            let manifest = self.set.engine.get_log().get_manifest();
+            let is_exceeded = self
+                .inspect(|mirror| mirror.cleaning_budget.is_some_and(|budget| budget.is_exceeded(&manifest)));
+            transfer.set_urgent(is_exceeded);
+            let keeps_up = |state: &SetState| {
+                state.list_members().any(|(_, other)| {
+                    state.is_counting(other)
+                        && other.confirmed_tip.is_some()
+                        && other.has_cleaning_budget(&manifest)
+                })
+            };
+            if is_exceeded && self.set.engine.is_space_urgent() && keeps_up(&self.set.state.lock()) {
+                // The cleaner does not wait for a mirror with an error.
+                let reason = "it receives snapshots too slowly, so the cleaner has left it behind";
+                self.report_checkpoint_error(&MirrorError::Refused(reason.into()));
+            }
+            sleep(SESSION_RETRY_DELAY).await;
         }
     }
 

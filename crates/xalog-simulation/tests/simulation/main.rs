@@ -9,6 +9,7 @@ mod mirror_evidence;
 mod mirror_open_bugs;
 mod mirror_rejoin;
 mod mirror_setup;
+mod mirror_slow_disk;
 mod mirror_space;
 mod mirror_witness;
 mod mirrored;

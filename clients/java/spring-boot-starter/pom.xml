@@ -44,5 +44,11 @@
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.apache.tomcat</groupId>
+      <artifactId>tomcat-dbcp</artifactId>
+      <version>10.1.44</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

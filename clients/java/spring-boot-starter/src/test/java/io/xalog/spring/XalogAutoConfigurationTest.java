@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
+import org.apache.tomcat.dbcp.dbcp2.managed.BasicManagedDataSource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,23 @@ class XalogAutoConfigurationTest {
                     return connection.getConnection();
                 }
             };
+        }
+    }
+
+    /** Enlists its connections, also without the property "xa". */
+    static class ManagedPool extends OwnManager {
+        @Bean("database")
+        DataSource createDataSource(Environment environment, JtaTransactionManager manager) {
+            BasicManagedDataSource pool = new BasicManagedDataSource();
+            pool.setTransactionManager(manager.getTransactionManager());
+            pool.setUrl(environment.getProperty("url"));
+            if (environment.containsProperty("xa")) {
+                PGXADataSource xaSource = new PGXADataSource();
+                xaSource.setUrl(pool.getUrl());
+                pool.setXaDataSourceInstance(xaSource);
+                pool.setXADataSource(PGXADataSource.class.getName());
+            }
+            return pool;
         }
     }
 
@@ -342,6 +360,17 @@ class XalogAutoConfigurationTest {
             startContextWith(OwnDataSource.class, Map.of("url", url, "enlists", "true")).close();
             startContextWith(OwnDataSource.class,
                     Map.of("url", url, "xalog.non-transactional-data-sources", "database")).close();
+        }
+    }
+
+    @Test
+    void poolThatEnlistsALocalTransactionStopsTheStartup(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory.resolve("postgres"), "shared_buffers=8MB")) {
+            String url = postgres.getJdbcUrl();
+            String message = assertThrows(IllegalStateException.class,
+                    () -> startContextWith(ManagedPool.class, Map.of("url", url)).close()).getMessage();
+            assertTrue(message.contains("the DataSource database cannot prepare"), message);
+            startContextWith(ManagedPool.class, Map.of("url", url, "xa", "true")).close();
         }
     }
 

@@ -17,7 +17,7 @@ From the sources of Narayana 7.3.4 and Atomikos 6.0.0:
 | With `asyncPrepare`, a read-only vote of the last resource hides another's refusal. In a trial, Narayana called a one-phase commit on the resource that had refused, and rolled back the others | Not recommended |
 | Atomikos commits every participant whatever the first answers. I found no public way to learn which other resources are between two branches | No overlap under Atomikos |
 
-A booking now waits for four syncs: the votes, the decision, the first commit and the others. Asking for the first branch's state would not save one, because `GetBranch` also waits for the log's end.
+A booking now waits for four syncs: the votes, the decision, the first commit and the others. A [later fix](bugs/old-log-rolls-back-database-branch.md) added a fifth before the votes. Asking for the first branch's state would not save one, because `GetBranch` also waits for the log's end.
 
 An early vote counts only once the manager's `prepare` has collected it. Until then the branch cannot commit, so its rollback does not wait for an unreachable node.
 

@@ -39,7 +39,8 @@ final class GuardedRecoveryManager extends XARecoveryManager {
      */
     static void installManager(AtomikosLog log) {
         XARecoveryManager installedManager = getInstance();
-        if (installedManager == null || installedManager instanceof GuardedRecoveryManager) {
+        if (installedManager == null
+                || installedManager instanceof GuardedRecoveryManager guarded && guarded.log == log) {
             return;
         }
         try {

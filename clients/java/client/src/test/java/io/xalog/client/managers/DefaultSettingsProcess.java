@@ -3,10 +3,12 @@ package io.xalog.client.managers;
 import static io.xalog.testing.HookResource.CRASH;
 import static io.xalog.testing.Polling.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.arjuna.ats.arjuna.common.arjPropertyManager;
 import com.arjuna.ats.arjuna.objectstore.StoreManager;
+import com.arjuna.ats.internal.jta.transaction.arjunacore.TransactionSynchronizationRegistryImple;
 import com.atomikos.datasource.xa.XATransactionalResource;
 import com.atomikos.icatch.config.Configuration;
 import com.atomikos.icatch.jta.UserTransactionManager;
@@ -18,6 +20,7 @@ import io.xalog.client.narayana.NarayanaRecoveryHelper;
 import io.xalog.testing.ChildProcess;
 import io.xalog.testing.HookResource;
 import io.xalog.v1.ErrorCode;
+import jakarta.transaction.Synchronization;
 import jakarta.transaction.TransactionManager;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +30,7 @@ import java.util.Scanner;
 import java.util.stream.Stream;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
+import org.junit.jupiter.api.function.Executable;
 
 /**
  * An application that changes no setting of its manager, and logs in its working directory. It runs each line of
@@ -94,6 +98,7 @@ final class DefaultSettingsProcess {
                 manager.getTransaction().enlistResource(rollbackObserver);
             }
             case "fill-volume" -> fillVolume();
+            case "write-first-before-completion" -> runBeforeCompletion(() -> writeKey(clients.get(0)));
             case "check-rollback" -> assertTrue(rollbackObserver.hasRollback);
             case "init" -> initializeManager();
             case "connect" -> ManagerProcess.connectClients(clients);
@@ -149,6 +154,20 @@ final class DefaultSettingsProcess {
         ChildProcess.runCommand(List.of("prlimit", "--fsize=0", "--pid=" + ProcessHandle.current().pid()),
                 Path.of("prlimit.log").toAbsolutePath());
         return null;
+    }
+
+    /** Like the flush of a JPA provider. Requires Narayana. */
+    private static void runBeforeCompletion(Executable task) {
+        new TransactionSynchronizationRegistryImple().registerInterposedSynchronization(new Synchronization() {
+            @Override
+            public void beforeCompletion() {
+                assertDoesNotThrow(task);
+            }
+
+            @Override
+            public void afterCompletion(int status) {
+            }
+        });
     }
 
     private Void waitForRollback() throws Exception {

@@ -1,6 +1,7 @@
 package io.xalog.client.managers;
 
 import static io.xalog.testing.Polling.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.xalog.testing.ChildProcess;
@@ -173,6 +174,16 @@ class LostDecisionTest extends ApplicationFixture {
         assertEquals("ok", runCommands(jvm, "register-hook connect fill-volume begin crash-in-prepare write-first"));
         assertContains("jakarta.transaction.RollbackException", runCommands(jvm, "commit"));
         waitForOutcome(null);
+    }
+
+    @Test
+    void resourcesThatASynchronizationEnlistsDecideWhetherNarayanaNeedsTheLog() throws Exception {
+        ChildProcess jvm = startApplication(Manager.NARAYANA, "jvm", "booking");
+        assertEquals("ok", runCommands(jvm, "connect fill-volume"));
+        assertContains("jakarta.transaction.RollbackException",
+                runCommands(jvm, "begin crash-in-prepare write-first-before-completion commit"));
+        assertEquals("ok", runCommands(jvm, "begin write-first-before-completion commit"));
+        assertArrayEquals(VALUE, client.get(KEY));
     }
 
     private ChildProcess failDecisionWrite(Manager manager) throws Exception {

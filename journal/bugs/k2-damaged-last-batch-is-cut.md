@@ -1,7 +1,7 @@
 # Without mirrors, a damaged last batch can be cut off as a torn tail
 
 Status: fixed, unless the damage also takes the batch's copy
-Scripts: none (K2)
+Scripts: storage8/tail-damage-ignores-later-copies (K2)
 
 - **Found by:** reasoning about the format.
 - **Symptom:** The very last batch is damaged on the device, after a crash that came before its marker (100 to 200 ms).
@@ -17,6 +17,9 @@ Scripts: none (K2)
   The coordinator's decision log gets the same, and so does a node that has just dropped its last mirror, which had no stamp.
   On real processes, with the last batch and the next 64 KiB zeroed after
   a kill, 9 of 10 commits were lost before, and none after.
+- **A gap in that fix:** A model tester zeroed a range that also took the batch or marker before. Recovery looked only
+  for a copy of the first missing batch, cut the log, and [later adopted a stale copy](stale-copy-is-restored.md). Now the
+  copy of any later batch proves the sync, and the start is refused.
 - **Cost:** Without mirrors, each batch is written twice, and a segment takes about three more writes of the manifest.
   `xalog bench` on two nodes, three alternating runs of 4 s, on a 32-core VM with a load average of 100 and syncs of
   about 0.8 ms. That ranks the options at one booking in flight, and is noise at 256:
@@ -33,5 +36,5 @@ Scripts: none (K2)
   start without an operator, so the second does too. A third copy or a second sync only adds a place that the damage
   must hit. A mirror keeps the batch on another device.
 - **Test:** `xalog-log/tests/log/recovery.rs`: `the_very_last_batch_is_restored_from_its_copy_after_a_power_loss`,
-  `erasing_the_last_acknowledged_batch_never_shortens_the_log_silently`, and the expected failure
+  `erasing_the_last_acknowledged_batches_never_shortens_the_log_silently`, and the expected failure
   `damage_to_the_very_last_batch_and_its_copy_is_corruption_after_a_power_loss`.

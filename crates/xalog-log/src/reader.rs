@@ -123,12 +123,12 @@ impl<'a> Batch<'a> {
 
 /// What follows an offset at which no complete batch starts.
 pub(crate) struct Remainder {
-    /// A batch or a sync stamp is later in the segment, so the one at the offset had been synced.
+    /// The segment has a later batch, its copy or a sync stamp, so the one at the offset had been synced.
     pub has_later_batch: bool,
     /// The end of the last block that belongs to a batch of this segment.
     pub written_end: u32,
     /// The batch that belongs at the offset, if its [`copy`] is intact.
-    pub copied_batch: Option<Vec<u8>>,
+    pub copied_batch: Option<(BatchHeader, Vec<u8>)>,
 }
 
 pub struct SegmentReader {
@@ -286,10 +286,17 @@ impl SegmentReader {
                 }
                 let end = offset as usize + header.map_or(BLOCK_SIZE, |header| header.get_batch_length());
                 remainder.written_end = remainder.written_end.max(end.min(self.file_length) as u32);
-            } else if remainder.copied_batch.is_none()
-                && let Some(header) = copy::parse_header(block, self.tag, start_offset)
+            } else if let Some((batch_offset, header)) =
+                copy::parse_header(block, self.tag, start_offset..offset)
             {
-                remainder.copied_batch = self.read_copy(offset, header.get_batch_length(), start_offset)?;
+                if batch_offset > start_offset {
+                    remainder.has_later_batch = true;
+                    break;
+                }
+                if remainder.copied_batch.is_none() {
+                    let bytes = self.read_copy(offset, header.get_batch_length(), start_offset)?;
+                    remainder.copied_batch = bytes.map(|bytes| (header, bytes));
+                }
             }
             offset += BLOCK_SIZE as u32;
         }

@@ -13,6 +13,7 @@ use xalog_platform::{
 };
 
 use crate::{
+    batch::BatchHeader,
     directory::LogDirectory,
     error::{IoAction, IoContext, LogError},
     log::{Log, LogOptions},
@@ -392,7 +393,13 @@ impl<'a> Replay<'a> {
                 let remainder = reader.scan_remainder(offset)?;
                 if !remainder.has_later_batch && !self.is_sync_recorded_elsewhere()? {
                     let location = self.cursor.end.next_batch;
-                    let Some(bytes) = remainder.copied_batch else {
+                    // Each incarnation starts with a marker, which has no copy.
+                    let continues_log = |(header, _): &(BatchHeader, _)| {
+                        self.cursor.end.tip.is_some_and(|tip| {
+                            (tip.incarnation, tip.sequence + 1) == (header.incarnation, header.first_sequence)
+                        })
+                    };
+                    let Some((_, bytes)) = remainder.copied_batch.filter(continues_log) else {
                         let length = remainder.written_end - offset;
                         self.cursor.end.torn_tail = (length > 0).then_some(TornTail { location, length });
                         return Ok(false);

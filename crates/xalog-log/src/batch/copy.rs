@@ -3,11 +3,14 @@
 //! After a power loss, nothing may prove the sync of the last batch, and damage to it then looks like a torn write.
 //! So its sync also covers a copy at the far end of its segment. An intact copy is always safe to adopt: it only
 //! completes a write that had begun. A copy is masked, so that it never passes for a batch or a torn tail.
+//!
+//! Like a header, a copy proves the sync of every batch before its own. The log is therefore never cut before a
+//! batch that has one, which would leave a copy of a discarded history behind.
 
 use std::ops::Range;
 
 use super::{BATCH_HEADER_SIZE, BLOCK_SIZE, BatchHeader, SegmentTag};
-use crate::tuning::MAX_COPIED_BATCH_LENGTH;
+use crate::{record::read_u64, tuning::MAX_COPIED_BATCH_LENGTH};
 
 const MASK: u8 = 0x5a;
 
@@ -16,10 +19,20 @@ pub(crate) fn toggle_mask(bytes: &[u8]) -> Vec<u8> {
     bytes.iter().map(|byte| byte ^ MASK).collect()
 }
 
-/// Returns the header in `block`, if that starts a copy of the batch at `batch_offset`.
-pub(crate) fn parse_header(block: &[u8], tag: SegmentTag, batch_offset: u32) -> Option<BatchHeader> {
+/// If `block` starts a copy of a batch at one of `batch_offsets`, returns that offset and the batch's header.
+pub(crate) fn parse_header(
+    block: &[u8],
+    tag: SegmentTag,
+    batch_offsets: Range<u32>,
+) -> Option<(u32, BatchHeader)> {
     let header: [u8; BATCH_HEADER_SIZE] = std::array::from_fn(|index| block[index] ^ MASK);
-    BatchHeader::parse(&header, tag, batch_offset)
+    if read_u64(&header, 0) != tag.0 {
+        return None;
+    }
+    // Only the header's checksum knows the offset.
+    batch_offsets
+        .step_by(BLOCK_SIZE)
+        .find_map(|offset| Some((offset, BatchHeader::parse(&header, tag, offset)?)))
 }
 
 /// Where the copy of `batch` goes in a file of `file_length`. It spares the sync stamp after `batch`, and

@@ -203,7 +203,7 @@ async fn the_very_last_batch_is_restored_from_its_copy_after_a_power_loss() {
 /// The batches take every position in their segments, so some leave no room for a copy. The power fails either
 /// after the last reply, or in the write of one more batch.
 #[tokio::test(start_paused = true)]
-async fn erasing_the_last_acknowledged_batch_never_shortens_the_log_silently() {
+async fn erasing_the_last_acknowledged_batches_never_shortens_the_log_silently() {
     let (mut restored_count, mut refused_count) = (0, 0);
     for seed in 0..2000 {
         let (disk, record_count) = (create_disk(seed), 1 + seed % 12);
@@ -227,6 +227,8 @@ async fn erasing_the_last_acknowledged_batch_never_shortens_the_log_silently() {
         let Appended { location, length, .. } = last.unwrap();
         let (path, start) = (get_segment_path(location.segment), location.offset as usize / 4096 * 4096);
         let mut bytes = disk.read_file(&path);
+        // Some ranges take earlier batches too.
+        let start = start.saturating_sub(seed as usize / 48 % 4 * 4096);
         bytes[start..((location.offset + length) as usize).next_multiple_of(4096)].fill(0);
         disk.write_file(&path, &bytes);
         match open_log(&disk, None) {
@@ -239,6 +241,34 @@ async fn erasing_the_last_acknowledged_batch_never_shortens_the_log_silently() {
         }
     }
     assert!(restored_count > 0 && refused_count > 0, "{restored_count} restored, {refused_count} refused");
+}
+
+/// A start that cut the log there would leave those copies for a later start to adopt, in place of newer records.
+#[tokio::test(start_paused = true)]
+async fn the_copy_of_a_later_batch_proves_the_sync_of_an_erased_marker() {
+    let (disk, path) = damage_last_batch(SimulatedDisk::crash_process).await;
+    let mut bytes = disk.read_file(&path);
+    // After the first marker and record 0: the idle marker, record 1 and its stamp.
+    bytes[2 * 4096..5 * 4096].fill(0);
+    disk.write_file(&path, &bytes);
+    assert_corrupted(&disk, &path);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_a_discarded_history_is_not_adopted() {
+    let (disk, path) = damage_last_batch(SimulatedDisk::crash_process).await;
+    let mut bytes = disk.read_file(&path);
+    let copy_start = bytes.len() - 4096;
+    let copy = bytes[copy_start..].to_vec();
+    bytes[2 * 4096..].fill(0);
+    disk.write_file(&path, &bytes);
+    // Its marker replaces the idle one, so the log ends where the copied batch was.
+    assert_eq!(open_log(&disk, None).unwrap().1, [0]);
+    disk.lose_power();
+    let mut bytes = disk.read_file(&path);
+    bytes[copy_start..].copy_from_slice(&copy);
+    disk.write_file(&path, &bytes);
+    assert_eq!(open_log(&disk, None).unwrap().1, [0]);
 }
 
 /// An open bug; see `journal/bugs/k2-damaged-last-batch-is-cut.md`.

@@ -6,8 +6,8 @@ use serde::Deserialize;
 use tokio::{sync::MutexGuard, time::sleep};
 use xalog_index::{IndexState, TableSummary};
 use xalog_log::{
-    IoAction, Log, LogError, LogPosition, Manifest, RecordBuffer, ReplicaSpace, SPARE_SEGMENT_COUNT,
-    SegmentId, SegmentPin, StoreId, metadata_file,
+    IoAction, Log, LogError, LogPosition, Manifest, RecordBuffer, ReplicaSpace, SegmentId, SegmentPin,
+    StoreId, metadata_file,
 };
 
 pub use crate::{
@@ -74,16 +74,6 @@ impl StoreView<'_> {
         self.estimate_mirror_space(&self.log.get_manifest()).is_some_and(|space| {
             space.usable_bytes < space.eventual_bytes.min(self.space.get_mirror_reserve().length)
         })
-    }
-
-    /// Whether the log lacks spare segments only until a mirror has installed its next snapshot.
-    pub(crate) fn is_mirror_space_pending(&self) -> bool {
-        let required_bytes = self.space.get_mirror_reserve().spare_segment_floor
-            + SPARE_SEGMENT_COUNT * self.log.get_target_segment_size();
-        self.log.is_out_of_space()
-            && !self.space.is_full()
-            && (self.estimate_mirror_space(&self.log.get_manifest()))
-                .is_some_and(|space| !space.has_snapshot_failed && space.eventual_bytes >= required_bytes)
     }
 
     fn can_mirrors_follow_cleaner(&self) -> bool {

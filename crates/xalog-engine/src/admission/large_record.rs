@@ -17,6 +17,7 @@ impl Node {
         };
         let mut admitted_bytes = 0;
         loop {
+            self.admit_record_on_mirrors(record_bytes).await?;
             self.space.check_write(&self.log, kind)?;
             let pending_bytes = self.log.get_pending_bytes();
             let is_covered = self.space.covers_write(pending_bytes + record_bytes);

@@ -4,6 +4,7 @@
 mod fair_queue;
 mod large_record;
 mod memory;
+mod mirror_space;
 mod queue;
 mod requests;
 mod write_rate;

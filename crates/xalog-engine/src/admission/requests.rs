@@ -2,16 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{Instant, sleep};
 use xalog_proto::ExecuteRequest;
 
 use super::{queue::AdmissionTicket, write_rate::Backlog};
 use crate::{
-    mirroring::MIRROR_SPACE_POLL_INTERVAL, node::Node, operations::estimate_request_memory,
-    reads::ReadPriority, request_error::RequestError, tuning::COMPACTION_PRESSURE_STEP,
+    node::Node, operations::estimate_request_memory, reads::ReadPriority, request_error::RequestError,
+    tuning::COMPACTION_PRESSURE_STEP,
 };
-
-const MAX_MIRROR_SPACE_WAIT: Duration = Duration::from_secs(10);
 
 impl Node {
     pub fn start_admission(self: &Arc<Self>) {
@@ -44,20 +41,9 @@ impl Node {
                 .await?;
         }
         if self.log.is_out_of_space() {
-            Box::pin(self.wait_for_mirror_space(remaining_time)).await;
+            Box::pin(self.wait_for_spare_segments_on_mirrors(remaining_time)).await;
         }
         Ok(ReadPriority::Unadmitted(ticket))
-    }
-
-    /// A late snapshot delays a branch, because `STORAGE_FULL` would ask for an operator who has nothing to do.
-    async fn wait_for_mirror_space(&self, remaining_time: Option<Duration>) {
-        let deadline = Instant::now() + remaining_time.unwrap_or(Duration::MAX).min(MAX_MIRROR_SPACE_WAIT);
-        while Instant::now() < deadline
-            && !self.lifetime.is_stopped()
-            && self.get_store_view().is_mirror_space_pending()
-        {
-            sleep(MIRROR_SPACE_POLL_INTERVAL).await;
-        }
     }
 
     async fn wait_for_write_rate(

@@ -3,6 +3,7 @@
 
 mod closed_store;
 mod inode_reserve;
+mod mirrors;
 mod needs;
 mod peak_size;
 mod reserve;
@@ -19,7 +20,6 @@ use std::{
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use xalog_log::{Log, LogError, SegmentId};
 use xalog_proto::{ErrorCode, RollbackCondition};
@@ -27,12 +27,13 @@ use xalog_proto::{ErrorCode, RollbackCondition};
 pub use self::{
     closed_store::{FollowerReserve, use_reserve},
     inode_reserve::INODE_RESERVE_DIRECTORY_NAME,
+    mirrors::{MirrorReserve, refuse_for_mirrors},
     needs::{SpaceNeeds, estimate_vote_bytes},
     reserve::{RESERVE_FILE_NAME, Reserve},
     reserved_file_system::ReservedFileSystem,
     write_kind::WriteKind,
 };
-use self::{inode_reserve::RESERVED_INODE_COUNT, peak_size::PeakSize};
+use self::{inode_reserve::RESERVED_INODE_COUNT, mirrors::limit_log_to_mirrors, peak_size::PeakSize};
 use crate::{request_error::RequestError, store_view::StoreView};
 
 /// Smaller records rely on the spare segments and on the usual size of the reserve.
@@ -60,14 +61,6 @@ pub fn compute_cleaning_margin(log: &Log) -> u64 {
 
 fn get_rollback_limit(log: &Log) -> u64 {
     log.get_target_segment_size() / SEGMENT_BYTES_PER_RESERVE_ROLLBACK
-}
-
-/// What the node asks each mirror to set aside. A mirror receives every file that the node writes, so it needs the same.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct MirrorReserve {
-    pub length: u64,
-    /// The bytes that must stay available after the mirror allocates a spare segment.
-    pub spare_segment_floor: u64,
 }
 
 pub struct DiskSpace {
@@ -259,8 +252,7 @@ impl DiskSpace {
             return RequestError::new(ErrorCode::StorageFull, message);
         }
         if !self.is_full() && (self.is_space_urgent() || self.are_mirrors_limiting.load(Relaxed)) {
-            let message = "the volume of every mirror is nearly full; free some space there or delete rows";
-            return RequestError::new(ErrorCode::StorageFull, message);
+            return refuse_for_mirrors();
         }
         let message = format!(
             "the volume is nearly full: {} bytes were free at the last check, and new values need more than {}; \
@@ -368,22 +360,6 @@ impl DiskSpace {
         }
     }
 
-    /// Applies `floor` to the mirror that has the most space. Returns its usable bytes now and after its next
-    /// snapshot, or `u64::MAX` without mirrors.
-    fn limit_log_to_mirrors(&self, store: StoreView<'_>, floor: u64, segment_size: u64) -> (u64, u64) {
-        let manifest = store.log.get_manifest();
-        let Some(space) = store.estimate_mirror_space(&manifest) else {
-            store.log.limit_spare_segments(u64::MAX);
-            return (u64::MAX, u64::MAX);
-        };
-        let spare_count = space.usable_bytes.saturating_sub(floor) / segment_size;
-        store.log.limit_spare_segments(manifest.next_head_number + spare_count);
-        if space.has_snapshot_failed && spare_count == 0 {
-            self.record_failed_work();
-        }
-        (space.usable_bytes, space.eventual_bytes)
-    }
-
     /// New values are admitted while the reserve is complete and the headroom is free beside it.
     /// `needs_deletes` says that nothing can be cleaned or merged before more rows are deleted.
     pub fn update_state(
@@ -409,27 +385,34 @@ impl DiskSpace {
         let floor = if needs_deletes { needs.get_cleaning_floor() } else { needs.get_spare_segment_floor() };
         log.set_free_space_floor(if lacks_inodes && !needs_deletes { u64::MAX / 2 } else { floor });
         self.spare_segment_floor.store(floor, Relaxed);
-        let (mirror_bytes, eventual_mirror_bytes) = self.limit_log_to_mirrors(store, floor, segment_size);
+        // Read first, so that a record that is synced meanwhile counts twice and is never missed.
+        let pending_bytes = log.get_pending_bytes();
+        let mirror_space = limit_log_to_mirrors(store, floor, segment_size);
+        let (mirror_bytes, eventual_mirror_bytes) = (mirror_space.usable_bytes, mirror_space.eventual_bytes);
+        if mirror_space.has_snapshot_failed && mirror_bytes < floor + segment_size {
+            self.record_failed_work();
+        }
         let least_free_bytes = available_bytes.min(eventual_mirror_bytes.saturating_sub(reserve_size));
         log.limit_segment_size(least_free_bytes / SEGMENTS_PER_FREE_SPACE);
         let missing_bytes = self.reserve.get_missing_bytes();
         let required_bytes = missing_bytes + required_headroom;
         self.available_bytes.store(available_bytes, Relaxed);
         self.required_bytes.store(required_bytes, Relaxed);
-        let usable_bytes = self.measure_usable_bytes()?.saturating_sub(log.get_pending_bytes());
+        let usable_bytes = self.measure_usable_bytes()?.saturating_sub(pending_bytes);
         // A mirror does no work of its own beside its reserve, and needs less headroom. A late snapshot refuses no value.
         let mirror_bytes_for_values = eventual_mirror_bytes.saturating_sub(reserve_size + headroom / 4);
         self.mirror_bytes_for_values.store(mirror_bytes_for_values, Relaxed);
         self.are_mirrors_low.store(mirror_bytes_for_values == 0 || mirror_bytes < reserve_size, Relaxed);
-        let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(log.get_pending_bytes()));
+        let least_bytes = usable_bytes.min(mirror_bytes.saturating_sub(pending_bytes));
         let value_bytes = usable_bytes.saturating_sub(reserve_size.max(self.reserve.get_length()) + headroom);
-        self.are_mirrors_limiting.store(mirror_bytes_for_values < value_bytes, Relaxed);
+        // Records must fit before that snapshot too: in a spare segment, and above the floor.
+        let mirror_value_bytes = mirror_bytes_for_values
+            .min(mirror_bytes.saturating_sub(floor).saturating_add(segment_size))
+            .saturating_sub(pending_bytes);
+        self.are_mirrors_limiting.store(mirror_value_bytes < value_bytes, Relaxed);
         let has_inodes = missing_inode_count <= RESERVED_INODE_COUNT / 4;
         for (kind, limit) in [
-            (
-                WriteKind::StoresValues,
-                value_bytes.min(mirror_bytes_for_values.saturating_sub(log.get_pending_bytes())),
-            ),
+            (WriteKind::StoresValues, value_bytes.min(mirror_value_bytes)),
             (
                 WriteKind::FreesNothing,
                 if has_inodes { least_bytes.saturating_sub(reserve_size - segment_size) } else { 0 },

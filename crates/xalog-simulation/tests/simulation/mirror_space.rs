@@ -402,6 +402,28 @@ fn scattered_deletes_free_a_mirror_that_fast_writes_have_filled() {
 }
 
 #[test]
+fn a_large_record_waits_until_the_mirror_has_removed_the_segments_that_the_node_has_freed() {
+    build_runtime().block_on(async {
+        let setup = Setup::start(1, 8 * CAPACITY).await;
+        let engine = setup.get_engine();
+        let row_count = fill_with_rows(engine, 7000).await;
+        setup.network.state.lock().file_delay = Duration::from_secs(1);
+        let deletes = (0..row_count).map(|key| build_delete(&key.to_be_bytes())).collect();
+        assert!(try_commit_all(engine, "delete".into(), deletes).await);
+        for number in 0..3 {
+            let start_time = Instant::now();
+            let keys = (0..2).map(|index| format!("large{number}/{index}"));
+            let puts: Vec<_> = keys.map(|key| build_put(key.as_bytes(), &[1; 1 << 20])).collect();
+            while !try_commit_all(engine, format!("{number}/{:?}", start_time.elapsed()), puts.clone()).await
+            {
+                assert!(start_time.elapsed() < DEADLOCK_TIMEOUT, "{:?}", engine.get_status());
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    });
+}
+
+#[test]
 fn conditional_rollbacks_of_unknown_xids_leave_the_only_mirror_room_for_decisions() {
     for condition in [RollbackCondition::UnlessFenced, RollbackCondition::UnlessVoted] {
         build_runtime().block_on(async {

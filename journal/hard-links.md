@@ -28,4 +28,4 @@ the link check. The fourth, for backups, passed on the released build too: an up
 
 ## Limits
 
-A node stops if it has no space for the copy. The simulated disk has no hard links, so no test covers a power loss during one.
+The writer thread waits if it has no space for the copy. The simulated disk has no hard links, so no test covers a power loss during one.

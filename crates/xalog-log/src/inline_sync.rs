@@ -95,6 +95,12 @@ impl Shared {
         state.next_sync_time = (state.next_sync_time + self.sync_interval).max(Instant::now());
         let mut head = state.head.take().expect("head_extent describes an open file");
         drop(state);
+        if head.is_hard_linked(self) {
+            // Its copy may have to wait for space.
+            let mut state = self.state.lock();
+            (state.head, state.handed_batch) = (Some(head), Some((batch, last_sequence)));
+            return self.writer_signal.notify_one();
+        }
         let write = write_batch(self, &mut head, batch, last_sequence, true);
         let result = write.now_or_never().expect("an inline write has nothing to wait for");
         let mut state = self.state.lock();

@@ -18,7 +18,7 @@ use tokio::{
 use xalog_platform::prefetch::prefetch_for_write;
 
 use crate::{
-    batch::BLOCK_SIZE,
+    batch::{BLOCK_SIZE, BatchBuilder},
     directory::LogDirectory,
     epoch_rounds::EpochRounds,
     error::LogError,
@@ -67,6 +67,8 @@ pub(crate) struct WriterState {
     pub is_writer_idle: bool,
     /// The writer thread or a waiter has taken a batch. Only one may.
     pub is_writing: bool,
+    /// A batch that a waiter has taken and left to the writer thread, with its last sequence number.
+    pub handed_batch: Option<(BatchBuilder, u64)>,
     /// An inline write failed, so nothing more may be written.
     pub has_failed: bool,
     /// The file of the last batch, while nobody is writing.
@@ -185,6 +187,7 @@ impl Log {
                 pending_bytes: 0,
                 is_writer_idle: false,
                 is_writing: false,
+                handed_batch: None,
                 has_failed: false,
                 head: None,
                 head_extent: (end.next_batch.segment, 0),

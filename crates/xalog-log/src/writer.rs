@@ -51,6 +51,11 @@ impl HeadFile {
         })
     }
 
+    /// Checked before each write, which would change the other name's file too.
+    pub fn is_hard_linked(&self, shared: &Shared) -> bool {
+        shared.directory.environment.file_system.is_hard_linked(&self.path)
+    }
+
     fn write_bytes(&mut self, bytes: &[u8], offset: u32) -> io::Result<()> {
         let Some(Range { start, end }) = self.staged_range.take() else {
             return self.file.write_at(bytes, offset.into());
@@ -115,7 +120,9 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
             if is_closing && state.is_marker_due() && state.queue.is_empty() {
                 state.queue.close_batch(false, |segment| shared.get_segment_length(segment));
             }
-            let next_batch = if !state.can_begin_write() {
+            let next_batch = if state.handed_batch.is_some() {
+                state.handed_batch.take()
+            } else if !state.can_begin_write() {
                 None
             } else if shared.is_left_to_waiters(&state) {
                 shared.hand_over(&state);
@@ -136,6 +143,9 @@ async fn run_writer(shared: &Shared) -> Result<(), LogError> {
             Some(head) => head,
             None => open_next_head(shared, &mut batch).await?,
         };
+        if head.is_hard_linked(shared) {
+            head = HeadFile { copy_range: head.copy_range, ..open_head(shared, head.segment).await? };
+        }
         // After an error `is_writing` stays set, so no waiter writes either.
         write_batch(shared, &mut head, batch, last_sequence, false).await?;
         shared.state.lock().end_write(head);
@@ -195,7 +205,29 @@ async fn open_next_head(shared: &Shared, batch: &mut BatchBuilder) -> Result<Hea
         shared.directory.environment.scheduler.spawn_blocking(Box::new(job));
     }
     let staged_range = batch.staged_payload.clone().filter(|_| is_staged).map(|(range, _)| range);
-    Ok(HeadFile { staged_range, ..HeadFile::open(shared, segment)? })
+    Ok(HeadFile { staged_range, ..open_head(shared, segment).await? })
+}
+
+/// Waits for the space to copy a hard-linked file. A copy that lacks it has no effect.
+async fn open_head(shared: &Shared, segment: SegmentId) -> Result<HeadFile, LogError> {
+    let mut has_waited = false;
+    loop {
+        match HeadFile::open(shared, segment) {
+            Err(error) if error.is_storage_full() && !shared.is_closing() => {
+                if !mem::replace(&mut has_waited, true) {
+                    tracing::error!(%error, "the log waits for free space to copy a hard-linked segment");
+                }
+                shared.is_out_of_space.store(true, Ordering::Relaxed);
+                sleep(TIMER_INTERVAL).await;
+            }
+            result => {
+                if has_waited {
+                    shared.allocator_signal.notify_one();
+                }
+                return result;
+            }
+        }
+    }
 }
 
 /// Reserves the space first, so that a full volume delays the batch and cannot fail its write.
@@ -223,9 +255,6 @@ pub(crate) async fn write_batch(
     last_sequence: u64,
     is_inline: bool,
 ) -> Result<(), LogError> {
-    if shared.directory.environment.file_system.is_hard_linked(&head.path) {
-        *head = HeadFile::open(shared, head.segment)?;
-    }
     let yield_at =
         |point| OptionFuture::from((!is_inline).then(|| shared.directory.environment.yield_at(point)));
     let (offset, body_length, end_offset) =

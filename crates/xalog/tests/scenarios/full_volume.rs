@@ -453,10 +453,8 @@ async fn a_store_with_a_hard_linked_copy_starts_on_a_full_volume() {
     commit_branches(&setup.node.create_client(), &setup.in_doubt_names[..10]).await;
 }
 
-/// An open bug: see `journal/bugs/k48-no-space-to-copy-linked-head.md`.
 #[tokio::test]
 #[ignore = "needs root"]
-#[should_panic(expected = "the node has exited")]
 async fn a_node_without_a_reserve_waits_for_the_space_to_copy_a_hard_linked_head() {
     let setup = Setup::start(FileSystemType::Ext4, Load::new(1, 1000, 1)).await;
     let client = setup.node.connect_fail_fast_client().await;
@@ -465,10 +463,20 @@ async fn a_node_without_a_reserve_waits_for_the_space_to_copy_a_hard_linked_head
     setup.allocate_free_space();
     fs::rename(reserve_path, setup.node.volume.get_directory().join("taken")).unwrap();
     let head_path = setup.node.process.data_directory.join("log/head-000000000000.segment");
-    fs::hard_link(head_path, setup.node.volume.get_directory().join("link")).unwrap();
-    let commit = client.commit(create_commit(&setup.in_doubt_names[0]));
-    let result = tokio::time::timeout(LONG_TIMEOUT, commit).await;
-    assert!(!matches!(result, Ok(Err(_))), "the node has exited: {result:?}");
+    let link_path = setup.node.volume.get_directory().join("link");
+    fs::hard_link(head_path, &link_path).unwrap();
+    let free_space = async {
+        let has_failed_copy =
+            async || setup.node.process.read_log_tail().contains("head-000000000000.segment");
+        wait_until("the copy lacks space", has_failed_copy).await;
+        let linked_bytes = fs::read(&link_path).unwrap();
+        fs::remove_file(setup.get_filler_path()).unwrap();
+        linked_bytes
+    };
+    let (result, linked_bytes) =
+        tokio::join!(client.commit(create_commit(&setup.in_doubt_names[0])), free_space);
+    result.unwrap();
+    assert!(fs::read(&link_path).unwrap() == linked_bytes, "the other link has changed");
 }
 
 #[tokio::test]
@@ -512,6 +520,31 @@ async fn a_full_btrfs_volume_is_announced_as_unsupported_and_loses_nothing() {
     assert_eq!(list_in_doubt(&client).await.len(), IN_DOUBT_COUNT / 2);
     commit_branches(&client, &setup.in_doubt_names).await;
     assert_rows(&client, &get_named_rows(&setup.in_doubt_names)).await;
+}
+
+/// An open bug: see `journal/bugs/k30-copy-on-write-volume-stops-decisions.md`.
+#[tokio::test]
+#[ignore = "needs root"]
+#[should_panic(expected = "a decision is not served")]
+async fn decisions_are_served_on_a_full_btrfs_volume_with_a_snapshot() {
+    let _permit = acquire_large_test_permit().await;
+    let setup = Setup::start(FileSystemType::Btrfs, Load::new(1, 1000, 1)).await;
+    let client = setup.node.connect_fail_fast_client().await;
+    // As a snapshot does, the copy shares the blocks of the spare segments and of the reserve.
+    let mut command = Command::new("cp");
+    command.args(["--recursive", "--reflink=always"]).arg(&setup.node.process.data_directory.join("reserve"));
+    let log_entries = fs::read_dir(setup.node.process.data_directory.join("log")).unwrap();
+    let segment_paths = log_entries.map(|entry| entry.unwrap().path());
+    command
+        .args(segment_paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment")));
+    let copy_directory = setup.node.volume.get_directory().join("snapshot");
+    fs::create_dir(&copy_directory).unwrap();
+    run_command(command.arg(copy_directory)).unwrap();
+    setup.allocate_free_space();
+    for name in &setup.in_doubt_names {
+        let result = tokio::time::timeout(LONG_TIMEOUT, client.commit(create_commit(name))).await;
+        assert!(matches!(result, Ok(Ok(_))), "a decision is not served: {result:?}");
+    }
 }
 
 /// Makes each scenario a test on each supported file system.

@@ -40,7 +40,7 @@ pub use entry::{Entry, Value};
 pub use index::{Generation, Index, IndexStatistics};
 pub use key::{Key, hash_key, set_hash_seed};
 pub use relocation::Replacement;
-pub use repair::RepairPlan;
+pub use repair::{RepairPlan, TableRewrite};
 pub use scan::{ScanPage, ScanWitness};
 pub use shard::{KeyUse, MAX_PREFETCHED_KEY_COUNT};
 pub use state::{IndexState, PinnedState};

@@ -3,7 +3,7 @@
 //! The first read that finds damage marks its table. The table's other blocks stay readable, but no merge
 //! reads it, and no merge of newer runs drops a tombstone in its key range.
 
-use std::{mem, ops::Range, sync::Arc, thread};
+use std::{collections::BTreeSet, mem, ops::Range, sync::Arc, thread};
 
 use xalog_platform::file_system::ReadMode;
 
@@ -21,8 +21,8 @@ use crate::{
 /// The damaged tables, and the keys whose entries they have lost.
 #[derive(Default)]
 pub struct RepairPlan {
-    /// Newest run first.
-    table_numbers: Vec<u64>,
+    /// Each table's number and lost ranges, newest run first.
+    tables: Vec<(u64, Vec<Range<Key>>)>,
     /// Disjoint, and in key order.
     lost_ranges: Vec<Range<Key>>,
 }
@@ -42,9 +42,28 @@ impl RepairPlan {
         !self.lost_ranges.is_empty()
     }
 
-    fn add_table(&mut self, number: u64, mut lost_ranges: Vec<Range<Key>>) {
-        self.table_numbers.push(number);
-        self.lost_ranges.append(&mut lost_ranges);
+    pub fn list_table_numbers(&self) -> Vec<u64> {
+        self.tables.iter().map(|(number, _)| *number).collect()
+    }
+
+    /// The lost keys within `part`, for [`TableRewrite::add_part`].
+    pub fn select_keys(&self, part: &Range<Key>) -> Self {
+        let lost_ranges = self.lost_ranges.iter().filter_map(|range| intersect_ranges(range, part)).collect();
+        Self { tables: Vec::new(), lost_ranges }
+    }
+
+    /// The plan for the first `table_count` tables that this one rewrites. None of them depends on the others.
+    pub fn take_oldest_tables(mut self, table_count: usize) -> Self {
+        let mut plan = Self::default();
+        for (number, lost_ranges) in self.tables.split_off(self.tables.len().saturating_sub(table_count)) {
+            plan.add_table(number, lost_ranges);
+        }
+        plan
+    }
+
+    fn add_table(&mut self, number: u64, lost_ranges: Vec<Range<Key>>) {
+        self.lost_ranges.extend_from_slice(&lost_ranges);
+        self.tables.push((number, lost_ranges));
         self.lost_ranges.sort_by(|left, right| left.start.cmp(&right.start));
         self.lost_ranges.dedup_by(|next, previous| {
             let is_adjacent = next.start <= previous.end;
@@ -54,6 +73,11 @@ impl RepairPlan {
             is_adjacent
         });
     }
+}
+
+fn intersect_ranges(first: &Range<Key>, second: &Range<Key>) -> Option<Range<Key>> {
+    let range = (&first.start).max(&second.start).clone()..(&first.end).min(&second.end).clone();
+    (!range.is_empty()).then_some(range)
 }
 
 fn seek_range<'a>(
@@ -87,6 +111,63 @@ fn write_differences(
     }
 }
 
+/// The replacement of one damaged table. It may be written in parts, each from a source of only that part's keys.
+pub struct TableRewrite<'a> {
+    index: &'a Index,
+    table: Table,
+    older_runs: Vec<Run>,
+    writer: RunWriter<'a>,
+}
+
+impl TableRewrite<'_> {
+    fn get_key_range(&self) -> Range<Key> {
+        self.table.first_key.clone()..Direction::Ascending.get_bound_after(&self.table.last_key)
+    }
+
+    /// Divides the table's key range into up to `part_count` parts, in which about equally many other tables start.
+    pub fn list_parts(&self, part_count: usize) -> Vec<Range<Key>> {
+        let (range, snapshot) = (self.get_key_range(), self.index.snapshot.load());
+        let first_keys = snapshot.list_tables().map(|table| &table.first_key);
+        let start_keys =
+            BTreeSet::from_iter(first_keys.filter(|key| range.contains(key)).chain([&range.start]));
+        let step = start_keys.len().div_ceil(part_count);
+        let bounds: Vec<_> = start_keys.into_iter().step_by(step).chain([&range.end]).collect();
+        bounds.windows(2).map(|pair| pair[0].clone()..pair[1].clone()).collect()
+    }
+
+    /// Parts come in key order. `source` is as for [`Index::repair_tables`], and of the same moment for all parts.
+    pub fn add_part(
+        &mut self,
+        part: &Range<Key>,
+        plan: &RepairPlan,
+        source: &Index,
+        version: u64,
+    ) -> Result<(), IndexError> {
+        let (storage, source_snapshot) = (&self.index.storage, source.snapshot.load_full());
+        let tombstone = Entry { version, value: Value::Tombstone };
+        self.table.visit_items(storage, |item| match item {
+            TableItem::Entry(key, entry) => {
+                let is_in_part = (&part.start[..]..&part.end[..]).contains(&key);
+                if is_in_part { self.writer.add(&key.into(), &entry) } else { Ok(()) }
+            }
+            TableItem::Damage(range, error) => {
+                let Some(range) = intersect_ranges(&range, part) else { return Ok(()) };
+                let covers_range = |lost: &&Range<Key>| lost.start <= range.start && range.end <= lost.end;
+                plan.find_range(&range.start).filter(covers_range).ok_or(error)?;
+                let expected = seek_range(&source.storage, source_snapshot.list_runs(), &range)?;
+                let older = seek_range(storage, &self.older_runs, &range)?;
+                write_differences(expected, older, &range.end, tombstone, &mut self.writer)
+            }
+        })
+    }
+
+    /// Must follow the last part.
+    pub fn finish(self) -> Result<(), IndexError> {
+        self.index.replace_table(self.table.file.metadata.number, &self.writer.finish()?);
+        Ok(())
+    }
+}
+
 impl Index {
     /// Finds all damage in the marked tables, and in the older tables that their repair needs.
     pub fn plan_repair(&self) -> Result<RepairPlan, IndexError> {
@@ -117,27 +198,19 @@ impl Index {
     /// Rewrites the tables of `plan`. For the lost keys, `source` must have the entries that were current
     /// at one moment after [`Self::plan_repair`] returned. Absent keys get tombstones of `version`.
     pub fn repair_tables(&self, plan: &RepairPlan, source: &Self, version: u64) -> Result<(), IndexError> {
-        let source_snapshot = source.snapshot.load_full();
-        let tombstone = Entry { version, value: Value::Tombstone };
         // Oldest first, because each rewrite reads the older runs.
-        for &number in plan.table_numbers.iter().rev().take_while(|_| !self.is_stopped()) {
-            let Some((table, older_runs)) = self.wait_for_unclaimed_table(number) else { continue };
-            let mut writer = RunWriter::new(&self.storage);
-            table.visit_items(&self.storage, |item| match item {
-                TableItem::Entry(key, entry) => writer.add(&key.into(), &entry),
-                TableItem::Damage(range, _) if range.is_empty() => Ok(()),
-                TableItem::Damage(range, error) => {
-                    let covers_range =
-                        |lost: &&Range<Key>| lost.start <= range.start && range.end <= lost.end;
-                    plan.find_range(&range.start).filter(covers_range).ok_or(error)?;
-                    let expected = seek_range(&source.storage, source_snapshot.list_runs(), &range)?;
-                    let older = seek_range(&self.storage, &older_runs, &range)?;
-                    write_differences(expected, older, &range.end, tombstone, &mut writer)
-                }
-            })?;
-            self.replace_table(number, &writer.finish()?);
+        for &(number, _) in plan.tables.iter().rev().take_while(|_| !self.is_stopped()) {
+            let Some(mut rewrite) = self.start_rewrite(number) else { continue };
+            rewrite.add_part(&rewrite.get_key_range(), plan, source, version)?;
+            rewrite.finish()?;
         }
         Ok(())
+    }
+
+    /// Returns `None` if the index no longer has the marked table `number`.
+    pub fn start_rewrite(&self, number: u64) -> Option<TableRewrite<'_>> {
+        let (table, older_runs) = self.wait_for_unclaimed_table(number)?;
+        Some(TableRewrite { index: self, table, older_runs, writer: RunWriter::new(&self.storage) })
     }
 
     /// Replaces the marked table `number` with a file of `bytes`, or fails with [`IndexError::Damaged`]

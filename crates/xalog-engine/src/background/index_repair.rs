@@ -121,7 +121,7 @@ impl IndexRepair {
         report_error: impl Fn(StoreError),
     ) {
         store.environment.scheduler.set_worker_priority(ThreadPriority::Background);
-        let (index, mut retry_delay) = (&store.state.index, None);
+        let (index, mut retry_delay, mut size) = (&store.state.index, None, RepairSize::WHOLE);
         loop {
             if let Err(error) =
                 remove_temporary_tables(&*store.environment.file_system, &checkpointer.index_directory)
@@ -132,6 +132,7 @@ impl IndexRepair {
                 sleep(delay).await;
             }
             while index.get_statistics().damaged_table_count == 0 {
+                size = RepairSize::WHOLE;
                 self.trigger.wait_for_wake_or_timeout().await;
             }
             for table in list_damaged_tables(index) {
@@ -144,7 +145,7 @@ impl IndexRepair {
                 }
             }
             let start_time = Instant::now();
-            let result = repair_from_log(store, checkpointer, cleaner).await;
+            let result = repair_from_log(store, checkpointer, cleaner, &mut size).await;
             if store.check_running().is_err() {
                 return;
             }
@@ -198,13 +199,50 @@ fn remove_temporary_tables(file_system: &dyn FileSystem, index_directory: &Path)
     Ok(())
 }
 
+/// How much one attempt repairs, so that its sort fits on the volume. Each part of a table reads the whole log.
+struct RepairSize {
+    max_table_count: usize,
+    /// Above 1 only for a single table. One of a recent run may span every key of the store.
+    part_count: usize,
+    /// The usable space at the start of the latest attempt that did not fit.
+    insufficient_bytes: u64,
+}
+
+impl RepairSize {
+    const WHOLE: Self = Self { max_table_count: usize::MAX, part_count: 1, insufficient_bytes: 0 };
+}
+
+/// Halves `size` if the volume has no room for it.
 async fn repair_from_log(
     store: StoreView<'_>,
     checkpointer: &Checkpointer,
     cleaner: &Cleaner,
+    size: &mut RepairSize,
 ) -> Result<(), StoreError> {
-    let index = &store.state.index;
-    let plan = index.plan_repair()?;
+    let usable_bytes = store.space.measure_usable_bytes()?;
+    if usable_bytes / 2 > size.insufficient_bytes {
+        *size = RepairSize::WHOLE;
+    }
+    let plan = store.state.index.plan_repair()?.take_oldest_tables(size.max_table_count);
+    let result = run_repair_plan(store, checkpointer, cleaner, &plan, size.part_count).await;
+    if result.as_ref().is_err_and(StoreError::is_storage_full) {
+        let table_count = plan.list_table_numbers().len();
+        *size = RepairSize {
+            max_table_count: table_count.div_ceil(2).max(1),
+            part_count: if table_count > 1 { 1 } else { size.part_count.saturating_mul(2) },
+            insufficient_bytes: usable_bytes,
+        };
+    }
+    result
+}
+
+async fn run_repair_plan(
+    store: StoreView<'_>,
+    checkpointer: &Checkpointer,
+    cleaner: &Cleaner,
+    plan: &RepairPlan,
+    part_count: usize,
+) -> Result<(), StoreError> {
     store.environment.yield_at("repair.after_plan").await;
     // A pass could remove a segment that the repair has read, or drop a tombstone that it has not.
     let _pause_guard = cleaner.pause_for_repair().await;
@@ -213,11 +251,21 @@ async fn repair_from_log(
     checkpointer.trigger.request_run().await?;
     let end = checkpointer.get_published().position.expect("a checkpoint was just published");
     store.environment.yield_at("repair.after_checkpoint").await;
-    let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end).await?;
+    if let (&[number], 2..) = (&plan.list_table_numbers()[..], part_count) {
+        let Some(mut rewrite) = store.state.index.start_rewrite(number) else { return Ok(()) };
+        for part in rewrite.list_parts(part_count) {
+            let plan = plan.select_keys(&part);
+            let source = read_lost_entries(store, &checkpointer.index_directory, &plan, end).await?;
+            rewrite.add_part(&part, &plan, &source, end.sequence)?;
+        }
+        store.state.segments.lock().forget_liveness();
+        return Ok(rewrite.finish()?);
+    }
+    let source = read_lost_entries(store, &checkpointer.index_directory, plan, end).await?;
     store.environment.yield_at("repair.after_sort").await;
     // The new tables may point at another copy of a value than the lost entries did.
     store.state.segments.lock().forget_liveness();
-    Ok(index.repair_tables(&plan, &source, end.sequence)?)
+    Ok(store.state.index.repair_tables(plan, &source, end.sequence)?)
 }
 
 /// Returns a temporary index of the lost keys of `plan`, as of the record at `end`.

@@ -1,6 +1,6 @@
 //! The reserve provides for all admitted work, and is not spent by work that frees nothing.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use tokio::time::{Instant, sleep, timeout};
 use xalog_engine::EngineOptions;
@@ -17,8 +17,12 @@ use crate::support::*;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 const RESERVE_PATH: &str = "/data/reserve";
 
+fn get_options() -> EngineOptions {
+    EngineOptions { segment_size: 128 << 10, ..get_small_options() }
+}
+
 fn create_node(capacity: u64) -> TestNode {
-    let node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
+    let node = TestNode::create(get_options());
     node.disk.set_capacity(capacity);
     node
 }
@@ -269,23 +273,47 @@ fn a_file_replacement_that_lacks_space_frees_what_it_has_written() {
     assert_eq!((disk.list_files("/"), disk.get_used_bytes()), (Vec::new(), 0));
 }
 
-/// An open bug: see `journal/bugs/k27-index-repair-needs-free-space.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the index is still damaged")]
-async fn a_lost_index_is_repaired_on_a_full_volume() {
-    let node = create_node(12 << 20);
-    let create_puts = |number| list_long_keys(number, 20).map(|key| put(&key, "")).collect();
-    start_until_refused(&node, "fill", Commit, 0, create_puts).await;
+/// Fills the volume with long keys, and destroys the content of every table. The files keep their space.
+async fn check_index_repair(list_keys: impl Fn(usize) -> Vec<String>) {
+    let node = create_node(6 << 20);
+    let create_puts = |number| list_keys(number).iter().map(|key| put(key, "")).collect();
+    let branch_count = start_until_refused(&node, "fill", Commit, 0, create_puts).await.len();
+    node.engine.write_checkpoint().await.unwrap();
+    let keys = BTreeSet::from_iter((0..branch_count).flat_map(list_keys));
+    // The table of their tombstones spans every key.
+    let deleted_keys: Vec<_> = keys.iter().step_by(keys.len() / 4).chain(keys.last()).collect();
+    node.start("delete", deleted_keys.iter().map(|key| delete(key)).collect(), Commit).await.unwrap();
     node.engine.write_checkpoint().await.unwrap();
     node.engine.close().await;
-    let paths = node.disk.list_files("/data/index").into_iter().filter(|path| !path.ends_with("checkpoint"));
-    paths.for_each(|path| node.disk.delete_file(path));
-    node.disk.lose_power();
-    // As if the damaged tables had kept their space.
+    for path in node.disk.list_files("/data/index") {
+        if path.extension().is_some_and(|extension| extension == "table") {
+            node.disk.write_file(&path, &vec![0; node.disk.read_file(&path).len()]);
+        }
+    }
     node.disk.take_free_space();
-    let node = node.lose_power().await;
+    // Its open files would keep their blocks.
+    let disk = node.disk.clone();
+    drop(node);
+    // The simulated reserve would not survive a power loss.
+    let node = TestNode::open(disk, get_options());
     sleep(REQUEST_TIMEOUT).await;
-    assert_eq!(node.engine.get_status().index.damaged_table_count, 0, "the index is still damaged");
+    let status = node.engine.get_status();
+    assert_eq!(status.index.damaged_table_count, 0, "the index is still damaged: {status:?}");
+    assert!(status.index_repair_count > 0);
+    for key in &keys {
+        assert_eq!(node.read_value(key).await, (!deleted_keys.contains(&key)).then(Vec::new));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_index_of_ascending_keys_is_repaired_on_a_full_volume() {
+    check_index_repair(|number| list_long_keys(100_000 + number, 20).collect()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_index_of_scattered_keys_is_repaired_on_a_full_volume() {
+    check_index_repair(|number| (0..20).flat_map(|index| list_long_keys(index * 1000 + number, 1)).collect())
+        .await;
 }
 
 /// An open bug: see `journal/bugs/k28-another-process-takes-the-reserve.md`.

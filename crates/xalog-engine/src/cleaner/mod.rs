@@ -196,7 +196,7 @@ impl Cleaner {
         let result = plan.run_sweep(store, checkpointer).await;
         *self.last_sweep_times.lock() = Some(start_time..Instant::now());
         let mut table = store.state.segments.lock();
-        plan.targets.iter().for_each(|target| table.release_segment(target.segment));
+        plan.list_claimed_segments().for_each(|segment| table.release_segment(segment));
         result.inspect(|()| store.counters.add_index_sweep())
     }
 

@@ -32,14 +32,15 @@ pub enum Work<P = PassPlan> {
     Sweep(SweepPlan),
 }
 
-/// Returns the cleanable segments by descending dead share, the value for [`Policy::space`], and the dead bytes
-/// of busy segments.
+/// Returns the cleanable segments by descending dead share, the damaged ones, the value for [`Policy::space`], and
+/// the dead bytes of busy segments.
 fn list_candidates(
     table: &SegmentTable,
     manifest: &Manifest,
     filter: &OutcomeFilter,
     first_replayed: SegmentId,
-) -> (Vec<Candidate>, SpaceUsage, u64) {
+) -> (Vec<Candidate>, Vec<Candidate>, SpaceUsage, u64) {
+    let mut damaged_segments = Vec::new();
     let (mut candidates, mut space, mut busy_dead_bytes) = (Vec::new(), SpaceUsage::default(), 0);
     measure_segments(table, manifest, filter, |segment, usage, length, segment_space| {
         let (summary, dead_bytes) = (&usage.summary, segment_space.dead_bytes);
@@ -47,24 +48,26 @@ fn list_candidates(
         // A pass copies no live list.
         let is_needed =
             if segment.is_head() { segment >= first_replayed } else { has_live_lists && dead_bytes == 0 };
+        let candidate = Candidate {
+            segment,
+            length,
+            dead_bytes,
+            horizon: summary.horizon,
+            needs_lookups: !has_live_lists && !table.liveness.has_marks(segment),
+            permits_live_list: segment.is_head() || (summary.prepare_sequences.is_none() && !has_live_lists),
+        };
         if usage.availability == Availability::Cleanable && !is_needed {
-            candidates.push(Candidate {
-                segment,
-                length,
-                dead_bytes,
-                horizon: summary.horizon,
-                needs_lookups: !has_live_lists && !table.liveness.has_marks(segment),
-                permits_live_list: segment.is_head()
-                    || (summary.prepare_sequences.is_none() && !has_live_lists),
-            });
+            candidates.push(candidate);
             space.add_usage(&segment_space);
         } else {
+            damaged_segments
+                .extend((usage.availability == Availability::Damaged && !is_needed).then_some(candidate));
             space.live_bytes += segment_space.live_bytes;
             busy_dead_bytes += if usage.availability == Availability::Busy { dead_bytes } else { 0 };
         }
     });
     candidates.sort_by(|left, right| right.get_dead_share().total_cmp(&left.get_dead_share()));
-    (candidates, space, busy_dead_bytes)
+    (candidates, damaged_segments, space, busy_dead_bytes)
 }
 
 impl Cleaner {
@@ -107,7 +110,7 @@ impl Cleaner {
                 table.segments.entry(segment).or_default().summary.horizon = start.horizon;
             }
         }
-        let (candidates, space, busy_dead_bytes) =
+        let (candidates, damaged_segments, space, busy_dead_bytes) =
             list_candidates(&table, &manifest, &start.filter, first_replayed);
         let (output_size, slack_bytes) = (store.log.get_target_segment_size(), store.options.log_slack_bytes);
         let (live_bytes, dead_bytes) = (space.live_bytes, space.dead_bytes + busy_dead_bytes);
@@ -120,6 +123,7 @@ impl Cleaner {
             index_size: store.state.index.measure_key_space(ROW_SPACE),
             mark_bytes: store.options.get_mark_bytes(),
             always_writes_live_lists: store.options.always_writes_live_lists,
+            damaged_segments,
         };
         let work = self.choose_work(store, checkpointer, &policy, &candidates, volume.as_ref(), may_sweep);
         self.set_stalled(work.is_none() && volume.as_ref().is_some_and(VolumeState::is_stalled));
@@ -138,7 +142,7 @@ impl Cleaner {
         match work? {
             Work::Sweep(plan) if !has_other_work => {
                 table.liveness = LivenessTracker::default();
-                plan.targets.iter().for_each(|target| table.claim_segment(target.segment));
+                plan.list_claimed_segments().for_each(|segment| table.claim_segment(segment));
                 Some(Work::Sweep(plan))
             }
             Work::Pass(victims) if !has_other_work || urgency >= 1.0 => {

@@ -81,6 +81,8 @@ pub struct Policy {
     pub index_size: KeySpaceSize,
     pub mark_bytes: usize,
     pub always_writes_live_lists: bool,
+    /// No pass can copy these. A live list needs only the index, so their horizons can still advance.
+    pub damaged_segments: Vec<Candidate>,
 }
 
 impl Policy {
@@ -104,11 +106,12 @@ impl Policy {
     }
 
     /// The candidates by ascending horizon, if advancing those would free enough tombstones.
-    fn list_pinning_candidates<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+    fn list_pinning_candidates<'a>(&'a self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+        let listable_segments = self.damaged_segments.iter().filter(|segment| segment.permits_live_list);
+        let candidates = candidates.iter().chain(listable_segments);
         let is_needed = self.compute_pinned_factor() > 1.0
-            && candidates.iter().any(|candidate| candidate.horizon == self.min_horizon);
+            && candidates.clone().any(|candidate| candidate.horizon == self.min_horizon);
         let mut oldest: Vec<_> = candidates
-            .iter()
             .filter(|candidate| is_needed && candidate.horizon <= self.space.pinned_sequence)
             .collect();
         oldest.sort_by_key(|candidate| candidate.horizon);
@@ -220,6 +223,7 @@ impl Policy {
             .map(|&Candidate { segment, .. }| SweepTarget {
                 segment,
                 needs_live_list: listed_segments.contains(&segment),
+                is_damaged: self.damaged_segments.iter().any(|damaged| damaged.segment == segment),
             });
         let min_target_count = victims.len() + usize::from(!listed_segments.is_empty());
         (min_target_count > 0).then(|| SweepPlan { targets: targets.collect(), min_target_count })

@@ -20,16 +20,22 @@ use crate::{
 pub struct SweepTarget {
     pub segment: SegmentId,
     pub needs_live_list: bool,
+    pub is_damaged: bool,
 }
 
 pub struct SweepPlan {
-    /// Busy and tracked. At the memory limit the last ones are left unmarked.
+    /// Busy and tracked, unless damaged. At the memory limit the last ones are left unmarked.
     pub targets: Vec<SweepTarget>,
     /// This many are marked whatever the memory limit, so that the sweep is followed by progress.
     pub min_target_count: usize,
 }
 
 impl SweepPlan {
+    /// A damaged segment stays marked as such. No pass is planned during a sweep, even if a repair ends that.
+    pub fn list_claimed_segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.targets.iter().filter(|target| !target.is_damaged).map(|target| target.segment)
+    }
+
     pub async fn run_sweep(
         &self,
         store: StoreView<'_>,

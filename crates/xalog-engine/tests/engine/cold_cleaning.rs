@@ -73,6 +73,38 @@ async fn two_turnovers_of_a_cold_log_look_up_almost_no_keys() {
     }
 }
 
+async fn add_tombstones(node: &TestNode, round: usize) {
+    let list_keys = || (0..50).map(|index| format!("queue/{round:03}/{index:0190}"));
+    node.start(&format!("put/{round}"), list_keys().map(|key| put(&key, "")).collect(), Commit)
+        .await
+        .unwrap();
+    commit_in_two_phases(node, &format!("take/{round}"), list_keys().map(|key| delete(&key))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_with_a_damaged_live_value_keeps_no_tombstone() {
+    let node = TestNode::create(EngineOptions { segment_size: 128 << 10, ..get_small_options() });
+    let puts = vec![put("damaged", [0xd7; 1000]), put("deleted", [1; 50_000]), put("kept", "value")];
+    node.start("first", puts, Commit).await.unwrap();
+    node.start("delete", vec![delete("deleted")], Commit).await.unwrap();
+    let path = "/data/log/head-000000000000.segment";
+    let offset = node.disk.read_file(path).windows(1000).position(|bytes| bytes == [0xd7; 1000]).unwrap();
+    node.disk.flip_bit(path, offset as u64, 0);
+    for round in 0..200 {
+        add_tombstones(&node, round).await;
+    }
+    node.engine.clean_log().await.unwrap();
+    let status = node.engine.get_status();
+    // A tenth of the tombstones.
+    assert!(status.damaged_segment_count == 1 && status.pinned_bytes < 200_000, "{status:?}");
+    // As a repair does.
+    node.disk.flip_bit(path, offset as u64, 0);
+    let node = node.rebuild().await;
+    assert_eq!(node.read_value("deleted").await, None);
+    assert_eq!(node.read_value("kept").await.unwrap(), b"value");
+    assert_eq!(node.read_value("damaged").await.unwrap(), [0xd7; 1000]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_their_values() {
     let node = create_cold_store().await;
@@ -83,18 +115,15 @@ async fn tombstones_are_dropped_without_a_copy_of_the_cold_segments_that_hold_th
     // Tombstones of 80% of the live data. Cleaning starts after about 180 rounds.
     let mut pinned_shares = Vec::new();
     for round in 0..600 {
-        let list_keys = || (0..50).map(|index| format!("queue/{round:03}/{index:0190}"));
-        node.start(&format!("put/{round}"), list_keys().map(|key| put(&key, "")).collect(), Commit)
-            .await
-            .unwrap();
-        commit_in_two_phases(&node, &format!("take/{round}"), list_keys().map(|key| delete(&key))).await;
+        add_tombstones(&node, round).await;
         let status = node.engine.get_status();
         pinned_shares.push(status.pinned_bytes as f64 / status.live_bytes as f64);
     }
-    // The share rises to twice its limit, or about 9%, and then falls, so one sample would depend on the phase.
+    // The limit is 3% and a segment, or 4.8%. A sweep may wait until the share is twice that, and the share rises in
+    // steps of a segment, so it peaks below 11.5%. It then falls to zero, so one sample would depend on the phase.
     let mean_share = pinned_shares[200..].iter().sum::<f64>() / 400.0;
     assert!(
-        mean_share < 1.0 / 16.0 && pinned_shares.iter().all(|share| *share < 1.0 / 8.0),
+        mean_share < 1.0 / 20.0 && pinned_shares.iter().all(|share| *share < 0.115),
         "{pinned_shares:.3?}"
     );
     node.engine.clean_log().await.unwrap();

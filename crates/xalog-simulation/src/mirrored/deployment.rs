@@ -79,8 +79,8 @@ pub struct Deployment {
     pub is_redundant: bool,
     /// A copy may have damage that only scrubbing finds.
     pub has_latent_damage: bool,
-    /// A mirror's volume has been filled in this round.
-    pub has_filled_volume: bool,
+    /// The mirrors whose volumes have been filled in this round.
+    pub filled_addresses: Vec<String>,
     /// A discard has ended the redundancy in this round. The other mirror must have every record.
     pub has_discarded_copy: bool,
     /// The last record that a node has made durable.
@@ -107,7 +107,7 @@ impl Deployment {
             has_backup: false,
             is_redundant: false,
             has_latent_damage: false,
-            has_filled_volume: false,
+            filled_addresses: Vec::new(),
             has_discarded_copy: false,
             acknowledged_sequence: 0,
             random: SmallRng::seed_from_u64(seed),
@@ -404,11 +404,16 @@ impl Deployment {
             6 => network.0.lock().loss_probability = choose_one(&mut self.random, &[0.0, 0.01, 0.05]),
             7 | 9 if self.is_redundant => self.lose_mirror_data(index)?,
             10 if self.random.random_bool(0.3) => {
-                let disk = &self.mirrors[index].disk;
+                let (disk, reserve_path) =
+                    (&self.mirrors[index].disk, Path::new(DATA_DIRECTORY).join("reserve"));
+                // Otherwise the mirror's writes would hardly ever fail.
+                if self.random.random_bool(0.7) && disk.list_files(DATA_DIRECTORY).contains(&reserve_path) {
+                    disk.delete_file(reserve_path);
+                }
                 disk.set_capacity(
                     disk.get_used_bytes() + choose_one(&mut self.random, &[0, 4 << 10, 40 << 10]),
                 );
-                self.has_filled_volume = true;
+                self.filled_addresses.push(address);
                 self.record_event("a mirror's volume is full");
             }
             11 => self.mirrors[index].disk.set_capacity(UNLIMITED_CAPACITY),

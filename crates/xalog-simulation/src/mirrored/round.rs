@@ -19,7 +19,7 @@ use xalog_engine::{Engine, Reply};
 use xalog_log::SegmentId;
 use xalog_mirror::{
     MirroredNode, TransferProgress, back_up_store, promote_mirror,
-    protocol::{Link, MirrorPhase, Request},
+    protocol::{Link, MirrorPhase, MirrorSummary, Request},
 };
 use xalog_platform::simulated_disk::SimulatedDisk;
 use xalog_proto::{ErrorCode, Response};
@@ -46,6 +46,8 @@ const MIN_OVERLOADING_STALL: Duration = Duration::from_secs(1);
 const MAX_OVERLOAD_AFTER_STALL: Duration = Duration::from_millis(250);
 /// The node learns of a mirror's free space with its next snapshot.
 const MAX_SPACE_REPORT_DELAY: Duration = Duration::from_secs(5);
+/// One interval each of the node's monitor and of its allocator, and the time in which a refusal is checked.
+const MAX_SPACE_UPDATE_DELAY: Duration = Duration::from_millis(300);
 const SCRUB_DURATION: Duration = Duration::from_secs(35);
 
 #[derive(Clone, Debug)]
@@ -147,7 +149,7 @@ impl<'a> Round<'a> {
     }
 
     async fn run_machines(&self) -> Result<()> {
-        self.deployment.borrow_mut().has_filled_volume = false;
+        self.deployment.borrow_mut().filled_addresses.clear();
         loop {
             {
                 let deployment = &mut **self.deployment.borrow_mut();
@@ -396,6 +398,7 @@ impl<'a> Round<'a> {
             () = node.host.wait_for_crash() => Err(ProcessStopped.into()),
             _ = engine.wait_for_failure() => Err(ProcessStopped.into()),
             never = self.tolerate_overload_during_stalls(&process) => match never {},
+            never = self.tolerate_full_mirrors(&node.node, &process) => match never {},
             result = work => result,
         };
         process.model.borrow_mut().tolerated_codes.retain(|code| *code != ErrorCode::Overloaded);
@@ -416,8 +419,32 @@ impl<'a> Round<'a> {
         }
     }
 
+    /// Accepts `STORAGE_FULL` only in a round's period of faults, once a mirror's volume has been filled, and unless
+    /// another mirror has counted for [`MAX_SPACE_UPDATE_DELAY`]. It runs at each poll of the task, before any reply is checked.
+    fn tolerate_full_mirrors(
+        &self,
+        node: &MirroredNode,
+        process: &Process<'_>,
+    ) -> impl Future<Output = Infallible> {
+        let mut refusal_end_time = Instant::now();
+        std::future::poll_fn(move |_| {
+            let filled_addresses = &self.deployment.borrow().filled_addresses;
+            let has_room = |mirror: &MirrorSummary| {
+                mirror.phase == MirrorPhase::Counting && !filled_addresses.contains(&mirror.address)
+            };
+            if !filled_addresses.is_empty() && !node.list_mirrors().iter().any(has_room) {
+                refusal_end_time = Instant::now() + MAX_SPACE_UPDATE_DELAY;
+            }
+            let codes = &mut process.model.borrow_mut().tolerated_codes;
+            codes.retain(|code| *code != ErrorCode::StorageFull);
+            if Instant::now() < refusal_end_time.min(self.fault_end_time.get() + MAX_SPACE_REPORT_DELAY) {
+                codes.push(ErrorCode::StorageFull);
+            }
+            std::task::Poll::Pending
+        })
+    }
+
     /// Accepts `OVERLOADED` only in a round's period of faults, once a record is unconfirmed for [`MIN_OVERLOADING_STALL`].
-    /// Accepts `STORAGE_FULL` only in that period, once a mirror's volume has been filled.
     async fn tolerate_overload_during_stalls(&self, process: &Process<'_>) -> Infallible {
         let (engine, mut pending_records) = (&process.engine, PendingRecords::default());
         let mut overload_end_time = Instant::now();
@@ -431,12 +458,7 @@ impl<'a> Round<'a> {
                 && Instant::now() < self.fault_end_time.get() + Duration::from_secs(1);
             {
                 let codes = &mut process.model.borrow_mut().tolerated_codes;
-                codes.retain(|code| !matches!(code, ErrorCode::Overloaded | ErrorCode::StorageFull));
-                if self.deployment.borrow().has_filled_volume
-                    && Instant::now() < self.fault_end_time.get() + MAX_SPACE_REPORT_DELAY
-                {
-                    codes.push(ErrorCode::StorageFull);
-                }
+                codes.retain(|code| *code != ErrorCode::Overloaded);
                 if has_faults && Instant::now() < overload_end_time {
                     codes.push(ErrorCode::Overloaded);
                 }

@@ -265,7 +265,6 @@ fn values_are_refused_before_the_smaller_volume_of_the_only_mirror_is_full() {
     });
 }
 
-/// The model of the random schedules accepts `STORAGE_FULL` once any mirror has been filled.
 #[test]
 fn values_are_accepted_while_one_of_two_mirrors_has_room() {
     for large_index in 0..2 {

@@ -532,7 +532,7 @@ async fn decisions_are_served_on_a_full_btrfs_volume_with_a_snapshot() {
     let client = setup.node.connect_fail_fast_client().await;
     // As a snapshot does, the copy shares the blocks of the spare segments and of the reserve.
     let mut command = Command::new("cp");
-    command.args(["--recursive", "--reflink=always"]).arg(&setup.node.process.data_directory.join("reserve"));
+    command.args(["--recursive", "--reflink=always"]).arg(setup.node.process.data_directory.join("reserve"));
     let log_entries = fs::read_dir(setup.node.process.data_directory.join("log")).unwrap();
     let segment_paths = log_entries.map(|entry| entry.unwrap().path());
     command

@@ -140,7 +140,10 @@ impl Session<'_> {
         let is_prefix = move |tip: &LogTip| directory.verify_prefix(*tip, own_tip).unwrap_or(false);
         let job = move || Ok(status.tip.filter(is_near).filter(is_prefix));
         let (tip, pin) = match run_blocking(&set.node.environment, job).await?.zip(Some(pin)) {
-            Some(tip_and_pin) => self.reserve_space(&link).await.map(|_| tip_and_pin)?,
+            Some(tip_and_pin) => {
+                self.refresh_space_report(&link).await;
+                tip_and_pin
+            }
             None => {
                 // The cleaner does not wait for a mirror that may need a copy of the whole store.
                 self.update(|mirror| {

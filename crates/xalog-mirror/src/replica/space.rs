@@ -73,7 +73,8 @@ impl Replica {
         Ok(SpaceReport {
             segments: directory.get_manifest().segments.clone(),
             open_head_number: tip.next_batch.segment.get_number(),
-            table_bytes: self.staging.measure_files(is_table_file_name)?,
+            // The next snapshot creates a lost `index/` again, and sends every table.
+            table_bytes: self.staging.measure_files(is_table_file_name).unwrap_or(0),
             available_bytes: self.measure_available_bytes()?,
         })
     }

@@ -29,8 +29,15 @@ impl Session<'_> {
         self.inspect(|mirror| mirror.has_cleaning_budget(&manifest))
     }
 
+    /// A mirror without a report can still confirm batches. Its next snapshot names the cause of the failure.
+    pub(super) async fn refresh_space_report(&self, link: &Link) {
+        if let Err(error) = self.reserve_space(link).await {
+            tracing::debug!(address = self.address, %error, "a mirror has not reported its space");
+        }
+    }
+
     /// Returns the mirror's available bytes.
-    pub(super) async fn reserve_space(&self, link: &Link) -> Result<u64> {
+    async fn reserve_space(&self, link: &Link) -> Result<u64> {
         let report = link.reserve_space(self.set.engine.get_mirror_reserve()).await?;
         let available_bytes = report.available_bytes;
         self.update(|mirror| mirror.space_report = Some(Arc::new(report)));
@@ -106,7 +113,7 @@ impl Session<'_> {
             let state = Some((engine.get_checkpoint_time(), engine.get_log().get_manifest()));
             if state == sent_state {
                 // Another process may have taken or freed space.
-                self.reserve_space(link).await?;
+                self.refresh_space_report(link).await;
             } else {
                 let result = tokio::select! {
                     biased;
@@ -123,8 +130,7 @@ impl Session<'_> {
                     Err(error @ MirrorError::HandshakeNeeded) => return Err(error),
                     Err(error) => {
                         self.report_checkpoint_error(&error);
-                        // The snapshot's error names the cause of any failure here.
-                        let _ = self.reserve_space(link).await;
+                        self.refresh_space_report(link).await;
                         self.recover_from(&error).await;
                         sleep(CHECKPOINT_INTERVAL).await;
                         continue;

@@ -459,17 +459,20 @@ fn a_refusal_for_the_space_of_the_mirrors_names_them() {
     build_runtime().block_on(async {
         let setup = start_idle_store(1).await;
         // The values of one monitor interval exceed what is left, although none of them does alone.
-        for number in 0u64.. {
+        let (engine, client) = (setup.get_engine(), "client".into());
+        let commits = (0..count_rows(100)).map(|number| {
             let xid = Xid { global_transaction_id: format!("put{number}").into(), ..Xid::default() };
             let put = build_put(&number.to_be_bytes(), &[1; 7000]);
-            let request = build_execute(xid, vec![put], Completion::Commit);
-            if let Ok(Response::Error(error)) =
-                setup.get_engine().handle_durably(request, &"client".into()).await
-            {
+            engine.handle_durably(build_execute(xid, vec![put], Completion::Commit), &client)
+        });
+        let mut refusal_count = 0;
+        for response in setup.wait_for("the commits", futures::future::join_all(commits)).await {
+            if let Ok(Response::Error(error)) = response {
                 assert!(error.message.contains("the volume of every mirror"), "{error:?}");
-                break;
+                refusal_count += 1;
             }
         }
+        assert!(refusal_count > 0);
     });
 }
 

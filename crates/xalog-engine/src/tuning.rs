@@ -180,11 +180,12 @@ pub const MAX_REPAIR_THREAD_COUNT: usize = 4;
 pub const TABLE_COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The `retry_after_us` of a read that needs a damaged table.
 pub const DAMAGED_READ_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Every decision that needs a damaged table waits for this long after the first one did.
-pub const REPAIR_WAIT_PERIOD: Duration = Duration::from_secs(30);
+/// Every decision that needs a damaged table waits for this long after the first one did. A burst of them
+/// stops its stream meanwhile, so this covers only a quick repair.
+pub const REPAIR_WAIT_PERIOD: Duration = Duration::from_millis(600);
 /// After that only this many do. The server stops reading a stream on which about 1,000 wait, and the decisions of
 /// prepared branches would be stuck behind them until the repair ends.
-pub const MAX_REPAIR_WAITER_COUNT: usize = 256;
+pub const MAX_REPAIR_WAITER_COUNT: usize = 512;
 pub const MIN_REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 // The standby

@@ -46,13 +46,13 @@ async fn a_long_repair_keeps_too_few_decisions_waiting_to_block_their_stream() {
     let mut hold = node.scheduler.hold_point("repair.before_scan");
     hold.wait_until_reached().await;
     let spawn_commit = |node: TestNode| async move { node.commit("committed").await };
-    let mut commits: JoinSet<_> = (0..300).map(|_| spawn_commit(node.clone())).collect();
-    sleep(Duration::from_secs(29)).await;
+    let mut commits: JoinSet<_> = (0..2000).map(|_| spawn_commit(node.clone())).collect();
+    sleep(Duration::from_millis(500)).await;
     assert!(commits.try_join_next().is_none());
-    sleep(Duration::from_secs(2)).await;
+    sleep(Duration::from_millis(500)).await;
     drop(hold);
     let refusals: Vec<_> = commits.join_all().await.into_iter().filter_map(Result::err).collect();
-    assert_eq!(refusals.len(), 300 - 256);
+    assert_eq!(refusals.len(), 2000 - 512);
     assert!(refusals.iter().all(|error| error.code() == ErrorCode::Overloaded));
 }
 

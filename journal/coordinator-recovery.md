@@ -72,7 +72,7 @@ Each node has its own recovery task. It scans with `Recover` after `open`, after
 | A listed branch | Action |
 |---|---|
 | Has another manager's XID, or its transaction is running | None |
-| Has a commit record | Commit, resent until acknowledged |
+| Has a commit record | Commit, resent until acknowledged; after a restart, once the answers exclude a rollback by a copy of the log |
 | Is of this epoch, and its transaction has ended | Rollback |
 | Is marked and of an earlier epoch, without a commit record | As when a coordinator dies |
 | Is not marked and of an earlier epoch, without a commit record | Ask the participants named in its context |
@@ -109,10 +109,9 @@ The log may be an old copy, and nothing in it can tell. So a missing commit reco
 The claim assumes that:
 
 - One process at a time uses the coordinator's ID. The directory lock cannot see a copy.
-- After restoring an old log, you do not return to the newer one.
 - A node's disk is not rolled back together with the log.
 
-A commit that is not marked, and that no participant has received, is lost if the log is replaced by a copy from its own epoch: it is rolled back everywhere, even if its caller saw `Delivery::Pending`. If the clock is behind a lost epoch, nodes may refuse the new one; open the coordinator again once the clock has passed it.
+A commit that is not marked, and that no participant has received, is lost if the log is replaced by a copy from its own epoch: it is rolled back everywhere. Its caller is therefore answered only after the first acknowledgement. If the clock is behind a lost epoch, nodes may refuse the new one; open the coordinator again once the clock has passed it.
 
 ## Releasing outcomes
 

@@ -20,15 +20,19 @@ use crate::{
     discovery::run_endpoint,
     endpoint::{ConfiguredEndpoint, list_endpoints},
     epochs::EpochHistory,
-    id::choose_epoch,
+    id::{TransactionId, choose_epoch},
     maintenance::{record_deliveries, relay_durable_sequence, run_maintenance},
     pins::shares_address,
     protocol::marked::run_takeover,
-    recovery::{release::run_release_timer, resolution::run_resolutions, results::RecoveryResults},
+    recovery::{
+        release::run_release_timer,
+        resolution::{Resolution, run_resolutions},
+        results::RecoveryResults,
+    },
     scheduling::stream_checks::run_stream_checks,
     shared::{Coordinator, Owner, Shared},
     store::{Store, StoreSet, build_client_options},
-    table::{Entry, Participant, Participants, Phase, TransactionTable},
+    table::TransactionTable,
 };
 
 fn validate_endpoints(
@@ -101,29 +105,23 @@ async fn start_epoch(
     Ok((coordinator_id, epochs))
 }
 
-/// Restores the stores, and queues each undelivered commit for its participants.
-fn restore_state(state: LoggedState, epoch: u64) -> (TransactionTable, StoreSet) {
+fn restore_stores(state: LoggedState) -> StoreSet {
     let create_store = |(key, record)| {
         (key, Store::new(key, Some(record), state.points.get(&key).copied().unwrap_or_default()))
     };
-    let stores = StoreSet {
+    StoreSet {
         stores: RwLock::new(state.stores.into_iter().map(create_store).collect()),
         retired_keys: state.retired_keys,
         queued_count: 0.into(),
-    };
-    let table = TransactionTable::new(epoch);
-    for (id, keys) in state.undelivered_commits {
-        let remaining_keys = keys.into_iter().filter(|key| !stores.retired_keys.contains(key));
-        let participants: Participants = remaining_keys.map(|key| Participant::new(key, false)).collect();
-        if !participants.is_empty() {
-            participants.iter().for_each(|participant| stores.enqueue_transaction(participant.store, id));
-            table
-                .lock_shard(id)
-                .entries
-                .insert(id, Entry::new(Phase::Committing { log_sequence: 0 }, participants));
-        }
     }
-    (table, stores)
+}
+
+fn resume_commit(shared: &Shared, id: TransactionId, mut stores: Vec<StoreKey>) {
+    stores.retain(|key| !shared.stores.retired_keys.contains(key));
+    if !stores.is_empty() {
+        let mut shard = shared.table.lock_shard(id);
+        shard.entries.insert(id, shared.start_resolution(id, Resolution::LoggedCommit(stores)));
+    }
 }
 
 impl Coordinator {
@@ -167,7 +165,8 @@ impl Coordinator {
             }
         };
         let pins = state.get_pins().into();
-        let (table, stores) = restore_state(state, epochs.get_last_epoch());
+        let undelivered_commits = std::mem::take(&mut state.undelivered_commits);
+        let (table, stores) = (TransactionTable::new(epochs.get_last_epoch()), restore_stores(state));
         let (resolution_sender, resolution_receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
             id,
@@ -186,6 +185,9 @@ impl Coordinator {
             has_log_failed: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
         });
+        undelivered_commits
+            .into_iter()
+            .for_each(|(id, stores)| resume_commit(&shared, id, stores.into_vec()));
         let mut tasks = JoinSet::new();
         tasks.spawn(run_maintenance(shared.clone()));
         tasks.spawn(run_stream_checks(shared.clone()));

@@ -12,7 +12,8 @@ pub struct CoordinatorOptions {
     pub streams_per_node: usize,
     /// Longest wait for a node's response, in addition to the request's lock timeout.
     pub request_timeout: Duration,
-    /// Longest time that a commit or rollback waits for acknowledgements.
+    /// Longest time that a commit or rollback waits for acknowledgements. An unmarked commit waits up to
+    /// `request_timeout` for its first one.
     pub delivery_timeout: Duration,
     /// Time between two `Recover` scans of a node. A reconnection starts one at once.
     pub recovery_interval: Duration,

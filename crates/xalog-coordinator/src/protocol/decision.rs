@@ -11,11 +11,12 @@ use xalog_proto::Xid;
 
 use crate::{
     Decision, TransactionError,
-    branch_handle::BranchStatus,
+    branch_handle::{BranchHandle, BranchStatus},
     decision_log::Record,
     messages::{Acknowledgement, build_decision_request},
     protocol::branches::BranchSet,
     table::{Participant, Phase, Progress},
+    tuning::OUTCOME_QUERY_INTERVAL,
 };
 
 /// How far a decision has got. Either way it is final.
@@ -102,7 +103,7 @@ impl PreparedTransaction {
         self.0.coordinator.get_id().encode_xid(self.0.id)
     }
 
-    /// Syncs the decision, sends it, and returns after the last acknowledgement or `delivery_timeout`.
+    /// Syncs the decision, sends it, and returns as [`DecidedTransaction::deliver`] does.
     /// If the future is dropped after its first poll, the commit continues in the background.
     pub async fn commit(self) -> Result<Delivery, TransactionError> {
         self.log_commit().await?.deliver().await
@@ -118,7 +119,8 @@ impl PreparedTransaction {
         self.0.keeps_entry = true;
     }
 
-    /// The first half of `commit`: the decision is durable, and nothing has been sent.
+    /// The first half of `commit`: the decision is durable, and nothing has been sent. Until
+    /// [`DecidedTransaction::deliver`] succeeds, the decision log has its only copy.
     pub async fn log_commit(self) -> Result<DecidedTransaction, TransactionError> {
         let mut branch_set = self.0;
         if !branch_set.is_marked && !branch_set.coordinator.get_shared().can_log_commits() {
@@ -154,18 +156,24 @@ impl PreparedTransaction {
 
 /// A committed transaction whose participants have not acknowledged that. Dropping it delivers the
 /// decision in the background.
-pub struct DecidedTransaction(Option<CommitDelivery>);
+pub struct DecidedTransaction(Option<DeliveryState>);
+
+enum DeliveryState {
+    Open(CommitDelivery),
+    Ended(Box<Xid>, Delivery),
+}
 
 impl From<CommitDelivery> for DecidedTransaction {
     fn from(delivery: CommitDelivery) -> Self {
-        Self(Some(delivery))
+        Self(Some(DeliveryState::Open(delivery)))
     }
 }
 
 impl Drop for DecidedTransaction {
     /// Recovery would send each commit a second time.
     fn drop(&mut self) {
-        if let Some(delivery) = self.0.take_if(|delivery| delivery.is_sent)
+        if let Some(DeliveryState::Open(delivery)) = self.0.take()
+            && delivery.is_sent
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             runtime.spawn(delivery.deliver_decision());
@@ -175,12 +183,25 @@ impl Drop for DecidedTransaction {
 
 impl DecidedTransaction {
     pub fn get_xid(&self) -> Xid {
-        self.0.as_ref().expect("only deliver and drop take the delivery").get_xid()
+        match self.0.as_ref().expect("only deliver and drop take the delivery") {
+            DeliveryState::Open(delivery) => delivery.get_xid(),
+            DeliveryState::Ended(xid, _) => Xid::clone(xid),
+        }
     }
 
-    /// Returns after the last acknowledgement or `delivery_timeout`.
+    /// Returns after the last acknowledgement or `delivery_timeout`. An unmarked transaction waits up to
+    /// `request_timeout` for the first one, and fails with `OutcomeUnknown` without it.
     pub async fn deliver(mut self) -> Result<Delivery, TransactionError> {
-        self.0.take().expect("only deliver and drop take the delivery").deliver_decision().await
+        match self.0.take().expect("only deliver and drop take the delivery") {
+            DeliveryState::Open(delivery) => delivery.deliver_decision().await,
+            DeliveryState::Ended(_, delivery) => Ok(delivery),
+        }
+    }
+
+    /// [`Self::deliver`] ahead of the caller's own call, which gets the same result.
+    pub(crate) async fn deliver_early(self) -> Result<Self, TransactionError> {
+        let xid = self.get_xid().into();
+        Ok(Self(Some(DeliveryState::Ended(xid, self.deliver().await?))))
     }
 }
 
@@ -250,14 +271,28 @@ impl CommitDelivery {
         receiver
     }
 
+    /// The result while no participant has acknowledged the commit. An unmarked one then exists only in the
+    /// decision log, and recovery with an older copy of that would roll it back.
+    fn report_unacknowledged(&self) -> Result<Delivery, TransactionError> {
+        if self.branch_set.is_marked {
+            return Ok(Delivery::Pending);
+        }
+        Err(TransactionError::OutcomeUnknown(format!(
+            "the commit of {} is logged and will be resent, but no participant has acknowledged it",
+            self.get_xid()
+        )))
+    }
+
     async fn deliver_decision(mut self) -> Result<Delivery, TransactionError> {
         if !self.is_undelivered {
             return Ok(Delivery::Complete);
         }
         self.send_commits();
         if !self.is_sent {
-            return Ok(Delivery::Pending);
+            return self.report_unacknowledged();
         }
+        let is_open = |handle: &&BranchHandle| handle.status != BranchStatus::Finished;
+        let writer_count = self.branch_set.handles.iter().filter(is_open).count();
         let start_time = Instant::now();
         let mut is_complete = true;
         while let Some((handle_index, response)) = self.branch_set.receive_response().await {
@@ -288,10 +323,24 @@ impl CommitDelivery {
             return Ok(Delivery::Complete);
         }
         // Resending, and everything heuristic, is recovery's job.
-        let receiver = self.hand_over_to_recovery();
+        let mut receiver = self.hand_over_to_recovery();
         let shared = self.branch_set.coordinator.get_shared();
         let remaining_time = shared.options.delivery_timeout.saturating_sub(start_time.elapsed());
-        let is_delivered = timeout(remaining_time, receiver).await.is_ok();
+        let mut is_delivered = timeout(remaining_time, &mut receiver).await.is_ok();
+        let count_pending_stores = || {
+            shared
+                .table
+                .lock_shard(id)
+                .entries
+                .get(&id)
+                .map_or(0, |entry| entry.list_pending_stores().count())
+        };
+        while !is_delivered && !self.branch_set.is_marked && count_pending_stores() >= writer_count {
+            if shared.is_closed() || start_time.elapsed() >= shared.options.request_timeout {
+                return self.report_unacknowledged();
+            }
+            is_delivered = timeout(OUTCOME_QUERY_INTERVAL, &mut receiver).await.is_ok();
+        }
         match shared.recovery_results.list_conflicts(id) {
             conflicts if !conflicts.is_empty() => Err(TransactionError::Conflict(conflicts)),
             _ if is_delivered => Ok(Delivery::Complete),

@@ -187,8 +187,12 @@ impl Transaction {
             true => branch_set.prepare_branches().await.map(|()| Vec::new())?,
             false => self.collect_votes(&mut branch_set, branches).await?,
         };
-        let resultless_node_index = branch_set.resultless_node_index;
-        let decided = PreparedTransaction::new(branch_set).log_commit().await?;
+        let (resultless_node_index, is_marked) = (branch_set.resultless_node_index, branch_set.is_marked);
+        let mut decided = PreparedTransaction::new(branch_set).log_commit().await?;
+        if !is_marked {
+            // Boxed because it is rare, and would enlarge every transaction's future.
+            decided = Box::pin(decided.deliver_early()).await?;
+        }
         match resultless_node_index {
             Some(node_index) => Err(TransactionError::ResultsLost { node_index }),
             None => Ok((decided, results)),

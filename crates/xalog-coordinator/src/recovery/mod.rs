@@ -4,6 +4,7 @@
 //! one after another, so a scan never lists a branch that the same worker has already resolved.
 
 pub mod assessment;
+mod logged_commits;
 pub(crate) mod release;
 pub(crate) mod report;
 pub(crate) mod resolution;
@@ -38,12 +39,20 @@ impl Shared {
             participant.progress = Progress::Pending;
             self.stores.enqueue_transaction(participant.store, id);
         }
-        entry.phase = Phase::RollingBack;
-        if decision == Decision::Commit {
-            // The answers are durable evidence, so delivery need not wait for this record.
-            self.append_record(&Record::from_participants(id, &entry.participants));
-            entry.phase = Phase::Committing { log_sequence: 0 };
+        // The answers are durable evidence, so delivery need not wait for these records.
+        match (decision, matches!(entry.phase, Phase::Committing { .. })) {
+            (Decision::Commit, false) => {
+                _ = self.append_record(&Record::from_participants(id, &entry.participants))
+            }
+            (Decision::Rollback, true) => {
+                _ = self.append_record(&Record::Delivered { ids: vec![id], points: Vec::new() })
+            }
+            _ => {}
         }
+        entry.phase = match decision {
+            Decision::Commit => Phase::Committing { log_sequence: 0 },
+            Decision::Rollback => Phase::RollingBack,
+        };
     }
 }
 

@@ -1,8 +1,8 @@
-//! Finds the decisions of this coordinator's transactions that have neither a caller nor a commit record.
+//! Finds the decisions of this coordinator's transactions that have no caller.
 
 use std::sync::{Arc, atomic::Ordering};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream};
 use tokio::{sync::mpsc, time::sleep};
 use xalog_proto::{GetBranchRequest, Request};
 
@@ -10,7 +10,7 @@ use crate::{
     Decision, StoreKey,
     id::TransactionId,
     inquiry::{Answer, CommitRule, MissingAnswer, Undecided, collect_decision},
-    one_sync::{MarkedTransaction, call_store},
+    one_sync::{MarkedTransaction, ResponseResult, call_store},
     shared::Shared,
     table::{Entry, Participant, Phase, Progress},
     tuning::{MAX_RESOLUTION_BACKOFF, MIN_RESOLUTION_BACKOFF},
@@ -20,6 +20,8 @@ pub(crate) enum Resolution {
     Marked(MarkedTransaction),
     /// Of an earlier epoch, with its participants. The session fence keeps their answers from changing.
     Unmarked(Vec<StoreKey>),
+    /// Of an earlier epoch too. Its entry stays in `Phase::Committing`, so that compaction keeps the record.
+    LoggedCommit(Vec<StoreKey>),
 }
 
 impl Shared {
@@ -27,17 +29,29 @@ impl Shared {
     pub fn start_resolution(&self, id: TransactionId, resolution: Resolution) -> Entry {
         let stores = match &resolution {
             Resolution::Marked(transaction) => &transaction.list_stores(),
-            Resolution::Unmarked(stores) => stores,
+            Resolution::Unmarked(stores) | Resolution::LoggedCommit(stores) => stores,
         };
         // A participant that the log lacks must be scanned too, before an earlier epoch is released.
         for &store in stores.iter().filter(|store| !self.stores.retired_keys.contains(store)) {
             self.stores.get_or_create_store(store);
         }
         let participants = stores.iter().map(|&store| Participant::new(store, false)).collect();
+        let phase = match resolution {
+            Resolution::LoggedCommit(_) => Phase::Committing { log_sequence: 0 },
+            _ => Phase::Resolving { is_unprovable: false },
+        };
         self.stores.queued_count.fetch_add(1, Ordering::SeqCst);
         // After `close`, the next epoch finds the branches.
         let _ = self.resolution_sender.send((id, resolution));
-        Entry::new(Phase::Resolving { is_unprovable: false }, participants)
+        Entry::new(phase, participants)
+    }
+
+    pub(super) fn get_branch(
+        &self,
+        id: TransactionId,
+        store: StoreKey,
+    ) -> BoxFuture<'static, ResponseResult> {
+        call_store(self, store, Request::GetBranch(GetBranchRequest { xid: Some(self.id.encode_xid(id)) }))
     }
 
     async fn find_unmarked_decision(
@@ -46,8 +60,7 @@ impl Shared {
         stores: &[StoreKey],
     ) -> Result<Decision, Undecided> {
         let ask_store = |&store: &StoreKey| {
-            let request = Request::GetBranch(GetBranchRequest { xid: Some(self.id.encode_xid(id)) });
-            call_store(self, store, request)
+            self.get_branch(id, store)
                 .map(|result| Answer::from_branch_result(result).ok_or(MissingAnswer::Unanswered))
         };
         let commit_rule = if self.epochs.contains_epoch(id.epoch) {
@@ -68,6 +81,7 @@ impl Shared {
             let result = match &resolution {
                 Resolution::Marked(transaction) => transaction.find_decision(self).await,
                 Resolution::Unmarked(stores) => self.find_unmarked_decision(id, stores).await,
+                Resolution::LoggedCommit(stores) => self.check_logged_commit(id, stores).await,
             };
             self.record_resolution(id, &result);
             // Nobody waits for an operator's decision, which a later attempt finds.
@@ -76,7 +90,10 @@ impl Shared {
             }
             let awaited_stores = match (result, &resolution) {
                 (Ok(_) | Err(Undecided::Finished), _) => return,
-                (Err(Undecided::Unanswered(stores)), Resolution::Unmarked(_)) => stores,
+                (
+                    Err(Undecided::Unanswered(stores)),
+                    Resolution::Unmarked(_) | Resolution::LoggedCommit(_),
+                ) => stores,
                 _ => Vec::new(),
             };
             loop {
@@ -95,6 +112,7 @@ impl Shared {
         let entry = shard.entries.get_mut(&id).expect("an entry stays until its resolution has ended");
         let (pending_stores, is_unprovable) = match result {
             Ok(decision) => return self.start_delivery(id, entry, *decision),
+            Err(_) if matches!(entry.phase, Phase::Committing { .. }) => return,
             Err(Undecided::Finished) => return shard.finish_transaction(id),
             Err(Undecided::Unanswered(stores)) => (stores, false),
             Err(Undecided::Unprovable(stores)) => (stores, true),

@@ -134,7 +134,7 @@ async fn pending_commit_that_no_node_has_received_is_not_rolled_back_by_a_log_th
         let decided = prepare_puts(&first, 0..2, "k").await.log_commit().await.unwrap();
         let xid = decided.get_xid();
         first.close().await;
-        assert_eq!(decided.deliver().await.unwrap(), Delivery::Pending);
+        assert!(decided.deliver().await.unwrap_err().is_outcome_unknown());
         backup.restore();
         let options = if is_log_lost { build_lost_log_options(&cluster, &first) } else { build_options() };
 

@@ -99,7 +99,8 @@ async fn commit_in_flight_from_the_previous_process_cannot_split_the_transaction
     let xid = prepared.get_xid();
     cluster.nodes[0].proxy.set_flow(Flow::RequestsHeld);
     cluster.nodes[1].stop().await;
-    assert_eq!(prepared.commit().await.unwrap(), Delivery::Pending);
+    let decided = prepared.log_commit().await.unwrap();
+    tokio::time::timeout(3 * SHORT_WAIT, decided.deliver()).await.expect_err("no node has the commit");
     first.close().await;
     backup.restore();
 

@@ -28,7 +28,7 @@ async fn one_sync_commit_survives_a_disk_image_from_just_before_its_vote() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the reported commit is rolled back")]
-async fn pending_commit_survives_a_copy_of_the_log_from_its_own_epoch() {
+async fn commit_that_is_only_logged_survives_a_copy_of_the_log_from_its_own_epoch() {
     let cluster = Cluster::start(2).await;
     let owner = cluster.open_coordinator().await;
     let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
@@ -39,21 +39,6 @@ async fn pending_commit_survives_a_copy_of_the_log_from_its_own_epoch() {
     cluster.open_coordinator().await;
     let state = cluster.nodes[0].get_state(&decided.get_xid()).await;
     assert_ne!(state, Some(RolledBack), "the reported commit is rolled back");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the transaction is split")]
-async fn transaction_stays_atomic_when_a_newer_log_returns() {
-    let cluster = Cluster::start(2).await;
-    let owner = cluster.open_coordinator().await;
-    let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
-    owner.close().await;
-    // A process with a copy of the log from before the commit has got this far with its presumed abort.
-    cluster.nodes[0].decide(&decided.get_xid(), Decision::Rollback, None).await;
-
-    cluster.open_coordinator().await;
-    let presence = cluster.list_presence("k").await;
-    assert_eq!(presence[0], presence[1], "the transaction is split");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -73,4 +58,17 @@ async fn transaction_stays_atomic_when_a_disk_is_rolled_back_together_with_the_l
 
     let _second = cluster.open_coordinator().await;
     assert_ne!(cluster.nodes[1].get_state(&xid).await, Some(RolledBack), "the transaction is split");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the transaction is split")]
+async fn transaction_stays_atomic_when_a_copy_of_the_log_runs_while_the_owner_is_paused() {
+    let cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
+    // The other process has got this far with its presumed abort, and its fences have ended with it.
+    cluster.nodes[0].decide(&decided.get_xid(), Decision::Rollback, None).await;
+
+    decided.deliver().await.unwrap_err();
+    assert_eq!(cluster.list_presence("k").await, [false; 2], "the transaction is split");
 }

@@ -113,3 +113,50 @@ async fn attempt_that_fails_after_its_commit_is_neither_repeated_nor_reported_as
         assert!(!result.unwrap_err().is_rolled_back(), "{call}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unmarked_commit_is_reported_only_once_it_survives_a_copy_of_the_log_from_its_own_epoch() {
+    let mut cluster = Cluster::start(3).await;
+    let owner = cluster.open_with(build_short_delivery_options()).await;
+    let log_copy = cluster.back_up(&cluster.get_coordinator_directory());
+    let mut transaction = owner.begin();
+    transaction.execute_branches(build_puts(0..2, "k")).await.unwrap();
+    // A read-only vote shows nothing of the decision.
+    transaction.execute(2, vec![xalog_client::operation::get("k")]).await.unwrap();
+    let prepared = transaction.prepare().await.unwrap();
+    cluster.nodes[0].stop().await;
+    cluster.nodes[1].stop().await;
+    let mut commit = tokio::spawn(prepared.commit());
+    tokio::time::timeout(10 * SHORT_WAIT, &mut commit).await.expect_err("only the log has the commit");
+    cluster.nodes[0].start().await;
+    assert_eq!(commit.await.unwrap().unwrap(), Delivery::Pending);
+    owner.close().await;
+    log_copy.restore();
+
+    cluster.nodes[1].start().await;
+    cluster.open_coordinator().await;
+    assert_eq!(cluster.list_presence("k").await, [true, true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_stays_atomic_when_a_newer_log_returns() {
+    let mut cluster = Cluster::start(2).await;
+    let owner = cluster.open_coordinator().await;
+    let xid = {
+        let decided = prepare_puts(&owner, 0..2, "k").await.log_commit().await.unwrap();
+        owner.close().await;
+        decided.get_xid()
+    };
+    // A process with a copy of the log from before the commit has got this far with its presumed abort.
+    cluster.nodes[0].decide(&xid, Decision::Rollback, None).await;
+    cluster.nodes[0].stop().await;
+
+    let second = cluster.open_without_waiting(build_options()).await;
+    commit_puts(&second, [1], "other").await;
+    assert_eq!(second.recover(3 * SHORT_WAIT).await.unresolved[0].decision, Some(Decision::Commit));
+    cluster.nodes[0].start().await;
+    assert_eq!(second.recover(TIMEOUT).await.conflicts.len(), 1);
+    assert_eq!(cluster.list_presence("k").await, [false; 2]);
+    second.close().await;
+    assert_eq!(cluster.open_coordinator().await.recover(TIMEOUT).await.conflicts, []);
+}

@@ -21,6 +21,7 @@ use crate::{
     state::branches::PreparedBranch,
     state::released::ReleasedRanges,
     state::segments::{SegmentTable, extend_bounds},
+    xa::first_vote::RecoveredVote,
 };
 
 /// In the index directory.
@@ -91,6 +92,7 @@ impl<'a> LogSort<'a> {
             head_sequences: None,
             undecided: BTreeMap::new(),
             highest_sequence: None,
+            last_vote: None,
             last_decision: None,
             in_doubt: Vec::new(),
         };
@@ -131,6 +133,7 @@ pub struct RecordCollector<'a> {
     undecided: BTreeMap<u64, PreparedBranch>,
     /// Of all records and versions, with the record that holds it.
     pub highest_sequence: Option<(u64, Location)>,
+    pub last_vote: Option<RecoveredVote>,
     /// During pairing: the previous entry, if it is a decision.
     last_decision: Option<(Key, Entry)>,
     in_doubt: Vec<PreparedBranch>,
@@ -150,6 +153,9 @@ impl RecordCollector<'_> {
         let mut highest_sequence = record.sequence;
         match decode_record(record)? {
             LogRecord::Prepare(vote) => {
+                let recovered_vote =
+                    RecoveredVote { sequence: record.sequence, time_unix_ms: vote.time_unix_ms };
+                self.last_vote = self.last_vote.max(Some(recovered_vote));
                 drop(self.undecided.insert(record.sequence, PreparedBranch::from_record(vote, record)))
             }
             LogRecord::Update { decision, writes } => {

@@ -53,7 +53,11 @@ use crate::{
         values::{ReadFailure, read_stored_value},
     },
     status::counters::RecoveryReport,
-    xa::{queries::STALE_PROPERTY, vote_fence::parse_fence_key},
+    xa::{
+        first_vote::{RecoveredVote, restore_first_vote_time},
+        queries::STALE_PROPERTY,
+        vote_fence::parse_fence_key,
+    },
 };
 
 pub const LOG_DIRECTORY_NAME: &str = "log";
@@ -111,6 +115,7 @@ pub(crate) struct RecoveredState {
     /// Of the checkpoint's prepared branches that the replay decided.
     pub decided_votes: Vec<Arc<PrepareRecord>>,
     pub counters: HeldCounters,
+    pub last_vote: Option<RecoveredVote>,
 }
 
 /// Returns an environment whose writes may use the reserve. Changes nothing.
@@ -212,7 +217,7 @@ fn assemble_node(
     let encoded_branches = checkpoint.as_mut().map(|checkpoint| mem::take(&mut checkpoint.prepared));
     // Every step that can fail precedes the start of the log's threads.
     let (
-        RecoveredState { state, checkpoint_position, replayed_bytes, .. },
+        RecoveredState { state, checkpoint_position, replayed_bytes, last_vote, .. },
         RestoredLocks { locks, admission },
     ) = if let Some(replay) = standby_replay {
         replay.recovered.state.index.reconcile_directory()?;
@@ -240,6 +245,7 @@ fn assemble_node(
         Some(incarnation) => log.start_incarnation(incarnation)?,
         None => log.start()?,
     };
+    restore_first_vote_time(&log, last_vote);
     let stale_reason =
         log.get_manifest().properties.get(STALE_PROPERTY).cloned().map_or_else(OnceLock::new, OnceLock::from);
     // The cache is still empty, so the memtable may take half of its memory.

@@ -10,6 +10,7 @@ mod decisions_during_repair;
 mod epoch_gaps;
 mod evicted_reads;
 mod exhaustion;
+mod first_vote;
 mod format;
 mod full_volume;
 mod index_open_bugs;

@@ -403,9 +403,7 @@ fn leader_whose_segment_allocation_stalls_is_replaced_within_two_seconds() {
     });
 }
 
-/// An open bug: `journal/bugs/cut-check-passes-second-restore.md`.
 #[test]
-#[should_panic(expected = "the time of the first vote is lost")]
 fn successor_has_the_time_of_the_first_vote_after_a_fleet_restore() {
     run_schedule(async |mut fixture| {
         let get_vote_time =

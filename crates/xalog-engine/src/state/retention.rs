@@ -75,7 +75,7 @@ pub(crate) struct RetentionClock {
     last_sample: Mutex<Sample>,
     /// The part of the time from `start_time` to `last_sample` in which the store could not answer.
     outage_us: AtomicU64,
-    /// The time of this start, if release 0.1.0 may have served the store last. It recorded no horizon.
+    /// The time of this start, if nothing shows when release 0.1.0 last served the store. It recorded no horizon.
     upgrade_horizon: u32,
     /// Its `uptime_ms` is that of the last save.
     state: Mutex<ClockState>,
@@ -94,7 +94,7 @@ impl RetentionClock {
             period_start_ms: 0,
             expiry_offset_ms: 0,
         });
-        let later_release_properties = [CREATION_VERSION_PROPERTY, CLOCK_PROPERTY, HORIZON_PROPERTY];
+        let later_release_properties = [CREATION_VERSION_PROPERTY, CLOCK_PROPERTY];
         let has_horizon = later_release_properties.iter().any(|&name| manifest.properties.contains_key(name));
         let clock = Self {
             upgrade_horizon: if has_horizon { 0 } else { to_timestamp(get_wall_time_ms(&*scheduler) + 1000) },
@@ -208,7 +208,17 @@ impl RetentionClock {
     }
 }
 
-pub(crate) fn read_outcome_horizon(manifest: &Manifest) -> u32 {
+/// The saved horizon, or the end of release 0.1.0's use of the store if that may be later. Release 0.2.0 took no
+/// account of earlier expiries, but its timestamp offset is at least the time of its first start.
+pub(crate) fn read_lookup_horizon(manifest: &Manifest) -> u32 {
+    let may_be_upgraded = !manifest.properties.contains_key(CREATION_VERSION_PROPERTY);
+    let state = manifest.properties.get(CLOCK_PROPERTY).and_then(|text| ClockState::parse_property(text));
+    let upgrade_time =
+        state.filter(|_| may_be_upgraded).map_or(0, |state| to_timestamp(state.timestamp_offset_ms + 1000));
+    read_outcome_horizon(manifest).max(upgrade_time)
+}
+
+fn read_outcome_horizon(manifest: &Manifest) -> u32 {
     manifest.properties.get(HORIZON_PROPERTY).and_then(|text| text.parse().ok()).unwrap_or(0)
 }
 

@@ -21,7 +21,7 @@ use crate::{
     mirroring::ACCEPTED_LOSS_ORIGIN_UNIX_S,
     node::Node,
     request_error::RequestError,
-    state::{State, branches::Heuristic, retention::read_outcome_horizon},
+    state::{State, branches::Heuristic, retention::read_lookup_horizon},
     xa::read_barrier::ReadBarrier,
 };
 
@@ -152,7 +152,7 @@ pub(crate) fn find_transaction(
         store_id: manifest.store_id.0.into(),
         branches: branches.into_values().collect(),
         is_released: state.read_released().find_range(transaction_key).is_some(),
-        outcome_horizon_unix_s: if is_complete { read_outcome_horizon(manifest).into() } else { i64::MAX },
+        outcome_horizon_unix_s: if is_complete { read_lookup_horizon(manifest).into() } else { i64::MAX },
         loss_time_unix_s: get_loss_time_unix_s(manifest),
         intact_history: list_intact_history(manifest, last_sequence),
     })

@@ -250,6 +250,19 @@ async fn an_upgraded_store_without_retention_reports_the_rollback_of_an_unknown_
     assert_eq!(code, ErrorCode::AlreadyDecided, "a recorded rollback is not reported");
 }
 
+/// Release 0.2.0 adds these properties to a store of 0.1.0, whatever has expired before.
+#[tokio::test(start_paused = true)]
+async fn lookup_doubts_missing_outcomes_of_version_1_after_an_upgrade_through_version_2() {
+    let vote_time_unix_ms = open_fixture(1).recover(0, Vec::new()).await.branches[0].prepare_time_unix_ms;
+    let clock = format!("600000 {vote_time_unix_ms} 0 0");
+    for (name, value) in [("outcome-horizon", "1"), ("retention-clock", &clock)] {
+        let node = open_fixture(1);
+        node.engine.get_log().set_property(name, Some(value)).unwrap();
+        let response = node.lose_power().await.engine.get_transaction(to_xid("expired")).await.unwrap();
+        assert!(response.outcome_horizon_unix_s * 1000 > vote_time_unix_ms, "{name}: {response:?}");
+    }
+}
+
 /// Release 0.1.0 recorded neither that an outcome is heuristic, nor that outcomes have expired.
 #[tokio::test(start_paused = true)]
 async fn lookup_on_a_store_of_version_1_shows_heuristic_decisions_and_doubts_missing_outcomes() {
